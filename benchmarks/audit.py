@@ -24,8 +24,8 @@ from lighttime.plan.model import ContactTable
 from lighttime.scenario.generators.halcyon import generate_halcyon
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.scenario.intervals import CONTACT_COLUMNS
-from lighttime.scenario.replay_files import save_replay
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.disk import DiskStore
 
 CHUNK_ROW_COUNT = 5_000
@@ -45,8 +45,8 @@ def shift_flow(flow, node_offset):
     return replace(flow, **shifted)
 
 
-def replicate_replay(replay, copy_count):
-    plan = replay.plan
+def replicate_run_config(run_config, copy_count):
+    plan = run_config.plan
     offsets = np.arange(copy_count) * len(plan.nodes)
     plan = dataclasses.replace(
         plan,
@@ -57,9 +57,9 @@ def replicate_replay(replay, copy_count):
         contacts=replicate_contacts(plan.contacts, copy_count),
         flows=[shift_flow(flow, offset) for offset in offsets.tolist() for flow in plan.flows],
     )
-    radio = replicate_contacts(replay.radio, copy_count)
-    actual = replicate_contacts(replay.actual, copy_count)
-    return dataclasses.replace(replay, plan=plan, radio=radio, actual=actual, routing_tables={})
+    radio = replicate_contacts(run_config.radio, copy_count)
+    actual = replicate_contacts(run_config.actual, copy_count)
+    return dataclasses.replace(run_config, plan=plan, radio=radio, actual=actual, routing_tables={})
 
 
 def shift_ledger(plan, data, copy):
@@ -84,12 +84,12 @@ def shift_ledger(plan, data, copy):
         yield shifted.tobytes()
 
 
-def time_in_memory(replay, repeat_count):
-    ledgers = run_in_process(replay)
+def time_in_memory(run_config, repeat_count):
+    ledgers = run_in_process(run_config)
     times = []
     for _ in range(repeat_count):
         start = time.perf_counter()
-        summary = audit_ledgers(replay, ledgers)
+        summary = audit_ledgers(run_config, ledgers)
         times.append(1000 * (time.perf_counter() - start))
     assert summary.has_passed, summary.violations
     print(
@@ -106,12 +106,12 @@ def write_store(directory, chunks):
     store.close()
 
 
-def time_run_directory(replay, ledgers, copy_count, directory):
-    save_replay(replicate_replay(replay, copy_count), directory / "input")
+def time_run_directory(run_config, ledgers, copy_count, directory):
+    save_run_config(replicate_run_config(run_config, copy_count), directory / "input")
     stores = {node: directory / "nodes" / str(node) for node in range(copy_count * len(ledgers))}
     for node, store_directory in stores.items():
         copy, original = divmod(node, len(ledgers))
-        write_store(store_directory, shift_ledger(replay.plan, ledgers[original], copy))
+        write_store(store_directory, shift_ledger(run_config.plan, ledgers[original], copy))
     for _ in range(3):
         start = time.perf_counter()
         export_stores(stores, directory / "ledger")
@@ -131,13 +131,15 @@ def main():
     arguments = parser.parse_args()
     if arguments.workload == "tiny":
         scenario = generate_halcyon(1, days=1)
-        time_in_memory(build_replay(scenario, duration=10 * MINUTE, payload_mode="virtual"), 200)
+        time_in_memory(
+            build_run_config(scenario, duration=10 * MINUTE, payload_mode="virtual"), 200
+        )
     elif arguments.workload == "halcyon":
-        time_in_memory(build_replay(generate_halcyon(1), payload_mode="virtual"), 5)
+        time_in_memory(build_run_config(generate_halcyon(1), payload_mode="virtual"), 5)
     else:
-        replay = build_replay(generate_stress(1, nodes=50), payload_mode="virtual")
+        run_config = build_run_config(generate_stress(1, nodes=50), payload_mode="virtual")
         with tempfile.TemporaryDirectory() as name:
-            time_run_directory(replay, run_in_process(replay), arguments.copies, Path(name))
+            time_run_directory(run_config, run_in_process(run_config), arguments.copies, Path(name))
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 
 from lighttime.client import Client, Receipt, Submission
-from lighttime.cluster.status import get_run_status
+from lighttime.cluster.launch.status import get_run_status
 from lighttime.plan.constants import DAY, MILLISECOND
 from lighttime.plan.model import Node
 from lighttime.plan.units import describe_size

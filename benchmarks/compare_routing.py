@@ -18,12 +18,12 @@ from congested_plans import FAMILIES, generate_congested
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.settings import RoutingSettings, Settings
-from lighttime.planning.capacity import compute_capacity_bound
-from lighttime.planning.expansion import BUNDLE_HEADER_SIZE
-from lighttime.planning.path_bound import tighten_bound
 from lighttime.protocol.routing.factory import warm_up
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.solvers.capacity import compute_capacity_bound
+from lighttime.solvers.expansion import BUNDLE_HEADER_SIZE
+from lighttime.solvers.path_bound import tighten_bound
 
 ALGORITHMS = ("cgr", "sabr", "balanced")
 SEGMENT_HEADER_SIZE = 18
@@ -45,15 +45,15 @@ class Result(NamedTuple):
 
 def compute_net_bounds(scenario: Scenario) -> tuple[int, int]:
     """Return the (path, flow) bounds on the actual contacts, net of LTP and bundle headers."""
-    replay = build_replay(scenario, Settings(routing=RoutingSettings("cgr")))
-    flows = [(flow.count_submissions(flow.end), flow.size) for flow in replay.plan.flows]
+    run_config = build_run_config(scenario, Settings(routing=RoutingSettings("cgr")))
+    flows = [(flow.count_submissions(flow.end), flow.size) for flow in run_config.plan.flows]
     mean_size = sum(count * size for count, size in flows) / sum(count for count, _ in flows)
-    segment_size = replay.settings.ltp.segment_size
+    segment_size = run_config.settings.ltp.segment_size
     efficiency = segment_size / (segment_size + SEGMENT_HEADER_SIZE)
     efficiency *= mean_size / (mean_size + BUNDLE_HEADER_SIZE)
-    plan = replace(replay.plan, contacts=replay.actual)
-    bound = compute_capacity_bound(plan, replay.settings, efficiency)
-    return tighten_bound(plan, replay.settings, bound, efficiency), bound.deliverable_bytes
+    plan = replace(run_config.plan, contacts=run_config.actual)
+    bound = compute_capacity_bound(plan, run_config.settings, efficiency)
+    return tighten_bound(plan, run_config.settings, bound, efficiency), bound.deliverable_bytes
 
 
 def compare_algorithms(seed: int) -> tuple[str, dict[str, Result]]:
@@ -63,12 +63,12 @@ def compare_algorithms(seed: int) -> tuple[str, dict[str, Result]]:
     results = {}
     for algorithm in ALGORITHMS:
         start = time.process_time()
-        replay = build_replay(
+        run_config = build_run_config(
             scenario, Settings(routing=RoutingSettings(algorithm)), payload_mode="virtual"
         )
-        ledgers = run_in_process(replay)
+        ledgers = run_in_process(run_config)
         cpu_time = time.process_time() - start
-        summary = audit_ledgers(replay, ledgers)
+        summary = audit_ledgers(run_config, ledgers)
         latency = summary.latency["bulk"].p50 / 3600 if "bulk" in summary.latency else 0.0
         shares = [summary.bytes.delivered / bound for bound in bounds]
         results[algorithm] = Result(*shares, latency, cpu_time, summary.has_passed)

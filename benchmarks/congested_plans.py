@@ -8,9 +8,9 @@ from msgspec import structs
 from lighttime.plan.constants import BULK, EXPEDITED, HOUR, MILLISECOND, MINUTE, NORMAL, SECOND
 from lighttime.plan.model import Endpoint, Flow, Node, Plan
 from lighttime.plan.settings import Settings
-from lighttime.planning.capacity import compute_capacity_bound
 from lighttime.scenario.contact_list import Contact, build_contact_list, build_plan
 from lighttime.scenario.model import LinkFault, Scenario
+from lighttime.solvers.capacity import compute_capacity_bound
 
 # Only "two-way" has several destinations. Tight lifetimes and tight storage also loosen the bound.
 FAMILIES = (

@@ -5,10 +5,10 @@ import time
 
 import numpy as np
 
-from lighttime.cluster.placement import compute_link_coupling, estimate_node_load, place_nodes
+from lighttime.cluster.placement.nodes import compute_link_coupling, estimate_node_load, place_nodes
 from lighttime.emulator.groups import find_groups
 from lighttime.scenario.generators.stress import generate_stress
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 
 
 def place_by_load(plan, groups, processing_delay, host_weights):
@@ -23,8 +23,14 @@ def place_by_load(plan, groups, processing_delay, host_weights):
 
 
 def main():
-    replay = build_replay(generate_stress(1, nodes=int(sys.argv[1]) if sys.argv[1:] else 1000))
-    plan, groups, delay = replay.plan, find_groups(replay), replay.settings.processing_delay
+    run_config = build_run_config(
+        generate_stress(1, nodes=int(sys.argv[1]) if sys.argv[1:] else 1000)
+    )
+    plan, groups, delay = (
+        run_config.plan,
+        find_groups(run_config),
+        run_config.settings.processing_delay,
+    )
     coupling, load = compute_link_coupling(plan, delay), estimate_node_load(plan)
     print(f"the heaviest group has {max(load[group].sum() for group in groups):.1%} of the load")
     for host_count in (4, 8, 16):

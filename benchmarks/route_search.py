@@ -10,13 +10,13 @@ from random import Random
 from lighttime.plan.constants import ALL_LINK_TYPES, DAY, EXPEDITED, NEVER, SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import RoutingSettings, Settings
-from lighttime.planning.capacity import compute_capacity_bound
-from lighttime.planning.tables import build_routing_tables
 from lighttime.protocol.routing.factory import create_router, warm_up
 from lighttime.protocol.routing.interface import Demand, NeighborState
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.scenario.generators.halcyon import generate_halcyon
 from lighttime.scenario.generators.stress import generate_stress
+from lighttime.solvers.capacity import compute_capacity_bound
+from lighttime.solvers.tables import build_routing_tables
 
 SETTINGS = Settings(routing=RoutingSettings("balanced"))
 CALL_COUNT = 5000

@@ -15,7 +15,7 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
-from lighttime.cluster.status import get_run_status
+from lighttime.cluster.launch.status import get_run_status
 from lighttime.plan.errors import InputError
 
 SAMPLE_PERIOD_SECONDS = 0.5

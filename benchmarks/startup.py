@@ -6,9 +6,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from replay import LIGHTTIME, read_pss_bytes
+from run_config import LIGHTTIME, read_pss_bytes
 
-from lighttime.cluster.local_host import LocalHost
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import MANIFEST_NAME, read_manifest
 from lighttime.emulator.context import PHASE_RUNNING
 

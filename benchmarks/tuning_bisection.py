@@ -17,9 +17,9 @@ import msgspec
 
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.planning.derived import apply_limits, list_limit_keys
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.solvers.derived import apply_limits, list_limit_keys
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.output import RESULT_NAME, TRIAL_LOG_NAME
 from lighttime.tuner.runner import Observer, open_runner

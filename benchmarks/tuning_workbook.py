@@ -8,8 +8,8 @@ import tempfile
 from pathlib import Path
 
 from lighttime.plan.settings_file import load_settings
-from lighttime.planning.derived import derive_settings
 from lighttime.scenario.loader import load_scenario
+from lighttime.solvers.derived import derive_settings
 from lighttime.tuner.report import summarize_outcomes
 from lighttime.tuner.runner import Observer, open_runner
 from lighttime.tuner.samples import SampleModel, draw_samples

@@ -12,7 +12,7 @@ settings.load_profile("deterministic")
 
 KERNEL_WARM_UP_SCRIPTS = [
     "from lighttime.emulator.node_process import warm_up; warm_up()",
-    "from lighttime.planning.derived import derive_settings\n"
+    "from lighttime.solvers.derived import derive_settings\n"
     "from tests.support.tuning import make_relay_scenario\n"
     "derive_settings(make_relay_scenario().plan)",
 ]

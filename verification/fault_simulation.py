@@ -24,8 +24,8 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import HOUR, SECOND
 from lighttime.plan.model import Plan
 from lighttime.protocol.custody import backlog_table
-from lighttime.scenario.replay import Replay
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 from tests.support.scenarios import to_nanoseconds
 from verification.congested_scenarios import generate_congested_case
@@ -46,13 +46,17 @@ class SeedResult:
     counts: Counter = field(default_factory=Counter)
 
 
-def simulate_case(case: FaultCase, replay: Replay, *, splits_batches: bool = False) -> Simulation:
+def simulate_case(
+    case: FaultCase, run_config: RunConfig, *, splits_batches: bool = False
+) -> Simulation:
     """Run `replay` to its end, with the deaths of `case` and unsynced writes at random times."""
-    random = Random(replay.seed)
-    simulation = Simulation(replay, [MemoryStore(LOG_SEGMENT_SIZE) for _ in replay.plan.nodes])
+    random = Random(run_config.seed)
+    simulation = Simulation(
+        run_config, [MemoryStore(LOG_SEGMENT_SIZE) for _ in run_config.plan.nodes]
+    )
     steps = [(random.uniform(0, FAULT_PHASE_END), -1) for _ in range(BACKGROUND_WRITE_COUNT)]
     steps = [(to_nanoseconds(seconds), victim) for seconds, victim in steps + case.deaths]
-    steps += [(end, -1) for end in range(replay.plan.end, 0, -HOUR)]
+    steps += [(end, -1) for end in range(run_config.plan.end, 0, -HOUR)]
     for step_time, victim in sorted(steps):
         for node in simulation.nodes:
             node.splits_batches = splits_batches
@@ -61,7 +65,7 @@ def simulate_case(case: FaultCase, replay: Replay, *, splits_batches: bool = Fal
             raise TimeoutError(f"more than {MAX_EVENT_COUNT} events by {step_time / SECOND} s")
         for node in simulation.nodes:
             if node.has_started:
-                if case.has_clients and node.now <= step_time < replay.plan.end:
+                if case.has_clients and node.now <= step_time < run_config.plan.end:
                     drive_clients(simulation, node, random)
                 wait = node.committer.needs_sync and node.index != victim
                 node.committer.write_commit(node.now, wait)
@@ -122,12 +126,12 @@ def find_liveness_failures(plan: Plan, simulation: Simulation, summary: Summary)
             yield f"leak of {name}: node {node.index}"
 
 
-def check_determinism(case: FaultCase, replay: Replay, result: SeedResult) -> None:
+def check_determinism(case: FaultCase, run_config: RunConfig, result: SeedResult) -> None:
     """Compare variants of the run without its unscripted deaths, which are not deterministic."""
     case = replace(case, deaths=[])
-    reference = simulate_case(case, replay)
-    virtual = simulate_case(case, replace(replay, payload_mode="virtual"))
-    split = simulate_case(case, replay, splits_batches=True)
+    reference = simulate_case(case, run_config)
+    virtual = simulate_case(case, replace(run_config, payload_mode="virtual"))
+    split = simulate_case(case, run_config, splits_batches=True)
     result.counts["seeds checked for determinism"] = 1
     if not have_equal_ledgers(reference, virtual):
         result.failures.append("ledgers differ with virtual payloads")
@@ -136,11 +140,11 @@ def check_determinism(case: FaultCase, replay: Replay, result: SeedResult) -> No
 
 
 def check_case(case: FaultCase, is_verbose: bool) -> SeedResult:
-    replay = build_replay(case.scenario)
-    simulation = simulate_case(case, replay)
+    run_config = build_run_config(case.scenario)
+    simulation = simulate_case(case, run_config)
     if is_verbose:
         print_ledgers(simulation)
-    summary = audit_ledgers(replay, [store.get_ledger_rows() for store in simulation.stores])
+    summary = audit_ledgers(run_config, [store.get_ledger_rows() for store in simulation.stores])
     result = SeedResult(list(find_safety_failures(simulation, summary)))
     result.counts.update(
         {
@@ -148,15 +152,15 @@ def check_case(case: FaultCase, is_verbose: bool) -> SeedResult:
             "submissions accepted": summary.bundles.accepted,
             "submissions delivered": summary.bundles.delivered,
             "submissions expired": summary.bundles.expired,
-            "scripted crashes": len(replay.crashes),
+            "scripted crashes": len(run_config.crashes),
             "unscripted deaths": len(case.deaths),
         }
     )
     if case.has_recovery_phase:
         result.counts["seeds with a recovery phase"] = 1
-        result.failures += find_liveness_failures(replay.plan, simulation, summary)
-    if replay.seed % COMPARISON_PERIOD == 0:
-        check_determinism(case, replay, result)
+        result.failures += find_liveness_failures(run_config.plan, simulation, summary)
+    if run_config.seed % COMPARISON_PERIOD == 0:
+        check_determinism(case, run_config, result)
     return result
 
 

@@ -13,7 +13,11 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     """Name each counter that differs from the objects that it counts. Valid after any event."""
     agent, payloads = node.agent, node.payloads
     index = payloads.index
-    runs = [run for holding in agent.custodian.holdings.values() for run in holding.runs]
+    ranges = [
+        bundle_range
+        for holding in agent.custodian.holdings.values()
+        for bundle_range in holding.ranges
+    ]
     spans = [neighbor.span for neighbor in agent.neighbors.values()]
     imports = {
         (span.peer, number): session
@@ -21,15 +25,15 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
         for number, session in span._imports.items()
         if not session._is_delivered
     }
-    stored_size = sum(run.count * run.holding.charge for run in runs)
+    stored_size = sum(bundle_range.count * bundle_range.holding.charge for bundle_range in ranges)
     for backlog_slice in agent.custodian.backlog.slices if agent.custodian.backlog else []:
-        stored_size += backlog_slice.stored_size if backlog_slice.runs else 0
-        runs += backlog_slice.runs
+        stored_size += backlog_slice.stored_size if backlog_slice.ranges else 0
+        ranges += backlog_slice.ranges
     reserved_size = sum(session._charge for session in imports.values())
     if agent.custodian.budget.used != stored_size + reserved_size:
         yield "storage budget"
-    if any(run.owner is None for run in runs):
-        yield "run without an owner"
+    if any(bundle_range.owner is None for bundle_range in ranges):
+        yield "bundle_range without an owner"
     if any(spool.is_imported and key not in imports for key, spool in payloads._spools.items()):
         yield "spool without an import session"
     if payloads._outbound.keys() - {session for span in spans for session in span.exports}:

@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from lighttime.cluster.local_host import LocalHost
+from lighttime.cluster.local.local_host import LocalHost
 from tests.support.cluster import Command, Testbed, find_local_hosts, read_summary, wait_until
 
 MAX_PAUSED_COUNT = 3

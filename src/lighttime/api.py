@@ -10,12 +10,12 @@ from typing import Final, get_args
 import polars as pl
 
 from lighttime.analysis.summary import Summary, read_summary
-from lighttime.cluster.hosts_file import read_hosts_file
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.progress import show_progress
+from lighttime.cluster.launch.run_options import choose_run_directory, parse_speed
+from lighttime.cluster.launch.status import RunStatus, get_run_status
 from lighttime.cluster.manifest import read_manifest
-from lighttime.cluster.progress import show_progress
-from lighttime.cluster.run_options import choose_run_directory, parse_speed
-from lighttime.cluster.status import RunStatus, get_run_status
+from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.ledger import schema
 from lighttime.ledger.reader import open_ledger
 from lighttime.plan.document import describe_unknown_name
@@ -26,9 +26,9 @@ from lighttime.plan.units import parse_duration
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import NodeResolver
-from lighttime.scenario.replay import PayloadMode, Replay
-from lighttime.scenario.replay_files import load_replay
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import PayloadMode, RunConfig
+from lighttime.scenario.run_config_files import load_run_config
 
 RECORD_KINDS: Final = {
     "accept": schema.ACCEPT,
@@ -73,9 +73,9 @@ class Run:
         return read_summary(self.directory)
 
     @cached_property
-    def replay(self) -> Replay:
+    def replay(self) -> RunConfig:
         """The plan, actual contacts, settings and seed that the run used."""
-        return load_replay(self.directory / "input")
+        return load_run_config(self.directory / "input")
 
     def get_status(self) -> RunStatus:
         return get_run_status(self.directory)
@@ -164,7 +164,7 @@ def run_scenario(
         base=settings if isinstance(settings, Settings) else scenario.settings,
         plan=scenario.plan,
     )
-    replay = build_replay(
+    run_config = build_run_config(
         scenario,
         resolved_settings,
         seed=seed,
@@ -175,7 +175,7 @@ def run_scenario(
     return _launch_run(
         run_directory or choose_run_directory(scenario.name),
         lambda launcher: launcher.start_run(
-            replay, hosts_file, in_process=in_process, preflight=preflight
+            run_config, hosts_file, in_process=in_process, preflight=preflight
         ),
         progress,
     )

@@ -7,7 +7,7 @@ from tests.support.audit_cases import (
     LedgerEditor,
     get_column_index,
     list_failed_checks,
-    make_relay_replay,
+    make_relay_run_config,
 )
 from tests.support.scenarios import make_flow
 
@@ -25,7 +25,7 @@ def test_signal_record_may_be_missing_only_if_a_killed_incarnation_had_the_trans
     is_received_again, is_killed
 ):
     """The relay restarts twice where its ledger had the signal; the first restart is scripted."""
-    editor = LedgerEditor(make_relay_replay([make_flow("rover", "earth")]))
+    editor = LedgerEditor(make_relay_run_config([make_flow("rover", "earth")]))
     rows = editor.rows[RELAY]
     index = editor.find_rows(RELAY, schema.SIGNAL)[0]
     store = rows[editor.find_rows(RELAY, schema.STORE)[0]]

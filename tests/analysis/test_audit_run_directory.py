@@ -17,34 +17,34 @@ from lighttime.ledger.checksum import CHECKSUM_KEY
 from lighttime.ledger.columns import LedgerError
 from lighttime.ledger.export import VERSION_KEY, get_ledger_path
 from lighttime.ledger.reader import read_columns
-from lighttime.scenario.replay_files import save_replay
+from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import StoreError
 from tests.support import audit_cases
 from tests.support.commands import run_main
-from tests.support.small_networks import make_random_replay
+from tests.support.small_networks import make_random_run_config
 
 
-def write_run(directory, replay):
+def write_run(directory, run_config):
     """Fill `directory` with a run of `replay`, and return its in-memory summary."""
-    ledgers = run_in_process(replay)
-    audit_cases.write_run_directory(directory, replay, ledgers)
-    return audit_ledgers(replay, ledgers)
+    ledgers = run_in_process(run_config)
+    audit_cases.write_run_directory(directory, run_config, ledgers)
+    return audit_ledgers(run_config, ledgers)
 
 
 @pytest.mark.parametrize("seed", range(40, 52))
 def test_sharding_changes_no_result(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(run_audit, "SHARD_SIZE", [1, 40_000][seed % 2])
-    expected = write_run(tmp_path, make_random_replay(Random(seed), payload_mode="virtual"))
+    expected = write_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     assert run_audit.audit_run(tmp_path) == expected == read_summary(tmp_path)
 
 
 def test_worker_processes_export_and_audit_stores(tmp_path, monkeypatch):
     monkeypatch.setattr(run_audit, "MIN_SIZE_FOR_PROCESSES", 0)
     monkeypatch.setattr(run_audit, "MIN_STORES_FOR_PROCESSES", 0)
-    editor = audit_cases.LedgerEditor(audit_cases.make_expiry_replay())
+    editor = audit_cases.LedgerEditor(audit_cases.make_expiry_run_config())
     editor.remove_records(audit_cases.RELAY, schema.SIGNAL, 0)
-    save_replay(editor.replay, tmp_path / "input")
+    save_run_config(editor.run_config, tmp_path / "input")
     directories = {node: tmp_path / f"store {node}" for node in range(len(editor.rows))}
     for node, rows in enumerate(editor.rows):
         with closing(DiskStore(directories[node])) as store:
@@ -59,7 +59,7 @@ def test_worker_processes_export_and_audit_stores(tmp_path, monkeypatch):
 
 
 def test_local_stage_needs_only_the_ledgers_of_its_host(tmp_path):
-    expected = write_run(tmp_path / "run", audit_cases.make_expiry_replay())
+    expected = write_run(tmp_path / "run", audit_cases.make_expiry_run_config())
     with closing(TaskPool(uses_processes=False)) as pool:
         for node in range(3):
             with pytest.raises(LedgerError, match="does not cover each node"):
@@ -98,7 +98,7 @@ FILE_DAMAGE = {
 
 @pytest.mark.parametrize("damage", FILE_DAMAGE)
 def test_damaged_file_fails_the_audit(tmp_path, capsys, damage):
-    write_run(tmp_path, audit_cases.make_relay_replay())
+    write_run(tmp_path, audit_cases.make_relay_run_config())
     assert run_main("audit", tmp_path) == 0
     FILE_DAMAGE[damage](get_ledger_path(tmp_path / "ledger", audit_cases.RELAY))
     assert run_main("audit", tmp_path) == 1
@@ -107,7 +107,7 @@ def test_damaged_file_fails_the_audit(tmp_path, capsys, damage):
 
 
 def test_flipped_bit_is_detected_before_the_file_is_parsed(tmp_path):
-    write_run(tmp_path, audit_cases.make_relay_replay())
+    write_run(tmp_path, audit_cases.make_relay_run_config())
     path = get_ledger_path(tmp_path / "ledger", audit_cases.RELAY)
     data = path.read_bytes()
     for offset in range(0, len(data), 37):
@@ -119,7 +119,7 @@ def test_flipped_bit_is_detected_before_the_file_is_parsed(tmp_path):
 
 
 def test_summary_file_has_the_documented_keys(tmp_path, capsys):
-    write_run(tmp_path, audit_cases.make_full_replay())
+    write_run(tmp_path, audit_cases.make_full_run_config())
     wall_time_s = run_audit.audit_run(tmp_path, start_time=time.monotonic() - 5).wall_time_s
     assert run_main("audit", tmp_path, "--json") == 0
     summary = json.loads((tmp_path / "summary.json").read_text())
@@ -137,7 +137,7 @@ def test_summary_file_has_the_documented_keys(tmp_path, capsys):
 
 
 def test_verdict_states_delivery_beside_the_promises(tmp_path, capsys):
-    write_run(tmp_path, audit_cases.make_expiry_replay())
+    write_run(tmp_path, audit_cases.make_expiry_run_config())
     assert run_main("audit", tmp_path, "--require-delivery") == 3
     output = capsys.readouterr().out
     assert "all five promises held. NOT delivered: 10 kB of 10 kB" in output

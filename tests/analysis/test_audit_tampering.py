@@ -17,10 +17,10 @@ from tests.support.audit_cases import EARTH, RELAY, ROVER, LedgerEditor, assert_
 
 @cache
 def run_case(name):
-    replay = getattr(audit_cases, f"make_{name}_replay")()
-    ledgers = run_in_process(replay)
-    assert audit_ledgers(replay, ledgers).violations == []
-    return replay, ledgers
+    run_config = getattr(audit_cases, f"make_{name}_replay")()
+    ledgers = run_in_process(run_config)
+    assert audit_ledgers(run_config, ledgers).violations == []
+    return run_config, ledgers
 
 
 def add_to_fields(*arguments, **increments):
@@ -172,14 +172,14 @@ def test_digest_covers_records_that_no_check_reads():
 
 @pytest.mark.parametrize("ledger_count", [0, 2])
 def test_missing_ledgers_fail(ledger_count):
-    replay, ledgers = run_case("relay")
-    assert_violation(audit_ledgers(replay, ledgers[:ledger_count]), "evidence.unreadable")
+    run_config, ledgers = run_case("relay")
+    assert_violation(audit_ledgers(run_config, ledgers[:ledger_count]), "evidence.unreadable")
 
 
 def test_every_truncation_fails():
-    replay, ledgers = run_case("crash")
+    run_config, ledgers = run_case("crash")
     for size in range(0, len(ledgers[RELAY]), schema.ROW_BYTES * 3 // 2):
-        summary = audit_ledgers(replay, [ledgers[ROVER], ledgers[RELAY][:size], ledgers[EARTH]])
+        summary = audit_ledgers(run_config, [ledgers[ROVER], ledgers[RELAY][:size], ledgers[EARTH]])
         assert all(result.violations for result in summary.promises.values())
 
 

@@ -19,10 +19,10 @@ from lighttime.client.connection import NodeConnection
 from lighttime.client.endpoints import connect_to_node
 from lighttime.emulator import client_protocol
 from lighttime.plan.errors import InputError
-from lighttime.scenario.replay_files import save_replay
+from lighttime.scenario.run_config_files import save_run_config
 from tests.support.cluster import TIMEOUT_S, read_summary, wait_until
 from tests.support.live_run import make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_replay
+from tests.support.scenarios import both_ways, make_run_config
 
 
 def receive_items(receiver, count):
@@ -203,7 +203,7 @@ def test_position_beyond_the_mailbox_is_an_error(client, kind):
 def test_unpaced_and_missing_runs_are_rejected(tmp_path):
     with pytest.raises(InputError, match="not a run directory"):
         Client(tmp_path, timeout=0)
-    save_replay(make_replay(both_ways("rover", "relay", 0, 10)), tmp_path / "input")
+    save_run_config(make_run_config(both_ways("rover", "relay", 0, 10)), tmp_path / "input")
     with pytest.raises(InputError, match="--speed max"):
         Client(tmp_path)
 

@@ -22,8 +22,8 @@ from lighttime.protocol.bp.decoder import decode_bundle
 from lighttime.protocol.bp.encoder import BLOCK_GREEN_GAPS
 from lighttime.tuner.outcome import create_row_reader
 from tests.support.live_run import run_tshark
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
-from tests.support.small_networks import make_random_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.small_networks import make_random_run_config
 
 IP_AND_UDP_HEADER_SIZE = 28
 # tshark 4.0 expects a byte that RFC 5326 does not give to cancellation acknowledgements.
@@ -31,9 +31,9 @@ WITHOUT_CANCEL_ACKS = ("-Y", "udp.payload[0] != 0d && udp.payload[0] != 0f")
 PLAN_START_UNIX_SECONDS = 1_893_456_000
 
 
-def make_varied_replay(green_size=6000, checkpoint_interval=4):
+def make_varied_run_config(green_size=6000, checkpoint_interval=4):
     """Return a replay with fragments, green parts, repairs, expiry and both cancellations."""
-    return make_replay(
+    return make_run_config(
         [
             *both_ways("rover", "relay", 0, 3000, 1e6, 1, 0.05),
             *both_ways("rover", "lander", 100, 3000),
@@ -58,11 +58,11 @@ def make_varied_replay(green_size=6000, checkpoint_interval=4):
     )
 
 
-def capture_run(replay, directory, selectors=("all",), *times):
-    replay = select_capture(replay, selectors, *times)
-    simulation = Simulation(replay)
-    capture_simulation(simulation, replay, directory)
-    simulation.run_until(replay.plan.end)
+def capture_run(run_config, directory, selectors=("all",), *times):
+    run_config = select_capture(run_config, selectors, *times)
+    simulation = Simulation(run_config)
+    capture_simulation(simulation, run_config, directory)
+    simulation.run_until(run_config.plan.end)
     return simulation.close()
 
 
@@ -105,7 +105,9 @@ def allow_unknown_block_types(monkeypatch):
 @pytest.fixture(scope="module")
 def capture_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("pcap")
-    assert capture_run(make_varied_replay(), directory) == run_in_process(make_varied_replay())
+    assert capture_run(make_varied_run_config(), directory) == run_in_process(
+        make_varied_run_config()
+    )
     return directory
 
 
@@ -156,8 +158,10 @@ def test_report_about_a_fragment_has_its_offset_and_length(capture_directory):
 
 def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
     flow = make_flow("a", "b", size=3000, green_size=500)
-    replay = make_replay(both_ways("a", "b", 0, 900), [flow], settings=["max_bundle_size=1 kB"])
-    capture_run(replay, tmp_path, ["a->b"])
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 900), [flow], settings=["max_bundle_size=1 kB"]
+    )
+    capture_run(run_config, tmp_path, ["a->b"])
     block_types = [
         [block[0] for block in cbor2.loads(data)[1:] if block[2] & 1]
         for data in reassemble_bundles(tmp_path)
@@ -168,8 +172,10 @@ def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
 @pytest.mark.parametrize("epoch_ms", [0, (1 << 32) - 1000])
 def test_early_epoch_gives_valid_bundles(tmp_path, epoch_ms):
     flow = make_flow("a", "b", count=3, interval=60)
-    replay = make_replay(both_ways("a", "b", 200, 900), [flow])
-    capture_run(replace(replay, plan=replace(replay.plan, epoch_ms=epoch_ms)), tmp_path, ["a->b"])
+    run_config = make_run_config(both_ways("a", "b", 200, 900), [flow])
+    capture_run(
+        replace(run_config, plan=replace(run_config.plan, epoch_ms=epoch_ms)), tmp_path, ["a->b"]
+    )
     # Creation time 0 would require a bundle age block.
     assert [cbor2.loads(data)[0][6][0] > 0 for data in reassemble_bundles(tmp_path)] == [True] * 3
 
@@ -184,7 +190,7 @@ def test_tshark_decodes_the_segments(capture_directory):
 
 
 def test_tshark_decodes_the_bundles_of_red_blocks(tmp_path):
-    capture_run(make_varied_replay(green_size=0, checkpoint_interval=0), tmp_path, ["relay"])
+    capture_run(make_varied_run_config(green_size=0, checkpoint_interval=0), tmp_path, ["relay"])
     for path in tmp_path.glob("*.pcap"):
         packets = run_tshark(
             path, ["frame.protocols"], "-o", "ip.check_checksum:TRUE", *WITHOUT_CANCEL_ACKS
@@ -195,19 +201,19 @@ def test_tshark_decodes_the_bundles_of_red_blocks(tmp_path):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_encoded_sizes_equal_the_sizes_charged_as_airtime(tmp_path, seed):
-    replay = make_random_replay(Random(seed), payload_mode=("real", "virtual")[seed % 2])
-    bursts = create_row_reader(capture_run(replay, tmp_path))(TRANSMIT)
+    run_config = make_random_run_config(Random(seed), payload_mode=("real", "virtual")[seed % 2])
+    bursts = create_row_reader(capture_run(run_config, tmp_path))(TRANSMIT)
     sizes = [len(data) for _, data in read_segments(tmp_path)]
     assert (len(sizes), sum(sizes)) == (bursts["segment_count"].sum(), bursts["size"].sum())
 
 
 def test_capture_is_limited_to_the_chosen_links_and_times(tmp_path):
-    replay = make_replay(
+    run_config = make_run_config(
         both_ways("rover", "relay", 0, 1000),
         [make_flow("rover", "relay", count=10, interval=60)],
         payload_mode="virtual",
     )
-    capture_run(replay, tmp_path, ["rover->relay"], "100 s", "5 min")
+    capture_run(run_config, tmp_path, ["rover->relay"], "100 s", "5 min")
     assert [path.name for path in tmp_path.iterdir()] == ["rover,relay.pcap"]
     assert all(100 <= time < 300 for time, _ in read_segments(tmp_path))
     payloads = [Bundle.parse(data).payload_block.data for data in reassemble_bundles(tmp_path)]
@@ -226,7 +232,7 @@ def test_capture_is_limited_to_the_chosen_links_and_times(tmp_path):
 )
 def test_invalid_selection_is_rejected(arguments, message):
     with pytest.raises(InputError, match=message):
-        select_capture(make_varied_replay(), *arguments)
+        select_capture(make_varied_run_config(), *arguments)
 
 
 @pytest.mark.parametrize("lost_size", [1, 40])

@@ -1,9 +1,9 @@
 import pytest
 
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
 from lighttime.plan.constants import EXPEDITED
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed, read_summary
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -49,8 +49,8 @@ def long_scenario_directory(tmp_path_factory):
 def reference_directory(scenario_directory, tmp_path_factory):
     """An in-process run of the scenario with virtual payloads."""
     directory = tmp_path_factory.mktemp("reference")
-    replay = build_replay(load_scenario(scenario_directory), payload_mode="virtual")
-    Launcher(directory).start_run(replay, in_process=True)
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
+    Launcher(directory).start_run(run_config, in_process=True)
     return directory
 
 

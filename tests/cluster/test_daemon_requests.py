@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from lighttime.cluster import daemon_requests, messages
+from lighttime.cluster.remote import daemon_requests, messages
 from lighttime.transport.blocking import BlockingConnection
 
 

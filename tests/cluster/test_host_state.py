@@ -3,7 +3,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from lighttime.cluster.host_state import HostState
+from lighttime.cluster.local.host_state import HostState
 from tests.support.cluster import find_local_hosts, wait_for_status
 from tests.support.live_run import make_chain_scenario, start_live_run
 

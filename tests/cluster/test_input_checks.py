@@ -6,10 +6,10 @@ import msgspec
 import pytest
 
 from lighttime.cli.main import main
-from lighttime.cluster.hosts_file import read_hosts_file
-from lighttime.cluster.messages import receive_files
-from lighttime.cluster.preflight import check_resources, estimate_resources
-from lighttime.cluster.resources import Machine
+from lighttime.cluster.launch.preflight import check_resources, estimate_resources
+from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.cluster.remote.messages import receive_files
 from lighttime.plan.errors import InputError
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.transport.blocking import BlockingConnection

@@ -4,7 +4,7 @@ import threading
 import pytest
 
 from lighttime.cli import main
-from lighttime.cluster.interrupts import defer_interrupts, request_stop_on_signal
+from lighttime.cluster.launch.interrupts import defer_interrupts, request_stop_on_signal
 
 
 def test_deferred_interrupts_reach_the_handler_after_the_block():

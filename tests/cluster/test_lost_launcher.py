@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 import lighttime
 from lighttime.client import Client
-from lighttime.cluster.layout import Layout, Origin
+from lighttime.cluster.launch.monitor import Monitor
+from lighttime.cluster.launch.run_recovery import select_run
 from lighttime.cluster.manifest import read_manifest, update_manifest
-from lighttime.cluster.messages import StoredRun
-from lighttime.cluster.monitor import Monitor
-from lighttime.cluster.run_recovery import select_run
+from lighttime.cluster.placement.layout import Layout, Origin
+from lighttime.cluster.remote.messages import StoredRun
 from lighttime.plan.errors import InputError
 from tests.support.cluster import TIMEOUT_S, read_summary, start_cluster, wait_for_status
 from tests.support.commands import capture_command

@@ -8,9 +8,9 @@ import signal
 import pytest
 
 import lighttime
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.process_lock import is_process_alive
-from lighttime.cluster.status import get_run_status
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_duration
 from tests.support.cluster import (

@@ -3,9 +3,9 @@ from collections import Counter
 
 import pytest
 
-from lighttime.cluster.layout import HostEntry, Layout, relocate_nodes
-from lighttime.cluster.mirror_placement import place_mirrored_nodes
-from lighttime.cluster.placement import compute_link_coupling, place_nodes
+from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
+from lighttime.cluster.placement.mirrors import place_mirrored_nodes
+from lighttime.cluster.placement.nodes import compute_link_coupling, place_nodes
 from lighttime.plan.constants import SECOND
 from tests.support.scenarios import both_ways, make_scenario
 

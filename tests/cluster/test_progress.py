@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lighttime.cluster.progress import describe_remaining_time
+from lighttime.cluster.launch.progress import describe_remaining_time
 
 
 @pytest.mark.parametrize(

@@ -17,13 +17,13 @@ from pathlib import Path
 import pytest
 
 from lighttime.client import Client, EndpointBusyError
-from lighttime.cluster.daemon import HostDaemon
-from lighttime.cluster.process_lock import is_file_locked, is_process_alive
-from lighttime.cluster.trials import open_trial_hosts
+from lighttime.cluster.local.process_lock import is_file_locked, is_process_alive
+from lighttime.cluster.remote.daemon import HostDaemon
+from lighttime.cluster.remote.trials import open_trial_hosts
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.errors import InputError
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.cluster_key import read_key
 from tests.support.cluster import (
@@ -175,7 +175,7 @@ def test_endpoint_is_released_when_its_receiver_is_unreachable(testbed, scenario
 
 
 def test_idle_daemon_exits_when_its_launcher_is_unreachable(testbed, monkeypatch):
-    monkeypatch.setattr("lighttime.cluster.daemon._LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S", 1)
+    monkeypatch.setattr("lighttime.cluster.remote.daemon._LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S", 1)
     monkeypatch.setattr("lighttime.transport.sockets._KEEPALIVE_SECONDS", 1)
     key = read_key(testbed.key_file)
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -231,9 +231,9 @@ def test_a_daemon_started_through_ssh_runs_a_trial_and_exits(
         f'ssh = "{getpass.getuser()}@127.0.0.1"\nssh_options = {ssh_options}\n'
         f'command = "{Path(sys.executable).with_name("lighttime")}"\ndirectory = "{directory}"\n'
     )
-    replay = build_replay(load_scenario(scenario_directory), payload_mode="virtual")
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
     with open_trial_hosts(hosts_path) as (host,):
-        assert host.run_trial(replay) == run_in_process(replay)
+        assert host.run_trial(run_config) == run_in_process(run_config)
         assert is_file_locked(directory / "daemon.lock")
     wait_until(lambda: not is_file_locked(directory / "daemon.lock"), "the idle daemon has exited")
     assert not list((directory / "trials").iterdir())

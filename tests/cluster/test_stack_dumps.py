@@ -5,13 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from lighttime.cluster import stack_dumps
-from lighttime.cluster.stack_dumps import DUMP_SIGNAL, FORCED_DUMP_SIGNAL
+from lighttime.cluster.local import stack_dumps
+from lighttime.cluster.local.stack_dumps import DUMP_SIGNAL, FORCED_DUMP_SIGNAL
 from tests.support.cluster import TIMEOUT_S
 
 SCRIPT = """
 import signal, sys
-from lighttime.cluster.stack_dumps import DUMP_SIGNAL, enable_stack_dumps
+from lighttime.cluster.local.stack_dumps import DUMP_SIGNAL, enable_stack_dumps
 
 enable_stack_dumps()
 if sys.argv[1] == "unresponsive":

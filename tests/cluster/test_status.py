@@ -6,13 +6,13 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from lighttime.cluster.deployment import Deployment
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.host_state import HostState, NodeStatus, StatusTable
-from lighttime.cluster.layout import Assignment, HostEntry, Layout
-from lighttime.cluster.local_host import LocalHost
+from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.status import build_run_status
+from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest
-from lighttime.cluster.status import build_run_status
+from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.emulator import context
 from lighttime.plan.constants import HOUR, SECOND
 

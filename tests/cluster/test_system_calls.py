@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from lighttime.analysis.summary import read_summary, write_summary
-from lighttime.cluster.daemon_requests import _Session
+from lighttime.cluster.launch.provisioning import claim_run_directory
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.provisioning import claim_run_directory
-from lighttime.cluster.run_registry import RunRegistry
+from lighttime.cluster.remote.daemon_requests import _Session
+from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.store.disk import DiskStore
 from lighttime.transport.cluster_key import ensure_user_key
 

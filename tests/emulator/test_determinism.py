@@ -5,7 +5,7 @@ import pytest
 
 from lighttime.ledger import schema
 from tests.support.records import RecordedRun
-from tests.support.small_networks import make_random_replay
+from tests.support.small_networks import make_random_run_config
 
 
 def assert_same_results(first, second):
@@ -17,16 +17,16 @@ def assert_same_results(first, second):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_batches_behave_as_single_segments(seed):
-    replay = make_random_replay(Random(seed))
-    batched = RecordedRun(replay)
-    single = RecordedRun(replay, splits_batches=True)
+    run_config = make_random_run_config(Random(seed))
+    batched = RecordedRun(run_config)
+    single = RecordedRun(run_config, splits_batches=True)
     assert_same_results(batched, single)
     assert len(single.select_records(schema.RECEIVE)) > len(batched.select_records(schema.RECEIVE))
 
 
 @pytest.mark.parametrize("seed", range(12, 24))
 def test_payload_mode_changes_no_result(seed):
-    real = RecordedRun(make_random_replay(Random(seed)))
-    virtual = RecordedRun(make_random_replay(Random(seed), payload_mode="virtual"))
+    real = RecordedRun(make_random_run_config(Random(seed)))
+    virtual = RecordedRun(make_random_run_config(Random(seed), payload_mode="virtual"))
     assert_same_results(real, virtual)
     assert real.select_records(schema.FORWARD)

@@ -11,23 +11,23 @@ from lighttime.emulator.synchronizer import Synchronizer
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.event_loop import EventLoop
-from tests.support.scenarios import both_ways, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 LATENCY = 2 * SECOND
 
 
 @pytest.fixture
-def replay():
+def run_config():
     contacts = both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
-    return make_replay(contacts, [make_flow("a", "c")])
+    return make_run_config(contacts, [make_flow("a", "c")])
 
 
 @pytest.fixture
-def join_group(replay, tmp_path_factory):
+def join_group(run_config, tmp_path_factory):
     directory = tmp_path_factory.mktemp("group")
 
     def create_clock(node):
-        clock = GroupClock(replay, [0, 1, 2], node, directory, loop)
+        clock = GroupClock(run_config, [0, 1, 2], node, directory, loop)
         sockets.enter_context(clock._socket)
         return clock
 
@@ -48,10 +48,12 @@ def clocks(join_group):
     return clocks
 
 
-def test_restarted_member_causes_no_frame_in_the_past_of_a_running_one(replay, join_group, clocks):
+def test_restarted_member_causes_no_frame_in_the_past_of_a_running_one(
+    run_config, join_group, clocks
+):
     assert clocks[2].safe_time > 100 * SECOND
-    node = EmulatedNode(replay, 0, MemoryStore())
-    sync = Synchronizer(replay, node, join_group(0), Mock())
+    node = EmulatedNode(run_config, 0, MemoryStore())
+    sync = Synchronizer(run_config, node, join_group(0), Mock())
     sync._receive_greeting(sync._links[1], 0)
     sync.publish(0, 0)
     publish_times(clocks[2], 100, 200)  # c has used its safe time from before the restart

@@ -9,17 +9,17 @@ from lighttime.protocol.custody.signaling import EARLY_COMMIT_LEAD
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.store.memory import MemoryStore
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 
 class Sender:
     """A synchronizer with one neighbor, and the mesh that records its messages."""
 
     def __init__(self, delay, flows=()):
-        replay = make_replay(both_ways("a", "b", 0, 100_000, 1e6, delay), flows)
+        run_config = make_run_config(both_ways("a", "b", 0, 100_000, 1e6, delay), flows)
         self.latency = (delay + 1) * SECOND
-        self.node = EmulatedNode(replay, 0, MemoryStore())
-        self.sync = Synchronizer(replay, self.node, None, self.write_commit)
+        self.node = EmulatedNode(run_config, 0, MemoryStore())
+        self.sync = Synchronizer(run_config, self.node, None, self.write_commit)
         self.sync.mesh = self
         self.messages = []
         self.sync.on_connect(1)
@@ -103,7 +103,7 @@ def test_only_a_custody_signal_waits_for_the_commit_of_an_acceptance():
 
 def test_acceptances_on_a_low_delay_link_are_committed_before_the_signal_is_due():
     flows = [make_flow("a", "b", start=1)]
-    run = RecordedRun(make_replay(both_ways("a", "b", 0, 10_000), flows))
+    run = RecordedRun(make_run_config(both_ways("a", "b", 0, 10_000), flows))
     (signal,) = run.select_records(schema.SIGNAL, node="b")
     assert run.select_records(schema.COMMIT, node="b", time=signal.time - EARLY_COMMIT_LEAD)
     assert not run.select_records(schema.COMMIT, node="b", time=signal.time)

@@ -13,7 +13,7 @@ from lighttime.store.disk import DiskStore
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.mesh import Mesh, MeshConfig
 from tests.support.cluster import wait_until
-from tests.support.scenarios import both_ways, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 PAYLOAD_SIZE = 100_000
 
@@ -28,13 +28,15 @@ def loop():
 def pair(loop):
     """Two connected synchronizers. The first has emitted a block: one segment, then the rest."""
     flow = make_flow("a", "b", size=PAYLOAD_SIZE, start=10)
-    replay = make_replay(both_ways("a", "b", 0, 1000), [flow])
+    run_config = make_run_config(both_ways("a", "b", 0, 1000), [flow])
     with ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         pair = []
         for index in range(2):
             store = resources.enter_context(closing(DiskStore(directory / str(index))))
-            sync = Synchronizer(replay, EmulatedNode(replay, index, store), None, lambda: None)
+            sync = Synchronizer(
+                run_config, EmulatedNode(run_config, index, store), None, lambda: None
+            )
             mesh = Mesh(loop, sync, MeshConfig(index, [1 - index], directory))
             sync.mesh = resources.enter_context(closing(mesh))
             sync.zero_copy_peers = sync.node.payloads.zero_copy_peers = mesh.get_local_peers()
@@ -52,7 +54,7 @@ def pair(loop):
 def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
     node = pair[0].node
     (_, frame, first_segment), (_, _, parts) = node.outbox
-    (run,) = node.agent.neighbors[1].list_outbound_runs()
+    (run,) = node.agent.neighbors[1].list_outbound_ranges()
     header = run.holding.header
     data = b"".join(os.pread(part.fd, part.size, part.position) for part in parts)
     assert bytes(first_segment) + data == node.payloads.read_bundle(header, run.first, ())

@@ -13,7 +13,7 @@ from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT
 from lighttime.protocol.custody.record_index import RecordIndex
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_run_config
 from verification.leaks import find_accounting_errors
 from verification.simulated_clients import store_submission
 
@@ -57,11 +57,11 @@ def replay_backlog(headers, downstream, crashes=(("relay", 900, 10),), **options
                 sink.agent.delivery.hand_over(1)
         assert had_backlog
 
-    replay = make_replay(
+    run_config = make_run_config(
         UPSTREAM + downstream, nodes=["source", "relay", "sink"], crashes=crashes, **options
     )
-    run = RecordedRun(replay, drive_simulation=drive_clients)
-    summary = audit_ledgers(replay, run.ledgers)
+    run = RecordedRun(run_config, drive_simulation=drive_clients)
+    summary = audit_ledgers(run_config, run.ledgers)
     assert summary.has_passed, summary
     return run
 
@@ -165,14 +165,14 @@ def receive_at_crashing_sink(headers):
             simulation.schedule_node(2, sink.get_next_time())
             assert list(find_accounting_errors(sink)) == []
 
-    replay = make_replay(
+    run_config = make_run_config(
         UPSTREAM + both_ways("relay", "sink", 0, 20_000),
         nodes=["source", "relay", "sink"],
         crashes=[("sink", time, 10) for time in (900, 1500, 2500)],
         settings=["max_bundle_size=2500"],
     )
-    run = RecordedRun(replay, drive_simulation=drive_clients)
-    summary = audit_ledgers(replay, run.ledgers)
+    run = RecordedRun(run_config, drive_simulation=drive_clients)
+    summary = audit_ledgers(run_config, run.ledgers)
     assert summary.has_passed, summary
     return run, observations, bool(backlog_times)
 

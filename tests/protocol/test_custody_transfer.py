@@ -3,14 +3,14 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 LATE_DOWNLINK = [*both_ways("a", "b", 0, 30_000), *both_ways("b", "c", 5000, 30_000)]
 
 
 def test_source_fragments_and_destination_reassembles():
     flows = [make_flow("a", "c", count=3, size=250_000)]
-    run = RecordedRun(make_replay(LATE_DOWNLINK, flows, settings=["max_bundle_size=100 kB"]))
+    run = RecordedRun(make_run_config(LATE_DOWNLINK, flows, settings=["max_bundle_size=100 kB"]))
     fragments = {(r.offset, r.length) for r in run.select_records(schema.STORE, node="b")}
     assert fragments == {(0, 100_000), (100_000, 100_000), (200_000, 50_000)}
     assert run.sum_field(schema.DELIVER) == 3
@@ -19,7 +19,7 @@ def test_source_fragments_and_destination_reassembles():
 
 def test_expiry_reports_aggregate_and_reach_report_to():
     flows = [make_flow("a", "c", count=200, lifetime=6000)]
-    run = RecordedRun(make_replay(LATE_DOWNLINK, flows, faults=[make_fault("b", "c")]))
+    run = RecordedRun(make_run_config(LATE_DOWNLINK, flows, faults=[make_fault("b", "c")]))
     assert run.sum_field(schema.REPORT, node="a") == 200
     assert len(run.select_records(schema.REPORT)) < 20
     assert not run.select_records(schema.HELD)
@@ -30,7 +30,7 @@ def test_full_relay_pushes_back_and_still_passes_commands():
         make_flow("a", "c", count=300, size=20_000, priority=BULK),
         make_flow("a", "b", start=4000, priority=EXPEDITED),
     ]
-    run = RecordedRun(make_replay(LATE_DOWNLINK, flows, storage={"b": 2_000_000}))
+    run = RecordedRun(make_run_config(LATE_DOWNLINK, flows, storage={"b": 2_000_000}))
     assert run.sum_field(schema.DELIVER) == 301
     assert run.sum_field(schema.END, "peak_storage", node="b") <= 2_000_000
     assert run.select_records(schema.DELIVER, node="b")[0].time < 4005 * SECOND
@@ -40,7 +40,7 @@ def test_full_relay_pushes_back_and_still_passes_commands():
 @pytest.mark.parametrize("retry", [False, True])
 def test_full_source_refuses_unless_the_flow_retries(retry):
     flows = [make_flow("b", "c", count=100, size=20_000, retry=retry)]
-    run = RecordedRun(make_replay(LATE_DOWNLINK, flows, storage={"b": 1_000_000}))
+    run = RecordedRun(make_run_config(LATE_DOWNLINK, flows, storage={"b": 1_000_000}))
     refused_count = run.sum_field(schema.REFUSE)
     assert refused_count == 0 if retry else 50 < refused_count < 60
     assert run.sum_field(schema.DELIVER) == run.sum_field(schema.ACCEPT) == 100 - refused_count
@@ -51,7 +51,7 @@ def test_opposing_flows_cross_full_relays():
         c for pair in ("ab", "bc", "cd") for c in both_ways(*pair, 2000 * (pair == "bc"), 60_000)
     ]
     flows = [make_flow(*pair, count=100, size=10_000) for pair in ("ad", "da")]
-    run = RecordedRun(make_replay(contacts, flows, storage={"b": 100_000, "c": 100_000}))
+    run = RecordedRun(make_run_config(contacts, flows, storage={"b": 100_000, "c": 100_000}))
     assert run.sum_field(schema.DELIVER) == 200
 
 
@@ -59,7 +59,7 @@ def test_opposing_flows_cross_full_relays():
 @pytest.mark.parametrize("crash_time", [35, 125, 5002])
 def test_crash_loses_and_repeats_nothing(node, crash_time):
     flows = [make_flow("a", "c", count=150, size=20_000, retry=True)]
-    run = RecordedRun(make_replay(LATE_DOWNLINK, flows, crashes=[(node, crash_time, 20)]))
+    run = RecordedRun(make_run_config(LATE_DOWNLINK, flows, crashes=[(node, crash_time, 20)]))
     assert run.sum_field(schema.DELIVER) == 150
     assert len(run.select_records(schema.RESTART, node=node)) == 1
     assert not run.select_records(schema.HELD) + run.select_records(schema.CORRUPT)
@@ -73,7 +73,7 @@ def test_announced_outage_reroutes_before_the_contact_ends():
     ]
     faults = [make_fault("a", "c", announced=True)]
     run = RecordedRun(
-        make_replay(
+        make_run_config(
             contacts, [make_flow("a", "c")], faults=faults, settings=["routing.algorithm=balanced"]
         )
     )
@@ -86,7 +86,7 @@ def test_expiry_reports_cross_a_full_relay():
         make_flow("a", "c", count=300, size=20_000, priority=BULK),
         make_flow("a", "c", start=3000, lifetime=100, report_to="d"),
     ]
-    run = RecordedRun(make_replay(contacts, flows, storage={"b": 2_000_000}))
+    run = RecordedRun(make_run_config(contacts, flows, storage={"b": 2_000_000}))
     (report,) = run.select_records(schema.REPORT, node="d")
     stored = [r for r in run.select_records(schema.STORE, node="b") if r.time < report.time]
     # 95 bundles fill the relay's shared limit.

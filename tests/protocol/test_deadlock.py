@@ -11,18 +11,20 @@ from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED, S
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.custody.budget import LargestCharges, StorageBudget
 from lighttime.protocol.custody.signal_codec import Stall, decode_status, encode_status
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.congested_scenarios import generate_congested_case
 from verification.fault_simulation import check_seed
 
 
 def run_scenario(contacts, flows, **options):
     """Return the audited run's summary and the number of bundles queued for an exchange."""
-    replay = make_replay(contacts, flows, **options)
-    run = RecordedRun(replay)
-    summary = audit_ledgers(replay, [store.get_ledger_rows() for store in run.simulation.stores])
+    run_config = make_run_config(contacts, flows, **options)
+    run = RecordedRun(run_config)
+    summary = audit_ledgers(
+        run_config, [store.get_ledger_rows() for store in run.simulation.stores]
+    )
     assert not summary.violations
     records = run.select_records(schema.QUEUE)
     return summary, sum(
@@ -139,12 +141,12 @@ def test_congested_network_with_clients_drains(seed):
 
 def test_unrouted_run_is_listed_once_for_two_full_neighbors():
     contacts = [*both_ways("a", "b", 0, 100), *both_ways("a", "c", 0, 100), ("d", "a", 0, 100)]
-    simulation = Simulation(make_replay(contacts, [make_flow("a", "d", count=1)]))
+    simulation = Simulation(make_run_config(contacts, [make_flow("a", "d", count=1)]))
     simulation.run_until(50 * SECOND)
     agent = simulation.nodes[0].agent
     for neighbor in agent.neighbors.values():
         neighbor.state.full_destinations.add(3)
-    assert len(agent.deadlock_detector.list_blocked_runs()) == 1
+    assert len(agent.deadlock_detector.list_blocked_ranges()) == 1
 
 
 def list_local_evictions(simulation):
@@ -154,7 +156,7 @@ def list_local_evictions(simulation):
         for node in simulation.nodes
         for neighbor in node.agent.neighbors.values()
         for transfer in neighbor.transfers.transfers
-        if any(run.holding.destination == node.index for run in transfer.runs.list_runs())
+        if any(run.holding.destination == node.index for run in transfer.ranges.list_ranges())
     ]
 
 
@@ -168,12 +170,14 @@ def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
                 abandoned_count += 1
             for node in simulation.nodes:
                 for assembly in node.agent.delivery._assemblies.values():
-                    assert sum(run.holding.length for run in assembly.list_runs()) == assembly.size
+                    assert (
+                        sum(run.holding.length for run in assembly.list_ranges()) == assembly.size
+                    )
         assert abandoned_count
 
-    replay = build_replay(generate_congested_case(645).scenario)
-    run = RecordedRun(replay, drive_simulation=abandon_evictions)
-    summary = audit_ledgers(replay, run.ledgers)
+    run_config = build_run_config(generate_congested_case(645).scenario)
+    run = RecordedRun(run_config, drive_simulation=abandon_evictions)
+    summary = audit_ledgers(run_config, run.ledgers)
     assert not summary.violations
     assert summary.bundles.delivered == summary.bundles.accepted
 
@@ -189,7 +193,7 @@ def test_submissions_leave_more_slots_beside_a_full_stalled_neighbor():
     ("size", "capacity"), [(1400, 3000), (70_000, 100_000), (10**9, 1002 * 10**6)]
 )
 def test_fragments_leave_space_for_one_more_bundle(size, capacity):
-    plan = make_replay(both_ways("a", "b", 0, 100), storage={"b": capacity}).plan
+    plan = make_run_config(both_ways("a", "b", 0, 100), storage={"b": capacity}).plan
     fragment_size = choose_fragment_size(plan, 10**9, 0, 1, size)
     assert compute_charge(size, fragment_size) + fragment_size + BUNDLE_STORAGE_OVERHEAD <= capacity
     assert choose_fragment_size(plan, 10**9, 0, 1, size // 8) == 10**9

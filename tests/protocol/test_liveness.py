@@ -5,12 +5,12 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from verification.leaks import find_residual_state
 
 
 def run_scenario(contacts, flows, **options):
-    return RecordedRun(make_replay(contacts, flows, **options))
+    return RecordedRun(make_run_config(contacts, flows, **options))
 
 
 def list_residual_state(run):

@@ -3,12 +3,12 @@ import pytest
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
 def run_hop(contacts, *, settings=(), faults=(), **flow):
     flows = [make_flow("a", "b", **flow)]
-    return RecordedRun(make_replay(contacts, flows, settings=settings, faults=faults))
+    return RecordedRun(make_run_config(contacts, flows, settings=settings, faults=faults))
 
 
 def sum_data(run, use):
@@ -90,7 +90,7 @@ def test_expedited_bundle_preempts_at_a_segment_boundary():
         make_flow("a", "b", size=900_000, priority=BULK),
         make_flow("a", "b", start=20, priority=EXPEDITED),
     ]
-    run = RecordedRun(make_replay(both_ways("a", "b", 0, 900, 1e5), flows))
+    run = RecordedRun(make_run_config(both_ways("a", "b", 0, 900, 1e5), flows))
     (expedited,) = run.select_records(schema.TRANSMIT, priority=EXPEDITED)
     assert 20 * SECOND <= expedited.start < 20.12 * SECOND
     assert run.sum_field(schema.DELIVER) == 2
@@ -120,7 +120,7 @@ def test_a_probe_of_a_session_cancelled_during_an_outage_is_answered():
     """Both ends close their imports in the outage, so no other probe gets an answer."""
     outage_end, round_trip = 13_000, 1800
     run = RecordedRun(
-        make_replay(
+        make_run_config(
             both_ways("a", "b", 0, 60_000, 1e6, round_trip / 2),
             [
                 make_flow("a", "b", interval=120, count=10),
@@ -142,7 +142,7 @@ def test_a_probe_of_a_session_cancelled_during_an_outage_is_answered():
 def test_a_probe_of_a_delivered_block_is_answered_after_its_import_has_closed():
     outage_end, round_trip = 13_000, 1800
     run = RecordedRun(
-        make_replay(
+        make_run_config(
             both_ways("a", "b", 0, 60_000, 1e6, round_trip / 2),
             [make_flow("a", "b")],
             faults=[make_fault("a", "b", 200, outage_end), make_fault("b", "a", 0, outage_end)],

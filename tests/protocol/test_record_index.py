@@ -21,7 +21,7 @@ from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.records import Clock, Delivered, Drop, Hold, Placement, Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.link_policy import LinkPolicy
-from tests.support.scenarios import both_ways, make_replay
+from tests.support.scenarios import both_ways, make_run_config
 
 WIDTH_BOUNDARIES = [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, NEVER]
 INTEGER_FIELDS = list(Header.__struct_fields__[: Header.__struct_fields__.index("subject")])
@@ -147,7 +147,7 @@ def test_extent_of_an_unexpanded_bundle_is_claimed_once_and_outlasts_other_refer
     rows = np.arange(1)
     claims = []
     index = PayloadIndex(SimpleNamespace(claim_extent=lambda *extent: claims.append(extent)))
-    backlog = BacklogTable(DurableState([]), make_replay(both_ways("a", "b", 0, 1)).plan, 0, 0)
+    backlog = BacklogTable(DurableState([]), make_run_config(both_ways("a", "b", 0, 1)).plan, 0, 0)
     backlog.index, backlog.rows, backlog.other_holds = state.index, rows, state.list_holds()
     index.recover_placements(state.placements, backlog)
     if is_spooled:

@@ -11,8 +11,8 @@ from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
 from lighttime.scenario.generators.stress import generate_stress
-from lighttime.scenario.replay_files import load_replay, save_replay
-from tests.support.scenarios import make_replay, make_scenario
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
+from tests.support.scenarios import make_run_config, make_scenario
 
 NODE_NAMES = "abcdef"
 
@@ -115,9 +115,9 @@ def test_bundle_spans_only_adjacent_contacts(second_start, has_route):
 
 @pytest.mark.skipif(not hasattr(search_route, "signatures"), reason="Numba is disabled")
 def test_memory_mapped_tables_need_no_second_compilation(tmp_path):
-    replay = make_replay([("a", "b", 0, 10)])
-    save_replay(replay, tmp_path / "input")
-    for tables in (replay.routing_tables, load_replay(tmp_path / "input").routing_tables):
+    run_config = make_run_config([("a", "b", 0, 10)])
+    save_run_config(run_config, tmp_path / "input")
+    for tables in (run_config.routing_tables, load_run_config(tmp_path / "input").routing_tables):
         assert RouteSearch(tables, SECOND).find_route(0, 1, 0) == (2 * SECOND, [0])
     assert len(search_route.signatures) == 1
 

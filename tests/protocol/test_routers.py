@@ -11,7 +11,7 @@ from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import Demand, NeighborState
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import VolumeModel
-from tests.support.scenarios import both_ways, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 SOURCE, FAST, SLOW, SINK = range(4)
 # The path through "fast" carries 100 kB, and the path through "slow" 1 MB.
@@ -28,15 +28,15 @@ class RouterHarness:
     """A router whose neighbors' backlog follows its decisions, as in the agent."""
 
     def __init__(self, algorithm, contacts=TWO_PATHS, **options):
-        replay = make_replay(
+        run_config = make_run_config(
             contacts,
             nodes=("source", "fast", "slow", "sink"),
             settings=[f"routing.algorithm={algorithm}"],
             **options,
         )
-        plan, tables = replay.plan, replay.routing_tables
+        plan, tables = run_config.plan, run_config.routing_tables
         self.neighbors = {peer: NeighborState() for peer in plan.get_neighbors(SOURCE)}
-        self.router = create_router(plan, replay.settings, tables, SOURCE, self.neighbors)
+        self.router = create_router(plan, run_config.settings, tables, SOURCE, self.neighbors)
 
     def route_bundles(self, count=1, now=0, **fields):
         demand = Demand(0, SINK, BULK, 10_000, 10_000, count, NEVER - 1, 0, ALL_LINK_TYPES, -1, 0)
@@ -198,8 +198,8 @@ def test_backlog_for_one_link_type_does_not_block_a_parallel_link(algorithm):
 
 
 def test_volume_model_drops_only_windows_that_have_ended():
-    replay = make_replay([("a", "b", 10 * index, 10 * index + 5) for index in range(300)])
-    model = VolumeModel(RouteSearch(replay.routing_tables, SECOND))
+    run_config = make_run_config([("a", "b", 10 * index, 10 * index + 5) for index in range(300)])
+    model = VolumeModel(RouteSearch(run_config.routing_tables, SECOND))
     first, last = model.get_window(0, 0), model.get_window(299, 0)
     for index in range(299):
         model.get_window(index, 10 * index * SECOND)
@@ -223,7 +223,7 @@ def test_cached_route_is_not_reused_through_a_relay_that_cannot_store_the_charge
 
 @pytest.mark.parametrize("priority", [BULK, EXPEDITED])
 def test_bundles_held_for_a_full_neighbor_are_rerouted_before_a_long_contact_ends(priority):
-    replay = make_replay(
+    run_config = make_run_config(
         [
             *both_ways("source", "fast", 0, 40_000),
             *both_ways("source", "slow", 0, 40_000),
@@ -234,7 +234,7 @@ def test_bundles_held_for_a_full_neighbor_are_rerouted_before_a_long_contact_end
         crashes=[("fast", 8000, 32_000)],
         storage={"fast": 300_000},
     )
-    tables = {name: replay.routing_tables[name] for name in ("windows", "links", "nodes")}
-    replay = replace(replay, routing_tables=tables)
-    bundles = audit_ledgers(replay, run_in_process(replay)).bundles
+    tables = {name: run_config.routing_tables[name] for name in ("windows", "links", "nodes")}
+    run_config = replace(run_config, routing_tables=tables)
+    bundles = audit_ledgers(run_config, run_in_process(run_config)).bundles
     assert 0 < bundles.offered - bundles.delivered <= 300_000 // 10_000

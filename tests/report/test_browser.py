@@ -13,7 +13,7 @@ from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.report.page import write_page
 from lighttime.analysis.report.run_page import build_run_page
 from tests.support.cluster import TIMEOUT_S
-from tests.support.finished_runs import create_run, make_lost_contact_replay
+from tests.support.finished_runs import create_run, make_lost_contact_run_config
 
 MARKUP_NODES = ("<!--<script>", "<b>%{x}&amp;</b>", "<a href='#x'>a</a>")
 MARKUP_NAME = '</script></title><img src=x onerror="window.injected=1">\'$(id) {{7*7}}'
@@ -73,8 +73,8 @@ def test_report_draws_its_charts_and_zooms_them_together(browser, failing_run, t
 
 @pytest.mark.parametrize("is_comparison", [False, True])
 def test_names_stay_text(browser, failing_run, tmp_path, is_comparison):
-    replay = replace(make_lost_contact_replay(MARKUP_NODES, MARKUP_NAME), name=MARKUP_NAME)
-    run = create_run(tmp_path / MARKUP_DIRECTORY, replay)
+    run_config = replace(make_lost_contact_run_config(MARKUP_NODES, MARKUP_NAME), name=MARKUP_NAME)
+    run = create_run(tmp_path / MARKUP_DIRECTORY, run_config)
     if is_comparison:
         page = build_comparison_page(Comparison([run, failing_run]))
     else:

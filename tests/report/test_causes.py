@@ -7,10 +7,10 @@ from lighttime.analysis.explain.causes import list_findings
 from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.scenario.generators import failures
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
-from tests.support.small_networks import make_random_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.small_networks import make_random_run_config
 
 LINK = both_ways("a", "b", 0, 3000)
 LATE_LINK = both_ways("a", "b", 1000, 3000)
@@ -33,8 +33,8 @@ def assert_leading_cause(run, title, text):
 )
 def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, text):
     scenario = getattr(failures, f"generate_{name.replace('-', '_')}")(scale=scale)
-    replay = build_replay(scenario, failures.NAIVE_SETTINGS[name], payload_mode="virtual")
-    assert_leading_cause(create_run(tmp_path, replay), title, text)
+    run_config = build_run_config(scenario, failures.NAIVE_SETTINGS[name], payload_mode="virtual")
+    assert_leading_cause(create_run(tmp_path, run_config), title, text)
 
 
 @pytest.mark.parametrize(
@@ -121,8 +121,8 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
     ],
 )
 def test_failure_has_its_own_cause(tmp_path, title, text, contacts, flow, options):
-    replay = make_replay(contacts, [make_flow("a", "b", **flow)], **options)
-    assert_leading_cause(create_run(tmp_path, replay), title, text)
+    run_config = make_run_config(contacts, [make_flow("a", "b", **flow)], **options)
+    assert_leading_cause(create_run(tmp_path, run_config), title, text)
 
 
 def test_hop_that_only_leads_back_is_not_an_alternative(failing_run):
@@ -141,8 +141,8 @@ def test_routing_loop_is_not_blamed_on_capacity(tmp_path, monkeypatch):
 
     monkeypatch.setattr(Forwarder, "decide_route", route_to_previous_hop)
     contacts = [*LINK, *both_ways("b", "c", 0, 3000)]
-    replay = make_replay(contacts, [make_flow("a", "c", lifetime=60, priority=EXPEDITED)])
-    (finding,) = list_findings(create_run(tmp_path, replay), 3)
+    run_config = make_run_config(contacts, [make_flow("a", "c", lifetime=60, priority=EXPEDITED)])
+    (finding,) = list_findings(create_run(tmp_path, run_config), 3)
     assert finding.advice.title.startswith("Routing loop")
     assert "hops among a, b" in finding.advice.evidence[0]
 
@@ -153,7 +153,7 @@ def test_full_delivery_has_no_findings(passing_run):
 
 @pytest.mark.parametrize("seed", [*range(5), 62])
 def test_causes_account_for_every_undelivered_byte(tmp_path, seed):
-    run = create_run(tmp_path, make_random_replay(Random(seed), payload_mode="virtual"))
+    run = create_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     sizes = run.summary.bytes
     attributed = sum(finding.sizes.total() for finding in list_findings(run, 1))
     assert attributed == sizes.offered - sizes.delivered
@@ -165,7 +165,7 @@ def test_late_repair_is_attributed_to_segment_loss(tmp_path, first_contact_end):
     second, _ = both_ways("a", "b", 550, 3000, 1e6, 300, 0.2)
     _, reverse = both_ways("a", "b", 0, 3000, 1e6, 300)
     flow = make_flow("a", "b", count=3, size=100_000, lifetime=890)
-    run = create_run(tmp_path, make_replay([first, second, reverse], [flow]))
+    run = create_run(tmp_path, make_run_config([first, second, reverse], [flow]))
     assert_leading_cause(run, "Segment loss on a->b", "which took 10 min")
 
 
@@ -176,7 +176,9 @@ def test_stale_upstream_copy_is_not_the_cause(tmp_path, size):
     contacts = [uplink, *both_ways("relay", "b", 200, 300), *both_ways("relay", "b", 2000, 3000)]
     flow = make_flow("a", "b", size=size, lifetime=1000)
     faults = [make_fault("relay", "b", 200, 300)]
-    run = create_run(tmp_path, make_replay(contacts, [flow], faults=faults, payload_mode="virtual"))
+    run = create_run(
+        tmp_path, make_run_config(contacts, [flow], faults=faults, payload_mode="virtual")
+    )
     assert_leading_cause(run, "Lost contact on relay->b", "did not take place")
     conclusion = explain_bundle(run, "flow0:0").conclusion
     assert conclusion.startswith("Expired at a")
@@ -188,7 +190,9 @@ def test_fragments_that_arrived_are_not_the_cause(tmp_path):
     contacts = [*both_ways("a", "b", 0, 100), *both_ways("a", "b", 2000, 3000)]
     flow = make_flow("a", "b", size=10_000_000, lifetime=1000, report_to="b")
     faults = [make_fault("a", "b", 50, 100)]
-    run = create_run(tmp_path, make_replay(contacts, [flow], faults=faults, payload_mode="virtual"))
+    run = create_run(
+        tmp_path, make_run_config(contacts, [flow], faults=faults, payload_mode="virtual")
+    )
     assert run.summary.undelivered[0].node == "b"
     assert_leading_cause(run, "Short contact on a->b", "was down for 50 s")
 
@@ -197,25 +201,29 @@ def test_planned_wait_behind_a_backlog_is_not_a_short_contact(tmp_path):
     contacts = [both_ways("a", "b", start, start + 100, 1e5, 300, 0.1)[0] for start in (50, 500)]
     contacts += both_ways("a", "b", 3000, 4000, 1e5, 300)
     flow = make_flow("a", "b", count=16, size=100_000, lifetime=2000)
-    run = create_run(tmp_path, make_replay(contacts, [flow], payload_mode="virtual"))
+    run = create_run(tmp_path, make_run_config(contacts, [flow], payload_mode="virtual"))
     assert [finding.advice.title for finding in list_findings(run, 3)] == ["Segment loss on a->b"]
 
 
 def test_overflow_far_below_the_budget_names_the_reserve(tmp_path):
     contacts = [*both_ways("a", "relay", 0, 3000), *both_ways("relay", "b", 1000, 3000)]
     flow = make_flow("a", "b", count=6, size=3_000_000)
-    replay = make_replay(contacts, [flow], storage={"relay": 10_000_000}, payload_mode="virtual")
-    run = create_run(tmp_path, replay)
+    run_config = make_run_config(
+        contacts, [flow], storage={"relay": 10_000_000}, payload_mode="virtual"
+    )
+    run = create_run(tmp_path, run_config)
     assert_leading_cause(run, "Relay overflow at relay", "MB of the budget is reserved")
 
 
 def test_lost_contact_to_a_relay_that_was_full_earlier_is_the_cause(tmp_path):
     contacts = [*both_ways("c", "relay", 0, 1000), *both_ways("relay", "b", 500, 5000)]
     contacts += both_ways("a", "relay", 2000, 2100)
-    replay = make_replay(
+    run_config = make_run_config(
         contacts,
         [make_flow("a", "b", lifetime=3000), make_flow("c", "b", count=100, size=10_000)],
         storage={"relay": 500_000},
         faults=[make_fault("a", "relay", 2000, 2100)],
     )
-    assert_leading_cause(create_run(tmp_path, replay), "Lost contact on a->relay", "did not take")
+    assert_leading_cause(
+        create_run(tmp_path, run_config), "Lost contact on a->relay", "did not take"
+    )

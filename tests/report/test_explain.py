@@ -13,10 +13,10 @@ from lighttime.analysis.report.run_page import build_run_page
 from lighttime.client import Client
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command
-from tests.support.finished_runs import create_run, make_lost_contact_replay
+from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.live_run import make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_replay
-from tests.support.small_networks import make_random_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.small_networks import make_random_run_config
 
 
 def assert_events(explanation, *expected):
@@ -52,14 +52,14 @@ def test_expired_bundle_shows_the_outage_and_the_expiry_report(failing_run):
 
 
 def test_fragments_repairs_and_crashes_are_events(tmp_path):
-    replay = make_replay(
+    run_config = make_run_config(
         both_ways("a", "b", 500, 3000, 1e6, 10, 0.2),
         [make_flow("a", "b", size=150_000)],
         crashes=[("a", 100, 30)],
         settings=["max_bundle_size=100kB"],
     )
     assert_events(
-        explain_bundle(create_run(tmp_path, replay), "flow0:0"),
+        explain_bundle(create_run(tmp_path, run_config), "flow0:0"),
         ("a", "crashed; down for 30 s"),
         ("a", "fragment 2/2: recovered"),
         ("a", "kB missing"),
@@ -75,20 +75,22 @@ def test_wait_for_a_quota_is_not_a_missing_route(tmp_path):
         contacts += both_ways("a", "relay", start, start + 500)
         contacts += both_ways("relay", "b", start + 1000, start + 1500)
     flow = make_flow("a", "b", count=30, size=100_000)
-    replay = make_replay(contacts, [flow], storage={"relay": 2_000_000}, payload_mode="virtual")
-    explanation = explain_bundle(create_run(tmp_path, replay), "flow0:29")
+    run_config = make_run_config(
+        contacts, [flow], storage={"relay": 2_000_000}, payload_mode="virtual"
+    )
+    explanation = explain_bundle(create_run(tmp_path, run_config), "flow0:29")
     assert_events(explanation, ("a", "held: it has a route"), ("b", "delivered"))
     assert "no route" not in explanation.format_text()
 
 
 def test_bundle_without_a_timely_route_says_so(tmp_path):
-    replay = make_replay(both_ways("a", "b", 500, 900), [make_flow("a", "b", lifetime=100)])
-    assert_events(explain_bundle(create_run(tmp_path, replay), "flow0:0"), ("a", "no route"))
+    run_config = make_run_config(both_ways("a", "b", 500, 900), [make_flow("a", "b", lifetime=100)])
+    assert_events(explain_bundle(create_run(tmp_path, run_config), "flow0:0"), ("a", "no route"))
 
 
 @pytest.mark.parametrize("seed", range(6, 10))
 def test_listing_and_explanations_agree_with_the_summary(tmp_path, seed):
-    run = create_run(tmp_path, make_random_replay(Random(seed), payload_mode="virtual"))
+    run = create_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     counts = Counter(delivered=run.summary.bundles.delivered)
     for bundle_id, count, _, _, outcome, *_ in tabulate_undelivered(run, list(Outcome), 0).rows:
         assert explain_bundle(run, bundle_id).outcome == outcome
@@ -139,7 +141,7 @@ def test_bad_arguments_are_input_errors(failing_run, capsys, arguments, message)
 
 def test_terminal_output_escapes_control_characters(tmp_path, capsys):
     flow = "[bold]a:1\x1b[2J"
-    create_run(tmp_path, make_lost_contact_replay(flow=flow))
+    create_run(tmp_path, make_lost_contact_run_config(flow=flow))
     for arguments in ([], [f"{flow}:7"]):
         _, output = capture_command(capsys, "explain", tmp_path, *arguments)
         assert "[bold]a:1\\x1b[2J" in output
@@ -148,7 +150,9 @@ def test_terminal_output_escapes_control_characters(tmp_path, capsys):
 
 def test_large_submission_lists_one_fragment_by_default(tmp_path, capsys):
     flow = make_flow("a", "b", size=20_000_000)
-    create_run(tmp_path, make_replay(both_ways("a", "b", 0, 900), [flow], payload_mode="virtual"))
+    create_run(
+        tmp_path, make_run_config(both_ways("a", "b", 0, 900), [flow], payload_mode="virtual")
+    )
 
     def list_fragments(*options):
         status, output = capture_command(capsys, "explain", str(tmp_path), "flow0:0", *options)

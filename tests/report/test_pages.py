@@ -11,8 +11,8 @@ from lighttime.analysis.report.timeline import measure_utilization
 from lighttime.analysis.tables import Table
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_flow, make_replay
-from tests.support.small_networks import make_random_replay
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.small_networks import make_random_run_config
 
 
 def get_block(page, title):
@@ -22,7 +22,7 @@ def get_block(page, title):
 
 @pytest.mark.parametrize("seed", range(10, 14))
 def test_charts_agree_with_the_audit(tmp_path, seed):
-    run = create_run(tmp_path, make_random_replay(Random(seed), payload_mode="virtual"))
+    run = create_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     chart = get_block(build_run_page(run), "Offered against delivered")
     totals = {"refused": 0, "expired": 0} | {trace["name"]: trace["y"][-1] for trace in chart.data}
     sizes = run.summary.bytes
@@ -56,7 +56,7 @@ def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
     contacts = [contact for name in names for contact in both_ways(name, "hub", 100, 200)]
     flows = [make_flow(name, "hub", size=5000) for name in names[:-1]]
     flows.append(make_flow(names[-1], "hub", lifetime=10))
-    page = build_run_page(create_run(tmp_path, make_replay(contacts, flows)))
+    page = build_run_page(create_run(tmp_path, make_run_config(contacts, flows)))
     timeline = get_block(page, "Contacts")
     assert timeline.layout["yaxis"]["ticktext"][0] == "node59-&gt;hub"
     assert "48 of 120 links" in timeline.caption
@@ -65,7 +65,7 @@ def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
 
 
 def test_run_without_traffic_is_reported_and_compared(tmp_path, passing_run, capsys):
-    create_run(tmp_path, make_replay(both_ways("a", "b", 0, 10), settings=["timers.margin=7s"]))
+    create_run(tmp_path, make_run_config(both_ways("a", "b", 0, 10), settings=["timers.margin=7s"]))
     status, output = capture_command(capsys, "report", tmp_path)
     assert status == 0 and "No traffic was offered" in output
     arguments = ("compare", tmp_path, passing_run.directory, "--out", tmp_path / "both.html")

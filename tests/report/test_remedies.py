@@ -11,16 +11,16 @@ from lighttime.analysis.explain.shortfalls import ShortfallKind, find_shortfall
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
 @pytest.fixture
 def run_network(tmp_path_factory):
     def run(contacts, flows, **options):
-        replay = make_replay(contacts, flows, payload_mode="virtual", **options)
-        return create_run(tmp_path_factory.mktemp("run"), replay)
+        run_config = make_run_config(contacts, flows, payload_mode="virtual", **options)
+        return create_run(tmp_path_factory.mktemp("run"), run_config)
 
     return run
 
@@ -195,6 +195,8 @@ def test_policy_that_forbids_the_timely_route_is_the_cause(tmp_path, link_type, 
         flows = [{{source = "a", destination = "b", size = 100, count = 1, lifetime = 200}}]
         policies = [{{node = "a", source = "a", destination = "b", link_types = ["{link_type}"]}}]
     """)
-    advice = get_leading_advice(create_run(tmp_path / "run", build_replay(load_scenario(tmp_path))))
+    advice = get_leading_advice(
+        create_run(tmp_path / "run", build_run_config(load_scenario(tmp_path)))
+    )
     assert advice.title == f"{title} from a to b"
     assert advice.evidence[-1].startswith("A policy restricts")

@@ -18,14 +18,14 @@ from lighttime.scenario.generators.failures import (
 )
 from lighttime.scenario.generators.registry import NAIVE_SETTINGS_FILE_NAME, generate_files
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import write_files
 
 
 def run_scenario(scenario, is_naive=False):
     settings = NAIVE_SETTINGS[scenario.name] if is_naive else Settings()
-    replay = build_replay(scenario, settings, payload_mode="virtual")
-    summary = audit_ledgers(replay, run_in_process(replay))
+    run_config = build_run_config(scenario, settings, payload_mode="virtual")
+    summary = audit_ledgers(run_config, run_in_process(run_config))
     assert summary.violations == []
     return summary
 

@@ -10,8 +10,8 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Node, Policy
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import LinkFault
-from lighttime.scenario.replay import Crash
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import Crash
 from tests.scenario.mutation import FUZZ_ITERATIONS, mutate_text
 
 ROOT = Path(__file__).parents[2]
@@ -114,7 +114,7 @@ def test_actual_contacts_with_dates_share_the_epoch_of_the_plan(tmp_path):
         "actual_contacts.csv": header + "7,9,2031-001T01:10,2031-001T02:30,8,1",
         "policy.json": "[]",
     }
-    actual = build_replay(load_files(tmp_path, files)).actual
+    actual = build_run_config(load_files(tmp_path, files)).actual
     assert (actual.start.tolist(), actual.end.tolist()) == ([10 * MINUTE], [HOUR])
 
 
@@ -138,12 +138,14 @@ def test_mutated_scenario_is_valid_or_refused_with_a_location(tmp_path, name):
     generator = random.Random(name)
     for _ in range(FUZZ_ITERATIONS):
         try:
-            replay = build_replay(load_files(tmp_path, {name: mutate_text(generator, text)}))
+            run_config = build_run_config(
+                load_files(tmp_path, {name: mutate_text(generator, text)})
+            )
         except InputError as error:
             assert error.problems
             assert all(problem.startswith(str(tmp_path)) for problem in error.problems)
         else:
-            assert all(flow.interval > 0 and flow.size > 0 for flow in replay.plan.flows)
+            assert all(flow.interval > 0 and flow.size > 0 for flow in run_config.plan.flows)
 
 
 @requires_reference_scenarios

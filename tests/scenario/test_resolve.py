@@ -9,12 +9,12 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import ErrorModel
-from lighttime.scenario.replay import Crash
-from lighttime.scenario.replay_files import load_replay, save_replay
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import Crash
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.samples import Sample, SampleModel
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay, make_scenario
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 
 HOPS = [("a", "b"), ("b", "a"), ("b", "c")]
 
@@ -61,7 +61,7 @@ def make_random_scenario(seed):
     )
 
 
-def assert_replays_equal(actual, expected):
+def assert_run_configs_equal(actual, expected):
     for name in ("radio", "actual"):
         assert list_columns(getattr(actual, name)) == list_columns(getattr(expected, name))
     assert list_columns(actual.plan.contacts) == list_columns(expected.plan.contacts)
@@ -74,8 +74,8 @@ def assert_replays_equal(actual, expected):
 def test_resolved_contacts_match_a_pointwise_oracle():
     for seed in range(60):
         scenario = make_random_scenario(seed)
-        replay = build_replay(scenario)
-        for table in (replay.radio, replay.actual):
+        run_config = build_run_config(scenario)
+        for table in (run_config.radio, run_config.actual):
             assert (table.start < table.end).all()
             assert ((np.diff(table.start) > 0) | (np.diff(table.link) > 0)).all()
         for link, second in np.ndindex(len(HOPS), 31):
@@ -89,14 +89,14 @@ def test_resolved_contacts_match_a_pointwise_oracle():
                     actual = actual and {key: getattr(fault, key) or actual[key] for key in actual}
             if actual:
                 radio["rate"] = actual["rate"]
-            assert get_link_state(replay.actual, link, time) == actual
-            assert get_link_state(replay.radio, link, time) == radio
+            assert get_link_state(run_config.actual, link, time) == actual
+            assert get_link_state(run_config.radio, link, time) == radio
 
 
 def test_radio_rows_do_not_reveal_a_silent_outage():
-    replay = make_replay([("a", "b", 0, 100)], faults=[make_fault("a", "b", 20, 30)])
-    assert list_columns(replay.radio) == list_columns(replay.plan.contacts)
-    assert replay.actual.end.tolist() == [20 * SECOND, 100 * SECOND]
+    run_config = make_run_config([("a", "b", 0, 100)], faults=[make_fault("a", "b", 20, 30)])
+    assert list_columns(run_config.radio) == list_columns(run_config.plan.contacts)
+    assert run_config.actual.end.tolist() == [20 * SECOND, 100 * SECOND]
 
 
 def test_settings_duration_and_overlapping_crashes_are_resolved():
@@ -106,10 +106,13 @@ def test_settings_duration_and_overlapping_crashes_are_resolved():
         crashes=[("b", 12, 10), ("a", 11, 1), ("b", 10, 5), ("a", 10_000, 1)],
         settings=["flows.flow0.lifetime=7s", "nodes.b.storage=5kB"],
     )
-    replay = build_replay(scenario, duration=20 * SECOND)
-    assert (replay.plan.flows[0].end, replay.plan.flows[0].lifetime) == (20 * SECOND, 7 * SECOND)
-    assert replay.plan.nodes[1].storage_bytes == 5000
-    assert replay.crashes == [Crash(1, 10 * SECOND, 12 * SECOND), Crash(0, 11 * SECOND, SECOND)]
+    run_config = build_run_config(scenario, duration=20 * SECOND)
+    assert (run_config.plan.flows[0].end, run_config.plan.flows[0].lifetime) == (
+        20 * SECOND,
+        7 * SECOND,
+    )
+    assert run_config.plan.nodes[1].storage_bytes == 5000
+    assert run_config.crashes == [Crash(1, 10 * SECOND, 12 * SECOND), Crash(0, 11 * SECOND, SECOND)]
 
 
 @pytest.mark.parametrize(
@@ -119,7 +122,7 @@ def test_settings_duration_and_overlapping_crashes_are_resolved():
 def test_error_model_damages_whole_passes_but_not_permanent_links(kind, expected):
     contacts = [("a", "b", 100, 150), ("a", "b", 150, 200), ("b", "c", 0, None)]
     model = ErrorModel(**{kind: 1}, min_fraction=0.25, max_fraction=0.25)
-    table = make_replay(contacts, error_model=model, end=300).actual
+    table = make_run_config(contacts, error_model=model, end=300).actual
     assert list(zip(table.start // SECOND, table.end // SECOND, strict=True)) == [
         *expected,
         (0, 300),
@@ -129,9 +132,9 @@ def test_error_model_damages_whole_passes_but_not_permanent_links(kind, expected
 def test_permanent_link_need_not_cover_the_idle_time_around_the_contacts():
     contacts = [("a", "b", 100, 200), ("b", "c", 50, 1000)]
     model = ErrorModel(lost=1)
-    table = make_replay(contacts, error_model=model, end=2000).actual
+    table = make_run_config(contacts, error_model=model, end=2000).actual
     assert (table.start.tolist(), table.end.tolist()) == ([50 * SECOND], [1000 * SECOND])
-    assert len(make_replay(contacts[:1], error_model=model).actual.start) == 0
+    assert len(make_run_config(contacts[:1], error_model=model).actual.start) == 0
 
 
 def test_samples_depend_on_the_seed_but_not_on_actual_contacts_or_faults():
@@ -145,7 +148,7 @@ def test_samples_depend_on_the_seed_but_not_on_actual_contacts_or_faults():
 
     def draw_sample(source, seed):
         model = SampleModel(source.plan, source.plan.contacts, source.error_model)
-        return list_columns(build_replay(model.build_scenario(Sample(seed))).actual)
+        return list_columns(build_run_config(model.build_scenario(Sample(seed))).actual)
 
     assert draw_sample(scenario, 1) == draw_sample(recorded, 1) != draw_sample(scenario, 2)
     (_, middle, _), start, *_ = draw_sample(scenario, 1)
@@ -155,19 +158,19 @@ def test_samples_depend_on_the_seed_but_not_on_actual_contacts_or_faults():
 def test_written_scenario_loads_as_the_same_replay(tmp_path):
     scenario = make_random_scenario(3)
     write_files(tmp_path, format_scenario(scenario))
-    assert_replays_equal(build_replay(load_scenario(tmp_path)), build_replay(scenario))
+    assert_run_configs_equal(build_run_config(load_scenario(tmp_path)), build_run_config(scenario))
 
 
 def test_saved_replay_is_mapped_back(tmp_path):
     tables = {"quota/a": np.arange(6).reshape(2, 3), "empty": np.arange(0)}
-    replay = replace(build_replay(make_random_scenario(1)), routing_tables=tables)
-    save_replay(replay, tmp_path)
-    loaded = load_replay(tmp_path)
-    assert_replays_equal(loaded, replay)
+    run_config = replace(build_run_config(make_random_scenario(1)), routing_tables=tables)
+    save_run_config(run_config, tmp_path)
+    loaded = load_run_config(tmp_path)
+    assert_run_configs_equal(loaded, run_config)
     np.testing.assert_equal(loaded.routing_tables, tables)
 
 
 def test_saved_replay_of_another_version_is_refused(tmp_path):
     (tmp_path / "replay.json").write_text('{"format_version": 99}')
     with pytest.raises(InputError, match="format_version is 99"):
-        load_replay(tmp_path)
+        load_run_config(tmp_path)

@@ -10,7 +10,7 @@ from lighttime.plan.units import format_duration, parse_duration
 from lighttime.scenario.description import describe_plan
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.reachability import check_flows
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 
 HEADER = "from,to,start,end,rate_bps,delay\n"
 DATED_PLAN = "a,b,2030-001T00:00,2030-001T01:00,8000,1\na,b,2030-001T05:00,2030-001T06:00,8000,1\n"
@@ -98,9 +98,9 @@ def test_counts_of_one_are_singular(load_text):
 
 
 def test_seed_may_be_a_numpy_integer(load_text):
-    assert type(build_replay(load_text(""), seed=np.int64(3)).seed) is int
+    assert type(build_run_config(load_text(""), seed=np.int64(3)).seed) is int
     with pytest.raises(InputError, match="seed: expected an integer"):
-        build_replay(load_text(""), seed=1.5)
+        build_run_config(load_text(""), seed=1.5)
 
 
 def test_settings_path_may_be_a_directory(tmp_path):

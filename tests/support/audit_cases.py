@@ -7,40 +7,40 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.ledger.export import export_ledgers
 from lighttime.plan.constants import BULK, EXPEDITED
-from lighttime.scenario.replay_files import save_replay
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from lighttime.scenario.run_config_files import save_run_config
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 ROVER, RELAY, EARTH = range(3)
 
 
-def make_relay_replay(flows=None, **options):
+def make_relay_run_config(flows=None, **options):
     """The relay holds the rover's bundles until its contact with Earth starts at 1000 s."""
     contacts = [*both_ways("rover", "relay", 0, 900), *both_ways("relay", "earth", 1000, 2000)]
     if flows is None:
         flows = [make_flow("rover", "earth", count=10, size=20_000, interval=20, lifetime=1500)]
-    return make_replay(contacts, flows, **options)
+    return make_run_config(contacts, flows, **options)
 
 
-def make_crash_replay():
-    return make_relay_replay(crashes=[("relay", 500, 10), ("earth", 1500, 10)])
+def make_crash_run_config():
+    return make_relay_run_config(crashes=[("relay", 500, 10), ("earth", 1500, 10)])
 
 
-def make_fragment_replay():
-    return make_relay_replay(settings=["max_bundle_size=8 kB"])
+def make_fragment_run_config():
+    return make_relay_run_config(settings=["max_bundle_size=8 kB"])
 
 
-def make_full_replay():
-    return make_relay_replay(storage={"rover": 120_000, "relay": 120_000})
+def make_full_run_config():
+    return make_relay_run_config(storage={"rover": 120_000, "relay": 120_000})
 
 
-def make_expiry_replay():
+def make_expiry_run_config():
     """The bundles expire at the relay, whose downlink is silently lost."""
     contacts = [*both_ways("rover", "relay", 0, 2000), *both_ways("relay", "earth", 300, 400)]
     flow = make_flow("rover", "earth", count=10, interval=20, lifetime=600)
-    return make_replay(contacts, [flow], faults=[make_fault("relay", "earth")])
+    return make_run_config(contacts, [flow], faults=[make_fault("relay", "earth")])
 
 
-def make_priority_replay():
+def make_priority_run_config():
     """Expedited bundles are submitted while 80 s of bulk data are being transmitted."""
     contacts = [*both_ways("rover", "relay", 10, 21), *both_ways("rover", "relay", 21, 900)]
     flows = [
@@ -49,18 +49,20 @@ def make_priority_replay():
             "rover", "relay", count=3, size=250_000, start=20, interval=9, priority=EXPEDITED
         ),
     ]
-    return make_replay(contacts, flows, payload_mode="virtual")
+    return make_run_config(contacts, flows, payload_mode="virtual")
 
 
-def make_duplicate_replay():
+def make_duplicate_run_config():
     """Custody timers expire long before a signal can arrive, so bundles arrive repeatedly."""
     settings = ["timers.policy=fixed", "timers.round_trip=30s", "timers.custody_timeout=100s"]
     flow = make_flow("rover", "relay", count=4, size=20_000)
-    return make_replay(both_ways("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings)
+    return make_run_config(
+        both_ways("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings
+    )
 
 
-def run_and_audit(replay):
-    return audit_ledgers(replay, run_in_process(replay))
+def run_and_audit(run_config):
+    return audit_ledgers(run_config, run_in_process(run_config))
 
 
 def list_failed_checks(summary):
@@ -75,8 +77,8 @@ def assert_violation(summary, check):
         assert summary.promises[name].violations
 
 
-def write_run_directory(run_directory, replay, ledgers):
-    save_replay(replay, run_directory / "input")
+def write_run_directory(run_directory, run_config, ledgers):
+    save_run_config(run_config, run_directory / "input")
     export_ledgers({node: [data] for node, data in enumerate(ledgers)}, run_directory / "ledger")
 
 
@@ -87,11 +89,11 @@ def get_column_index(kind, name):
 class LedgerEditor:
     """The ledgers of a correct run. `index` selects among a node's records of one kind."""
 
-    def __init__(self, replay, ledgers=None):
-        self.replay = replay
+    def __init__(self, run_config, ledgers=None):
+        self.run_config = run_config
         self.rows = [
             np.frombuffer(data, "<i8").reshape(-1, schema.ROW_WIDTH).copy()
-            for data in ledgers or run_in_process(replay)
+            for data in ledgers or run_in_process(run_config)
         ]
 
     def find_rows(self, node, kind):
@@ -115,4 +117,4 @@ class LedgerEditor:
         self.rows[node] = np.insert(self.rows[node], row, self.rows[node][row], axis=0)
 
     def audit_ledgers(self):
-        return audit_ledgers(self.replay, [rows.tobytes() for rows in self.rows])
+        return audit_ledgers(self.run_config, [rows.tobytes() for rows in self.rows])

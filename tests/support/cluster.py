@@ -13,11 +13,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lighttime.cluster.durable_files import read_record
-from lighttime.cluster.layout import Assignment
-from lighttime.cluster.local_host import LocalHost
-from lighttime.cluster.process_lock import is_process_alive
-from lighttime.cluster.stack_dumps import DUMP_SIGNAL
-from lighttime.cluster.status import get_run_status
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.process_lock import is_process_alive
+from lighttime.cluster.local.stack_dumps import DUMP_SIGNAL
+from lighttime.cluster.placement.layout import Assignment
 
 TIMEOUT_S = 120
 LOG_TAIL_LENGTH = 6000

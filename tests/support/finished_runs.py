@@ -4,22 +4,22 @@ from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.emulator.in_process import run_in_process
 from tests.support.audit_cases import write_run_directory
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_replay
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
-def create_run(directory, replay):
-    write_run_directory(directory, replay, run_in_process(replay))
+def create_run(directory, run_config):
+    write_run_directory(directory, run_config, run_in_process(run_config))
     assert audit_run(directory).has_passed
     return FinishedRun(directory)
 
 
-def make_lost_contact_replay(names=("rover", "relay", "earth"), flow="images", lifetime=2000):
+def make_lost_contact_run_config(names=("rover", "relay", "earth"), flow="images", lifetime=2000):
     """Return a replay in which bundles 0 to 4 arrive, and 5 to 9 are sent into a lost contact."""
     rover, relay, earth = names
     contacts = both_ways(rover, relay, 0, 9000)
     for start, end in ((420, 480), (1500, 1600), (5000, 8000)):
         contacts += both_ways(relay, earth, start, end, 1e6, 5)
-    return make_replay(
+    return make_run_config(
         contacts,
         [
             make_flow(

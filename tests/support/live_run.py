@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from lighttime.client import Client
-from lighttime.cluster.status import get_run_status
+from lighttime.cluster.launch.status import get_run_status
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import (
     Testbed,

@@ -8,7 +8,7 @@ import tempfile
 from contextlib import closing, suppress
 from pathlib import Path
 
-from lighttime.cluster.process_lock import get_process_state, is_process_alive
+from lighttime.cluster.local.process_lock import get_process_state, is_process_alive
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.store.disk import DiskStore

@@ -13,14 +13,14 @@ _RECORD_TYPES = {
 
 
 class RecordedRun:
-    def __init__(self, replay, *, splits_batches=False, drive_simulation=None):
-        self.replay = replay
-        self.simulation = Simulation(replay)
+    def __init__(self, run_config, *, splits_batches=False, drive_simulation=None):
+        self.run_config = run_config
+        self.simulation = Simulation(run_config)
         for node in self.simulation.nodes:
             node.splits_batches = splits_batches
         if drive_simulation is not None:
             drive_simulation(self.simulation)
-        self.simulation.run_until(replay.plan.end)
+        self.simulation.run_until(run_config.plan.end)
         self.ledgers = self.simulation.close()
         self.rows = [
             np.frombuffer(data, "<i8").reshape(-1, schema.ROW_WIDTH) for data in self.ledgers
@@ -31,7 +31,7 @@ class RecordedRun:
         record_type = _RECORD_TYPES[kind]
         records = [
             record_type(node.name, row[0], *row[2 : len(record_type._fields)])
-            for node, rows in zip(self.replay.plan.nodes, self.rows, strict=True)
+            for node, rows in zip(self.run_config.plan.nodes, self.rows, strict=True)
             for row in rows[rows[:, 1] == kind].tolist()
         ]
         return [

@@ -1,6 +1,6 @@
 """Builders for small scenarios. Times are in seconds and nodes are named by strings.
 
-replay = make_replay(
+replay = make_run_config(
     contacts=[*both_ways("rover", "relay", 0, 600), ("relay", "earth", 900, 1500, 2e6, 240)],
     flows=[make_flow("rover", "earth", count=10, size=64_000)],
     faults=[make_fault("rover", "relay", 100, 200)],
@@ -25,8 +25,8 @@ from lighttime.scenario.contact_list import (
     build_plan,
 )
 from lighttime.scenario.model import ErrorModel, LinkFault, Scenario
-from lighttime.scenario.replay import Crash
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import Crash
 
 
 def to_nanoseconds(seconds):
@@ -149,7 +149,7 @@ def make_scenario(
     )
 
 
-def make_replay(contacts, flows=(), *, payload_mode="real", speed=None, **options):
-    """Build a `Replay`; `options` are the keyword parameters of `make_scenario`."""
+def make_run_config(contacts, flows=(), *, payload_mode="real", speed=None, **options):
+    """Build a `RunConfig`; `options` are the keyword parameters of `make_scenario`."""
     scenario = make_scenario(contacts, flows, **options)
-    return build_replay(scenario, payload_mode=payload_mode, speed=speed)
+    return build_run_config(scenario, payload_mode=payload_mode, speed=speed)

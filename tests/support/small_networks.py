@@ -2,7 +2,7 @@
 
 from itertools import combinations
 
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 
 END = 12_000
@@ -59,5 +59,5 @@ def make_random_scenario(random):
     )
 
 
-def make_random_replay(random, **options):
-    return build_replay(make_random_scenario(random), **options)
+def make_random_run_config(random, **options):
+    return build_run_config(make_random_scenario(random), **options)

@@ -2,7 +2,7 @@
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.samples import SampleModel
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -23,5 +23,5 @@ def make_sample_model(scenario):
 
 def replay_scenario(scenario, settings):
     """Return the audited summary of an in-process replay."""
-    replay = build_replay(scenario, settings, payload_mode="virtual")
-    return audit_ledgers(replay, run_in_process(replay))
+    run_config = build_run_config(scenario, settings, payload_mode="virtual")
+    return audit_ledgers(run_config, run_in_process(run_config))

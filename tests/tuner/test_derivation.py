@@ -3,9 +3,9 @@ import pytest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings, load_settings
-from lighttime.planning.derived import derive_settings
-from lighttime.planning.derived_forecast import forecast_traffic
-from lighttime.planning.derived_profiles import build_hop_profiles
+from lighttime.solvers.derived import derive_settings
+from lighttime.solvers.derived_forecast import forecast_traffic
+from lighttime.solvers.derived_profiles import build_hop_profiles
 from lighttime.tuner.ranges import flatten_settings
 from lighttime.tuner.workbook import derive_workbook_settings
 from tests.support.scenarios import both_ways, make_flow, make_scenario

@@ -4,7 +4,7 @@ import pytest
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import list_hop_names
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.learning import MeasuredRun, learn_from_runs
 from lighttime.tuner.outcome import create_row_reader, measure_outcome
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
@@ -12,9 +12,9 @@ from tests.support.tuning import make_relay_scenario, make_sample_model, replay_
 
 
 def measure_run(scenario):
-    replay = build_replay(scenario, payload_mode="virtual")
-    reader = create_row_reader(run_in_process(replay))
-    return MeasuredRun("run", replay.plan, replay.settings, reader)
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    reader = create_row_reader(run_in_process(run_config))
+    return MeasuredRun("run", run_config.plan, run_config.settings, reader)
 
 
 def learn_from_scenario(scenario):

@@ -10,7 +10,7 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
-from lighttime.planning.derived import apply_limits, derive_settings
+from lighttime.solvers.derived import apply_limits, derive_settings
 from lighttime.tuner import session
 from lighttime.tuner.diagnosis import diagnose_shortfall
 from lighttime.tuner.learning import Findings
@@ -164,7 +164,7 @@ def test_trial_of_a_lost_host_is_repeated_locally(tmp_path):
     class LostHost:
         entry = SimpleNamespace(name="lost")
 
-        def run_trial(self, replay):
+        def run_trial(self, run_config):
             raise ConnectionResetError
 
     runner = create_runner(make_relay_scenario(), tmp_path, LostHost())

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
-from lighttime.planning.derived import apply_limits
+from lighttime.solvers.derived import apply_limits
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.margins import widen_wasteful_limits
 from lighttime.tuner.outcome import Outcome

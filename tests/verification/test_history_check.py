@@ -3,7 +3,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from tests.support.scenarios import make_replay
+from tests.support.scenarios import make_run_config
 from verification.history_check import records
 from verification.history_check.__main__ import parse_options, run_check
 from verification.history_check.checker import HistoryChecker
@@ -66,7 +66,7 @@ def find_broken_promises(replacements):
         client: [new for event in events for new in replacements.get(event, [event])]
         for client, events in HISTORY.items()
     }
-    bound = ArrivalBound(make_replay([("a", "b", 0, 50), ("b", "c", 100, 150, 1e6, 30)]))
+    bound = ArrivalBound(make_run_config([("a", "b", 0, 50), ("b", "c", 100, 150, 1e6, 30)]))
     return {v.promise for v in HistoryChecker(history).find_violations(bound.find_earliest_arrival)}
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from lighttime.ledger import schema
 from lighttime.ledger.columns import convert_rows
 from lighttime.protocol.bp.header import make_stream
-from tests.support.scenarios import make_replay
+from tests.support.scenarios import make_run_config
 from verification.history_check import records
 from verification.history_check.refusals import RefusalChecker
 from verification.history_check.workload import generate_payload
@@ -34,14 +34,14 @@ def make_refusal_row(size):
 
 
 def list_causes(events, rows, full_intervals):
-    replay = make_replay(
+    run_config = make_run_config(
         [("a", "b", 0, 50)],
         storage={"a": 1_000_000},
         crashes=[("a", 20, 10)],
         settings=["max_bundle_size=1000"],
     )
     ledger = convert_rows(np.array(rows, "<i8").tobytes())
-    checker = RefusalChecker(replay, lambda node: ledger, lambda node: full_intervals)
+    checker = RefusalChecker(run_config, lambda node: ledger, lambda node: full_intervals)
     violations = [*checker.find_violations({("submit", ATTEMPT.source): events})]
     return ["violation"] * len(violations) + [*checker.cause_counts]
 

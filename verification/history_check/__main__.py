@@ -8,7 +8,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from lighttime.cluster.status import get_run_status
+from lighttime.cluster.launch.status import get_run_status
 from lighttime.ledger.reader import read_columns
 from lighttime.plan.units import parse_size
 from verification.history_check.checker import HistoryChecker, Violation
@@ -91,10 +91,10 @@ def run_check(options: argparse.Namespace) -> dict:
         exit_status = system.stop_run()
         history = system.read_history()
         checker = HistoryChecker(history)
-        violations += checker.find_violations(ArrivalBound(system.replay).find_earliest_arrival)
+        violations += checker.find_violations(ArrivalBound(system.run_config).find_earliest_arrival)
         violations += [Violation("no-exception", text) for text in system.find_tracebacks()]
         read_ledger = partial(read_columns, system.run_directory / "ledger")
-        refusals = RefusalChecker(system.replay, read_ledger, system.list_full_intervals)
+        refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)
         if exit_status:  # the ledger may be missing
             violations.append(Violation("audit", f"exit status {exit_status}; see logs/stop.txt"))
         else:

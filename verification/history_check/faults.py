@@ -104,7 +104,7 @@ class FaultInjector:
         """Return a function that reads a random node's pid, 0 if it is dead, and its phase."""
         state = self._choose_state()
         node = self._random.choice(state.read_assignment().get_nodes() or [0])
-        self._target = self._system.replay.plan.nodes[node].name
+        self._target = self._system.run_config.plan.nodes[node].name
 
         def read_process() -> tuple[int, int]:
             is_alive = state.get_node_lock(node).get_holder() is not None

@@ -6,15 +6,15 @@ from bisect import bisect_left
 from functools import cache
 
 from lighttime.plan.constants import SECOND
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 class ArrivalBound:
     """Dijkstra's algorithm over the actual contacts, with unlimited rates and least delays."""
 
-    def __init__(self, replay: Replay) -> None:
-        self._replay = replay
-        self._node_indexes = {f"ipn:{n.number}": i for i, n in enumerate(replay.plan.nodes)}
+    def __init__(self, run_config: RunConfig) -> None:
+        self._run_config = run_config
+        self._node_indexes = {f"ipn:{n.number}": i for i, n in enumerate(run_config.plan.nodes)}
         self._get_links = cache(self._list_links)
 
     def find_earliest_arrival(self, source: str, destination: str, start_time: float) -> float:
@@ -37,7 +37,7 @@ class ArrivalBound:
         return math.inf
 
     def _list_links(self, node: int) -> list[tuple[int, list[float], list[float], float]]:
-        plan, table = self._replay.plan, self._replay.actual
+        plan, table = self._run_config.plan, self._run_config.actual
         links = []
         for link in plan.get_outbound_links(node):
             rows = slice(table.offsets[link], table.offsets[link + 1])

@@ -13,7 +13,7 @@ from lighttime.ledger.columns import ROW_COLUMN, TIME_COLUMN
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE
 from lighttime.plan.model import IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from verification.history_check import records
 from verification.history_check.checker import REFUSALS, Violation
 from verification.history_check.disks import Interval
@@ -52,16 +52,18 @@ class RefusalChecker:
 
     def __init__(
         self,
-        replay: Replay,
+        run_config: RunConfig,
         read_ledger: Callable[[int], IntArray],
         list_full_intervals: Callable[[int], list[Interval] | None],
     ) -> None:
-        self._replay = replay
+        self._run_config = run_config
         self._read_ledger = read_ledger
         self._get_full_intervals = cache(list_full_intervals)
         self._get_unmatched_sizes = cache(self._count_budget_refusals)
-        self._node_indexes = {node.number: index for index, node in enumerate(replay.plan.nodes)}
-        for number, endpoint in map_external_nodes(replay).items():
+        self._node_indexes = {
+            node.number: index for index, node in enumerate(run_config.plan.nodes)
+        }
+        for number, endpoint in map_external_nodes(run_config).items():
             self._node_indexes[number] = endpoint.node
         self.cause_counts: Counter[str] = Counter()
 
@@ -119,12 +121,12 @@ class RefusalChecker:
             crash.node == node
             and crash.time <= end_time
             and start_time <= crash.time + crash.downtime
-            for crash in self._replay.crashes
+            for crash in self._run_config.crashes
         )
 
     def _compute_min_limit(self, node: int) -> float:
         """Return the storage use up to which docs/architecture.md lets `node` refuse nothing."""
-        plan = self._replay.plan
+        plan = self._run_config.plan
         capacity = plan.nodes[node].storage_bytes
         reserve = 0.02 * capacity + 8 * BUNDLE_STORAGE_OVERHEAD
         for is_expedited in (False, True):
@@ -132,7 +134,7 @@ class RefusalChecker:
                 flow.size for flow in plan.flows if (flow.priority == EXPEDITED) == is_expedited
             )
             reserve += 2 * _compute_max_charge(max(sizes, default=0))
-        slot_size = self._replay.settings.max_bundle_size + BUNDLE_STORAGE_OVERHEAD
+        slot_size = self._run_config.settings.max_bundle_size + BUNDLE_STORAGE_OVERHEAD
         return capacity - min(capacity / 2, max(reserve, MAX_SLOT_COUNT * slot_size))
 
     def _count_budget_refusals(self, node: int) -> Counter[int]:

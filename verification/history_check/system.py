@@ -14,11 +14,11 @@ from random import Random
 
 import msgspec
 
-from lighttime.cluster.local_host import LocalHost
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import read_manifest
-from lighttime.cluster.status import get_run_status
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.replay_files import load_replay
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Daemon, Testbed, wait_until
 from verification.history_check import records
@@ -101,7 +101,7 @@ class System(contextlib.ExitStack):
         )
         self.launcher.arguments = ("lighttime", "resume", self.run_directory)
         self.wait_until_running()
-        self.replay = load_replay(self.run_directory / "input")
+        self.run_config = load_run_config(self.run_directory / "input")
         for route in routes:
             self._start_clients(route)
 

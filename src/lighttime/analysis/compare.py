@@ -26,7 +26,7 @@ def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple
 
 
 def _list_settings(run: FinishedRun) -> dict[str, str]:
-    return dict(_flatten_table(msgspec.toml.decode(format_settings(run.replay.settings))))
+    return dict(_flatten_table(msgspec.toml.decode(format_settings(run.run_config.settings))))
 
 
 def _list_flow_deliveries(run: FinishedRun) -> dict[str, str]:

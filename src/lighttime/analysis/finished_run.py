@@ -16,7 +16,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, IntArray
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
-from lighttime.scenario.replay_files import load_replay
+from lighttime.scenario.run_config_files import load_run_config
 
 
 def convert_frame(frame: pl.DataFrame) -> Table:
@@ -39,8 +39,8 @@ class FinishedRun:
             )
         self.directory = directory
         self.summary = read_summary(directory)
-        self.replay = load_replay(directory / "input")
-        self.plan = self.replay.plan
+        self.run_config = load_run_config(directory / "input")
+        self.plan = self.run_config.plan
         self.end_time = round(self.summary.end_time_s * SECOND)
         self._records: dict[tuple[int, int], Table] = {}
         self._storage: dict[int, Table] = {}
@@ -63,14 +63,16 @@ class FinishedRun:
     @cached_property
     def outages(self) -> ContactTable:
         """The planned contact time that the actual contacts lack."""
-        actual = find_passes(self.replay.actual)
+        actual = find_passes(self.run_config.actual)
         return remove_windows(self.passes, actual.offsets, actual.start, actual.end)
 
     @cached_property
     def planned_rates(self) -> IntArray:
         """The planned rate for each row of the actual contacts, which lies in one planned row."""
         planned = self.plan.contacts
-        _, rows = clip_to_windows(self.replay.actual, planned.offsets, planned.start, planned.end)
+        _, rows = clip_to_windows(
+            self.run_config.actual, planned.offsets, planned.start, planned.end
+        )
         return planned.rate[rows]
 
     def get_name(self, node: int) -> str:

@@ -16,8 +16,8 @@ if TYPE_CHECKING:
 
 def _print_capacity(plan: "Plan", settings: "Settings") -> list[str]:
     """Print the capacity bound and its bottleneck; return a warning if traffic exceeds it."""
-    from lighttime.planning.capacity import compute_capacity_bound, describe_bottleneck
-    from lighttime.planning.path_bound import tighten_bound
+    from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
+    from lighttime.solvers.path_bound import tighten_bound
 
     bound = compute_capacity_bound(plan, settings)
     deliverable_bytes = tighten_bound(plan, settings, bound)
@@ -33,8 +33,8 @@ def _print_capacity(plan: "Plan", settings: "Settings") -> list[str]:
 
 def _print_resources(plan: "Plan", payload_mode: Literal["real", "virtual"]) -> list[str]:
     """Print the disk and memory that a run needs; return what this machine lacks."""
-    from lighttime.cluster.preflight import check_resources, estimate_resources
-    from lighttime.cluster.resources import describe_machine
+    from lighttime.cluster.launch.preflight import check_resources, estimate_resources
+    from lighttime.cluster.local.resources import describe_machine
 
     estimate = estimate_resources(plan, payload_mode)
     machine = describe_machine(Path.cwd())

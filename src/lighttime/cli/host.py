@@ -9,12 +9,12 @@ from typing import Annotated
 
 import typer
 
-from lighttime.cluster.daemon import HostDaemon
-from lighttime.cluster.hosts_file import is_loopback, resolve_address
-from lighttime.cluster.layout import DEFAULT_PORT
-from lighttime.cluster.process_lock import ProcessLock
-from lighttime.cluster.resources import raise_soft_limits
-from lighttime.cluster.stack_dumps import enable_stack_dumps
+from lighttime.cluster.local.process_lock import ProcessLock
+from lighttime.cluster.local.resources import raise_soft_limits
+from lighttime.cluster.local.stack_dumps import enable_stack_dumps
+from lighttime.cluster.placement.layout import DEFAULT_PORT
+from lighttime.cluster.remote.daemon import HostDaemon
+from lighttime.cluster.remote.hosts_file import is_loopback, resolve_address
 from lighttime.plan.errors import InputError
 from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import KEY_COMMAND, ensure_user_key, parse_key, read_key

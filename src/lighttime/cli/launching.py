@@ -7,10 +7,10 @@ from typing import Final
 import typer
 
 from lighttime.analysis.summary import read_summary
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.progress import show_progress
+from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.manifest import MANIFEST_NAME, RunError, read_manifest
-from lighttime.cluster.progress import show_progress
-from lighttime.cluster.stack_dumps import enable_stack_dumps
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.units import describe_duration
 

@@ -7,8 +7,8 @@ import typer
 
 from lighttime.cli.launching import launch_and_report
 from lighttime.cli.options import RequireDeliveryOption, RunArgument
-from lighttime.cluster.hosts_file import read_hosts_file
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.remote.hosts_file import read_hosts_file
 
 
 def resume_command(

@@ -14,8 +14,8 @@ from lighttime.cli.options import (
     ScenarioArgument,
     SettingsOption,
 )
-from lighttime.cluster.run_options import choose_run_directory, parse_speed
-from lighttime.cluster.subprocesses import discard_unused_supervisor, spawn_supervisor
+from lighttime.cluster.launch.run_options import choose_run_directory, parse_speed
+from lighttime.cluster.local.subprocesses import discard_unused_supervisor, spawn_supervisor
 from lighttime.plan.units import parse_duration
 
 
@@ -76,13 +76,13 @@ def run_command(
             resources.enter_context(create_start_marker(run_directory))
 
         from lighttime.cli.launching import launch_and_report
-        from lighttime.cluster.hosts_file import read_hosts_file
-        from lighttime.cluster.launcher import Launcher
+        from lighttime.cluster.launch.launcher import Launcher
+        from lighttime.cluster.remote.hosts_file import read_hosts_file
         from lighttime.emulator.capture.selection import select_capture
         from lighttime.emulator.tcpcl.selection import select_listeners
         from lighttime.plan.settings_file import load_settings
         from lighttime.scenario.loader import load_scenario
-        from lighttime.scenario.resolve import build_replay
+        from lighttime.scenario.resolve import build_run_config
 
         hosts_file = read_hosts_file(hosts_path) if hosts_path else None
         scenario = load_scenario(scenario_path)
@@ -91,7 +91,7 @@ def run_command(
         settings = load_settings(
             settings_path, assignments or (), base=scenario.settings, plan=scenario.plan
         )
-        replay = build_replay(
+        run_config = build_run_config(
             scenario,
             settings,
             seed=seed,
@@ -99,15 +99,15 @@ def run_command(
             payload_mode=payload,
             speed=speed_factor,
         )
-        replay = select_capture(replay, pcap or (), pcap_start, pcap_end)
-        replay = select_listeners(replay, tcpcl or (), is_local=hosts_file is None)
+        run_config = select_capture(run_config, pcap or (), pcap_start, pcap_end)
+        run_config = select_listeners(run_config, tcpcl or (), is_local=hosts_file is None)
         if run_directory is None:
             run_directory = choose_run_directory(scenario.name)
             typer.echo(f"Run directory: {run_directory}", err=True)
         launch_and_report(
             Launcher(run_directory, start_time=start_time, spare_supervisor=supervisor),
             lambda launcher: launcher.start_run(
-                replay, hosts_file, in_process=in_process, preflight=preflight
+                run_config, hosts_file, in_process=in_process, preflight=preflight
             ),
             require_delivery,
         )

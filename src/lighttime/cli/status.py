@@ -8,7 +8,12 @@ import msgspec
 import typer
 
 from lighttime.cli.options import RunArgument
-from lighttime.cluster.status import NodeReport, RunStatus, collect_run_stacks, get_run_status
+from lighttime.cluster.launch.status import (
+    NodeReport,
+    RunStatus,
+    collect_run_stacks,
+    get_run_status,
+)
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration, describe_size

@@ -2,7 +2,7 @@
 
 from lighttime.cli.launching import launch_and_report
 from lighttime.cli.options import RunArgument
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
 
 
 def stop_command(

@@ -16,8 +16,8 @@ from lighttime.client.receiver import Receiver
 from lighttime.client.start_marker import is_run_starting
 from lighttime.client.submitter import SubmitResult, Submitter
 from lighttime.plan.errors import InputError
-from lighttime.scenario.replay import Replay
-from lighttime.scenario.replay_files import load_replay
+from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config_files import load_run_config
 
 DEFAULT_TIMEOUT_SECONDS: Final = 60.0
 # The wait for a run that has neither a directory nor a start marker.
@@ -32,7 +32,7 @@ def _wait_for_path(path: Path, start_time: float, timeout: float) -> bool:
     return True
 
 
-def _wait_for_run(run_directory: Path, timeout: float) -> Replay:
+def _wait_for_run(run_directory: Path, timeout: float) -> RunConfig:
     """Wait until the paced run in `run_directory` has endpoints, and return its input."""
     start_time = time.monotonic()
     input_directory = run_directory / "input"
@@ -45,8 +45,8 @@ def _wait_for_run(run_directory: Path, timeout: float) -> Replay:
     if not input_directory.exists():
         raise InputError(f"{run_directory}: not a run directory; it has no input directory")
     _wait_for_path(input_directory / "replay.json", start_time, timeout)
-    replay = load_replay(input_directory)
-    if replay.speed is None:
+    run_config = load_run_config(input_directory)
+    if run_config.speed is None:
         raise InputError(
             f"{run_directory}: a run at `--speed max` takes no clients; start the run with a "
             "numeric speed, such as `--speed 60`"
@@ -55,7 +55,7 @@ def _wait_for_run(run_directory: Path, timeout: float) -> Replay:
         raise timeout_error
     if read_endpoints(run_directory).has_ended:
         raise RunEndedError(f"{run_directory}: the run has ended")
-    return replay
+    return run_config
 
 
 class Client:

@@ -25,7 +25,7 @@ from lighttime.plan.model import Endpoint
 from lighttime.plan.units import describe_size, parse_duration
 from lighttime.protocol.bp.metadata import Metadata, decode_metadata, encode_metadata
 from lighttime.scenario.nodes import NodeResolver, format_endpoint
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 MAX_NAME_SIZE: Final = 255
 _IPN_ENDPOINT: Final = re.compile(r"\s*ipn:([0-9]{1,19})\.([0-9]{1,18})\s*", re.IGNORECASE)
@@ -62,10 +62,10 @@ def _encode_key(key: str | None) -> bytes:
 
 
 class Converter:
-    def __init__(self, replay: Replay) -> None:
-        self.nodes = replay.plan.nodes
+    def __init__(self, run_config: RunConfig) -> None:
+        self.nodes = run_config.plan.nodes
         self.find_endpoint = cache(NodeResolver(self.nodes).find_endpoint)
-        self._external_nodes = map_external_nodes(replay)
+        self._external_nodes = map_external_nodes(run_config)
 
     def find_destination(self, text: str) -> tuple[Endpoint, tuple[int, int] | None]:
         """Return the emulated endpoint for `text`, and its ipn numbers if it is external."""

@@ -6,8 +6,8 @@ from typing import Protocol
 
 import msgspec
 
-from lighttime.cluster.host_state import NodeStatus
-from lighttime.cluster.layout import Assignment
+from lighttime.cluster.local.host_state import NodeStatus
+from lighttime.cluster.placement.layout import Assignment
 
 
 class HostStatus(msgspec.Struct):

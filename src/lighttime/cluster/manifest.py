@@ -6,9 +6,9 @@ from typing import Final, Literal
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
-from lighttime.cluster.layout import Layout, Origin
-from lighttime.cluster.process_lock import hold_file_lock
+from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
+from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.placement.layout import Layout, Origin
 from lighttime.plan.errors import InputError
 
 MANIFEST_NAME: Final = "run.json"

@@ -25,7 +25,7 @@ from lighttime.plan.units import describe_duration, describe_size
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, fragment_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
-from lighttime.protocol.custody.holdings import RunList
+from lighttime.protocol.custody.holdings import RangeList
 from lighttime.protocol.mailbox import Mailbox
 from lighttime.protocol.ranges import add_range
 
@@ -50,11 +50,11 @@ class ApplicationPort:
 
     def __init__(self, context: NodeContext, node_loop: NodeLoop) -> None:
         self._context = context
-        self._plan = context.replay.plan
+        self._plan = context.run_config.plan
         self._node_loop = node_loop
         self._admission_time = 0
         # The accepted runs that wait for `_deferred_until`, which belong to `_deferred_agent`.
-        self._deferred_runs = RunList(STATE_NO_ROUTE, -1)
+        self._deferred_ranges = RangeList(STATE_NO_ROUTE, -1)
         self._deferred_until = -1
         self._deferred_agent: Agent | None = None
         self._last_creation_time = -1
@@ -190,7 +190,7 @@ class ApplicationPort:
         except ValueError as error:
             return Failure("invalid", str(error))
         destination = nodes[offer.destination]
-        max_bundle_size = self._context.replay.settings.max_bundle_size
+        max_bundle_size = self._context.run_config.settings.max_bundle_size
         if compute_charge(offer.size, max_bundle_size) > destination.storage_bytes:
             return Failure(
                 "invalid",
@@ -218,11 +218,11 @@ class ApplicationPort:
         if not node.payloads.create_bundles(fragments, sequence, 1, payload):
             return self._refuse_submission(header, sequence, "its disk is full")
         self._schedule_admission()
-        for run in agent.accept_submissions(fragments, sequence, 1):
-            run.move_to(self._deferred_runs)
+        for bundle_range in agent.accept_submissions(fragments, sequence, 1):
+            bundle_range.move_to(self._deferred_ranges)
             # An expiry report is a transmission too.
-            if run.holding.deadline < self._admission_time:
-                agent.context.set_timer(run.holding, self._admission_time)
+            if bundle_range.holding.deadline < self._admission_time:
+                agent.context.set_timer(bundle_range.holding, self._admission_time)
         return Accepted(header.stream, sequence, header.origin, False)
 
     def _refuse_submission(self, header: Header, sequence: int, cause: str) -> Failure:
@@ -261,33 +261,37 @@ class ApplicationPort:
         """
         context = self._context
         elapsed = monotonic_ns() - context.status[STATUS_WALL_ORIGIN]
-        wall_time = min(int(elapsed * (context.replay.speed or 0)), self._plan.end)
+        wall_time = min(int(elapsed * (context.run_config.speed or 0)), self._plan.end)
         time = max(self._node_loop.node.now, min(wall_time, self._admission_time))
         self._last_creation_time = max(time, self._last_creation_time + 1)
         return self._last_creation_time
 
     def _schedule_admission(self) -> None:
-        """Make `_deferred_runs` the list that is dispatched at the current admission time."""
+        """Make `_deferred_ranges` the list that is dispatched at the current admission time."""
         agent = self._node_loop.node.agent
         if agent is not self._deferred_agent or self._deferred_until != self._admission_time:
             self._deferred_agent = agent
             self._deferred_until = self._admission_time
-            self._deferred_runs = agent.schedule_dispatch(self._admission_time, QUEUED_NEW)
+            self._deferred_ranges = agent.schedule_dispatch(self._admission_time, QUEUED_NEW)
 
     def _read_bundle(
         self, number: int, entry: tuple[int, ...], parts: list[memoryview]
     ) -> BundleEntry:
         node = self._node_loop.node
         stream, sequence, delivered, is_corrupt = entry
-        runs = node.agent.delivery.get_assembly(stream, sequence).list_runs()
-        runs.sort(key=lambda run: run.holding.offset)
+        ranges = node.agent.delivery.get_assembly(stream, sequence).list_ranges()
+        ranges.sort(key=lambda bundle_range: bundle_range.holding.offset)
         gaps: list[int] = []
-        for run in runs:
-            offset = run.holding.offset
-            parts.append(node.payloads.read_bundle(run.holding.header, sequence, run.gaps))
-            for index in range(0, len(run.gaps), 2):
-                add_range(gaps, offset + run.gaps[index], offset + run.gaps[index + 1])
-        header = runs[0].holding.header
+        for bundle_range in ranges:
+            offset = bundle_range.holding.offset
+            parts.append(
+                node.payloads.read_bundle(bundle_range.holding.header, sequence, bundle_range.gaps)
+            )
+            for index in range(0, len(bundle_range.gaps), 2):
+                add_range(
+                    gaps, offset + bundle_range.gaps[index], offset + bundle_range.gaps[index + 1]
+                )
+        header = ranges[0].holding.header
         return BundleEntry(
             number=number,
             stream=stream,

@@ -13,7 +13,7 @@ from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ranges import find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 class ChannelOutput:
@@ -43,23 +43,23 @@ class Channel(Radio):
     def __init__(
         self,
         context: Context,
-        replay: Replay,
+        run_config: RunConfig,
         link: int,
         output: ChannelOutput,
         trackers: dict[int, OvertakingTracker],
     ) -> None:
-        super().__init__(link, ContactCursor(replay.radio, link))
-        self.peer = int(replay.plan.link_destination[link])
+        super().__init__(link, ContactCursor(run_config.radio, link))
+        self.peer = int(run_config.plan.link_destination[link])
         self._context = context
         self._output = output
         self._overtaking = trackers.setdefault(self.peer, OvertakingTracker())
-        self._overtaking.horizons.append(LinkHorizon(replay, link, 0))
-        self._actual = ContactCursor(replay.actual, link)
-        self._loss = LossProcess(replay.seed, link)
-        self._processing_delay: int = replay.settings.processing_delay
+        self._overtaking.horizons.append(LinkHorizon(run_config, link, 0))
+        self._actual = ContactCursor(run_config.actual, link)
+        self._loss = LossProcess(run_config.seed, link)
+        self._processing_delay: int = run_config.settings.processing_delay
         self._peer_downtimes: list[tuple[int, int]] = [
             (crash.time, crash.time + crash.downtime)
-            for crash in replay.crashes
+            for crash in run_config.crashes
             if crash.node == self.peer
         ]
         self._burst: Burst | None = None

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import Store
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.mesh import Mesh, MeshHandler
@@ -47,7 +47,7 @@ class NodeContext:
     differs from the pid that died.
     """
 
-    replay: Replay
+    run_config: RunConfig
     node: int
     # The nodes of this node's `groups.find_groups` group that run on this host, ascending.
     group: list[int]

@@ -29,11 +29,11 @@ from lighttime.emulator.groups import build_latency_matrix
 from lighttime.emulator.shared_mutex import MUTEX_SIZE, initialize_mutex
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 
 
-def _map_table(replay: Replay, members: list[int], path: Path) -> IntArray:
+def _map_table(run_config: RunConfig, members: list[int], path: Path) -> IntArray:
     """Return the table in the file at `path`, which the first member initializes."""
     size = len(members)
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
@@ -43,7 +43,7 @@ def _map_table(replay: Replay, members: list[int], path: Path) -> IntArray:
     if not table[READY_ROW, 0]:
         initialize_mutex(table.ctypes.data - MUTEX_SIZE)
         table[MAIL_ROW] = table[WAKE_ROW] = NEVER
-        table[LATENCY_ROW:] = build_latency_matrix(replay, members)
+        table[LATENCY_ROW:] = build_latency_matrix(run_config, members)
         close_latencies(table)
         table[READY_ROW, 0] = 1
     fcntl.flock(descriptor, fcntl.LOCK_UN)
@@ -55,7 +55,7 @@ class GroupClock:
     """One member's access to the shared file, which holds a mutex and then the table."""
 
     def __init__(
-        self, replay: Replay, members: list[int], node: int, directory: Path, loop: EventLoop
+        self, run_config: RunConfig, members: list[int], node: int, directory: Path, loop: EventLoop
     ) -> None:
         size = len(members)
         self._members = members
@@ -66,7 +66,7 @@ class GroupClock:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1024 * (size + 256))
         Path(self._wake_paths[self._slot]).unlink(missing_ok=True)
         self._socket.bind(self._wake_paths[self._slot])
-        self._table = _map_table(replay, members, directory / f"group-{members[0]}")
+        self._table = _map_table(run_config, members, directory / f"group-{members[0]}")
         self._mutex: int = self._table.ctypes.data - MUTEX_SIZE
         self._private = np.full((RUNNABLE_ROW + 1, size), NEVER, np.int64)
         self._mail_cells = self._private[MAIL_ROW].data

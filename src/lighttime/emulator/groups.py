@@ -4,21 +4,20 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import HOUR, NEVER, SECOND
+from lighttime.plan.constants import HOUR, MAX_SHORT_DELAY, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
-MAX_COUPLED_DELAY: Final = 10 * SECOND
 MIN_COUPLED_DUTY_CYCLE: Final = 0.4
 # A sender runs at most this far ahead of a receiver that has no link back to it.
 MAX_RUN_AHEAD: Final = HOUR
 
 
-def find_groups(replay: Replay) -> list[list[int]]:
+def find_groups(run_config: RunConfig) -> list[list[int]]:
     """Partition the nodes into the components of the mostly open, low-delay links."""
-    plan = replay.plan
-    actual = replay.actual
-    durations = np.where(actual.delay <= MAX_COUPLED_DELAY, actual.end - actual.start, 0)
+    plan = run_config.plan
+    actual = run_config.actual
+    durations = np.where(actual.delay <= MAX_SHORT_DELAY, actual.end - actual.start, 0)
     open_time = np.bincount(actual.link, durations, len(plan.link_source))
     groups = [[node] for node in range(len(plan.nodes))]
     for link in np.flatnonzero(open_time >= MIN_COUPLED_DUTY_CYCLE * plan.end):
@@ -31,10 +30,10 @@ def find_groups(replay: Replay) -> list[list[int]]:
     return sorted(sorted(group) for node, group in enumerate(groups) if group[0] == node)
 
 
-def build_latency_matrix(replay: Replay, members: list[int]) -> IntArray:
+def build_latency_matrix(run_config: RunConfig, members: list[int]) -> IntArray:
     """Return `latency[receiver, sender]` over single links, by index into `members`."""
-    plan = replay.plan
-    actual = replay.actual
+    plan = run_config.plan
+    actual = run_config.actual
     slots = {node: slot for slot, node in enumerate(members)}
     latency = np.full((len(members), len(members)), NEVER, np.int64)
     for sender, node in enumerate(members):
@@ -42,6 +41,6 @@ def build_latency_matrix(replay: Replay, members: list[int]) -> IntArray:
             receiver = slots.get(int(plan.link_destination[link]))
             delays = actual.delay[actual.offsets[link] : actual.offsets[link + 1]]
             if receiver is not None and len(delays):
-                least = delays.min() + replay.settings.processing_delay
+                least = delays.min() + run_config.settings.processing_delay
                 latency[receiver, sender] = min(latency[receiver, sender], least)
     return np.minimum(latency, latency.T + MAX_RUN_AHEAD)

@@ -2,17 +2,17 @@
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 class LinkHorizon:
     """The actual contacts of one link, with `extra_delay` added to every latency."""
 
-    def __init__(self, replay: Replay, link: int, extra_delay: int) -> None:
-        self._table = replay.actual
-        self._cursor = ContactCursor(replay.actual, link)
-        self._end_row = int(replay.actual.offsets[link + 1])
-        self._extra_delay: int = replay.settings.processing_delay + extra_delay
+    def __init__(self, run_config: RunConfig, link: int, extra_delay: int) -> None:
+        self._table = run_config.actual
+        self._cursor = ContactCursor(run_config.actual, link)
+        self._end_row = int(run_config.actual.offsets[link + 1])
+        self._extra_delay: int = run_config.settings.processing_delay + extra_delay
         self._row = -1
         self._later_arrival = NEVER  # over the contacts after the cursor's
         self.departure = 0  # of the frame that `find_earliest_frame` last considered
@@ -51,12 +51,12 @@ class DirectionHorizon:
     """
 
     def __init__(
-        self, replay: Replay, links: list[int], opposite_links: list[int], run_ahead: int
+        self, run_config: RunConfig, links: list[int], opposite_links: list[int], run_ahead: int
     ) -> None:
-        self._links = [LinkHorizon(replay, link, 0) for link in links]
-        self._opposite_links = [LinkHorizon(replay, link, run_ahead) for link in opposite_links]
+        self._links = [LinkHorizon(run_config, link, 0) for link in links]
+        self._opposite_links = [LinkHorizon(run_config, link, run_ahead) for link in opposite_links]
         self._run_ahead = run_ahead
-        self._plan_end: int = replay.plan.end
+        self._plan_end: int = run_config.plan.end
         # These describe the last result: it is constant up to `departure`, and then grows no
         # faster than its argument up to `valid_until`.
         self.departure = 0

@@ -6,17 +6,19 @@ from heapq import heappop, heappush
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import GC_THRESHOLDS, EmulatedNode
 from lighttime.plan.constants import NEVER
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 
 
 class Simulation:
-    def __init__(self, replay: Replay, stores: list[MemoryStore] | None = None) -> None:
-        self._replay = replay
+    def __init__(self, run_config: RunConfig, stores: list[MemoryStore] | None = None) -> None:
+        self._run_config = run_config
         self.now = 0
         self.event_count = 0
-        self.stores = stores or [MemoryStore() for _ in replay.plan.nodes]
-        self.nodes = [EmulatedNode(replay, index, store) for index, store in enumerate(self.stores)]
+        self.stores = stores or [MemoryStore() for _ in run_config.plan.nodes]
+        self.nodes = [
+            EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
+        ]
         self._heap: list[tuple[int, int]] = []
         self._scheduled = [NEVER] * len(self.nodes)  # the time of each node's live heap entry
         for node in self.nodes:
@@ -38,7 +40,7 @@ class Simulation:
 
     def _run_events(self, end: int) -> None:
         heap = self._heap
-        lookahead: int = self._replay.settings.processing_delay
+        lookahead: int = self._run_config.settings.processing_delay
         while heap and heap[0][0] <= end:
             time, index = heappop(heap)
             if time != self._scheduled[index]:
@@ -60,7 +62,7 @@ class Simulation:
 
     def restart_node(self, index: int) -> None:
         """Recover a node from its store after an unscripted death at the current time."""
-        node = self.nodes[index] = EmulatedNode(self._replay, index, self.stores[index])
+        node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
         for peer in node.agent.neighbors:
             node.set_earliest_send_time(peer, self.now)
         self.schedule_node(index, node.get_next_time())
@@ -88,8 +90,8 @@ class Simulation:
             committer.write_commit(node.now, False)
 
 
-def run_in_process(replay: Replay) -> list[bytes]:
+def run_in_process(run_config: RunConfig) -> list[bytes]:
     """Replay the whole plan and return each node's ledger rows."""
-    simulation = Simulation(replay)
-    simulation.run_until(replay.plan.end)
+    simulation = Simulation(run_config)
+    simulation.run_until(run_config.plan.end)
     return simulation.close()

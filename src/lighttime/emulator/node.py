@@ -21,7 +21,7 @@ from lighttime.protocol.custody.records import Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.timers import CallbackTimer
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import PayloadRange, Store
 
 # Events create few reference cycles; at the default thresholds, collection takes 9% of the time.
@@ -37,7 +37,7 @@ class EmulatedNode(ChannelOutput):
     transmission, then timers.
     """
 
-    def __init__(self, replay: Replay, index: int, store: Store) -> None:
+    def __init__(self, run_config: RunConfig, index: int, store: Store) -> None:
         recovery = store.recover()
         state = DurableState(recovery.records)
         recovery.records.clear()  # frees the memory; `state` has a copy
@@ -49,27 +49,27 @@ class EmulatedNode(ChannelOutput):
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
         self.burst_observer: Callable[[int, Burst], None] | None = None
-        self._replay = replay
-        self._speed: float = replay.speed or 0.0
-        self._processing_delay: int = replay.settings.processing_delay
+        self._run_config = run_config
+        self._speed: float = run_config.speed or 0.0
+        self._processing_delay: int = run_config.settings.processing_delay
         self._inbox: list[tuple[int, int, int, int, int, Frame]] = []
         self._frame_count = 0
         self._journal = Journal(state.values)
         self._ledger = LedgerWriter()
         self.was_closed = "closed" in state.values
 
-        crashes = [crash for crash in replay.crashes if crash.node == index]
+        crashes = [crash for crash in run_config.crashes if crash.node == index]
         self._crash_count = self._journal.get_counter("crashes")
         self._last_crash_time = crashes[self._crash_count - 1].time if self._crash_count else -1
         self._crash_time = self._restart_time = NEVER
         if self._crash_count < len(crashes):
             crash = crashes[self._crash_count]
             self._crash_time = crash.time
-            self._restart_time = min(crash.time + crash.downtime, replay.plan.end)
+            self._restart_time = min(crash.time + crash.downtime, run_config.plan.end)
         self._start_time = max(self.now, self._journal.get_counter("down_until"))
 
-        self.payloads = Payloads(store, self._journal, replay.payload_mode == "real")
-        backlog = BacklogTable(state, replay.plan, index, self._start_time)
+        self.payloads = Payloads(store, self._journal, run_config.payload_mode == "real")
+        backlog = BacklogTable(state, run_config.plan, index, self._start_time)
         self._backlog: BacklogTable | None = backlog  # until the start
         self.payloads.index.recover_placements(state.placements, backlog)
         if recovery.restored:
@@ -80,13 +80,13 @@ class EmulatedNode(ChannelOutput):
         self.committer.needs_snapshot = recovery.restored
         self.committer.max_lag = state.max_lag
         incarnation = self._journal.get_counter("incarnation")
-        plan, settings = replay.plan, replay.settings
+        plan, settings = run_config.plan, run_config.settings
         self.context = Context(
             self._start_time, plan, settings, index, incarnation, self._ledger, self.payloads
         )
         trackers: dict[int, OvertakingTracker] = {}  # by peer
         self._channels = [
-            Channel(self.context, replay, link, self, trackers)
+            Channel(self.context, run_config, link, self, trackers)
             for link in plan.get_outbound_links(index)
         ]
         self.agent = Agent(
@@ -94,14 +94,14 @@ class EmulatedNode(ChannelOutput):
             self._journal,
             state.delivered,
             list(self._channels),
-            replay.routing_tables,
+            run_config.routing_tables,
             self._commit_now,
         )
         self._traffic = Traffic(self.agent, self.payloads)
 
     def create_successor(self, store: Store) -> "EmulatedNode":
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
-        successor = EmulatedNode(self._replay, self.index, store)
+        successor = EmulatedNode(self._run_config, self.index, store)
         successor._inbox = self._inbox
         successor._frame_count = self._frame_count
         successor.burst_observer = self.burst_observer

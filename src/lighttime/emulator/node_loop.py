@@ -45,26 +45,32 @@ class NodeLoop:
     """Runs the events that are safe, publishes the results, and waits for input."""
 
     def __init__(self, context: NodeContext) -> None:
-        replay = context.replay
+        run_config = context.run_config
         self._status = context.status
-        self._plan_end: int = replay.plan.end
+        self._plan_end: int = run_config.plan.end
         self.loop = EventLoop()
-        self.node = EmulatedNode(replay, context.node, context.open_store())
-        self._pacer = None if replay.speed is None else Pacer(replay.speed, len(replay.plan.nodes))
+        self.node = EmulatedNode(run_config, context.node, context.open_store())
+        self._pacer = (
+            None
+            if run_config.speed is None
+            else Pacer(run_config.speed, len(run_config.plan.nodes))
+        )
         # A small commit is faster inline than through the store's thread.
-        self._commits_inline: bool = replay.speed is None and replay.payload_mode == "virtual"
-        has_spare_cores = 2 * len(replay.plan.nodes) <= len(os.sched_getaffinity(0))
-        self._spins: bool = replay.speed is None and has_spare_cores
+        self._commits_inline: bool = (
+            run_config.speed is None and run_config.payload_mode == "virtual"
+        )
+        has_spare_cores = 2 * len(run_config.plan.nodes) <= len(os.sched_getaffinity(0))
+        self._spins: bool = run_config.speed is None and has_spare_cores
         group = None
         if len(context.group) > 1:
             directory = context.runtime_directory
-            group = GroupClock(replay, context.group, context.node, directory, self.loop)
-        self._sync = Synchronizer(replay, self.node, group, self._write_commit)
+            group = GroupClock(run_config, context.group, context.node, directory, self.loop)
+        self._sync = Synchronizer(run_config, self.node, group, self._write_commit)
         self._sync.mesh = context.open_mesh(self.loop, self._sync)
-        if replay.speed is None and replay.payload_mode == "real":
+        if run_config.speed is None and run_config.payload_mode == "real":
             self._sync.zero_copy_peers = self._sync.mesh.get_local_peers()
             # Frames in flight must survive a scripted crash, which frees the sender's extents.
-            if not any(crash.node == context.node for crash in replay.crashes):
+            if not any(crash.node == context.node for crash in run_config.crashes):
                 self.node.payloads.zero_copy_peers = self._sync.zero_copy_peers
         self._durable_ticket = 0
         self._durable_callbacks: deque[tuple[int, Callable[[], None]]] = deque()

@@ -71,8 +71,8 @@ def _serve_applications(context: NodeContext, node_loop: NodeLoop) -> TcpclServi
     port = ApplicationPort(context, node_loop)
     socket_path = get_client_socket_path(context.runtime_directory, context.node)
     ClientService(node_loop.loop, port, socket_path)
-    if any(listener.node == context.node for listener in context.replay.tcpcl_listeners):
-        return TcpclService(node_loop.loop, port, context.replay, context.node)
+    if any(listener.node == context.node for listener in context.run_config.tcpcl_listeners):
+        return TcpclService(node_loop.loop, port, context.run_config, context.node)
     return None
 
 
@@ -107,14 +107,14 @@ def _continue_in_successor(context: NodeContext) -> None:
 def run_node(context: NodeContext) -> None:
     gc.set_threshold(*GC_THRESHOLDS)
     context.status[STATUS_PID] = os.getpid()
-    if context.replay.speed is None:
+    if context.run_config.speed is None:
         _disable_wakeup_preemption()
-    if context.replay.payload_mode == "real":
+    if context.run_config.payload_mode == "real":
         _retain_freed_memory()
     node_loop = NodeLoop(context)
     _wake_on_signal(node_loop.loop)
-    capture_node(lambda: node_loop.node, context.replay, context.capture_directory)
-    tcpcl = None if context.replay.speed is None else _serve_applications(context, node_loop)
+    capture_node(lambda: node_loop.node, context.run_config, context.capture_directory)
+    tcpcl = None if context.run_config.speed is None else _serve_applications(context, node_loop)
     node_loop.run_until_stop()
     while node_loop.node.has_crashed:
         context.status[STATUS_WAITING_FOR] = WAITING_FOR_STORE

@@ -10,11 +10,11 @@ from collections import deque
 from typing import Final
 
 from lighttime.emulator.frame import Frame, carries_signal
-from lighttime.emulator.groups import MAX_COUPLED_DELAY, MAX_RUN_AHEAD
+from lighttime.emulator.groups import MAX_RUN_AHEAD
 from lighttime.emulator.horizon import DirectionHorizon
 from lighttime.emulator.peer_message import Message, encode_message
-from lighttime.plan.constants import NEVER
-from lighttime.scenario.replay import Replay
+from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import MessagePart, PayloadRange
 
 # A horizon alone is sent only if it advances by more than 1/n of the link's latency.
@@ -28,12 +28,12 @@ class PeerLink:
     """The synchronization state for one neighbor. `slot` is its group slot, or -1."""
 
     def __init__(
-        self, replay: Replay, peer: int, slot: int, outbound: list[int], inbound: list[int]
+        self, run_config: RunConfig, peer: int, slot: int, outbound: list[int], inbound: list[int]
     ) -> None:
         self.peer = peer
         self.slot = slot
-        self._outbound = DirectionHorizon(replay, outbound, inbound, MAX_RUN_AHEAD)
-        self._inbound = DirectionHorizon(replay, inbound, outbound, MAX_RUN_AHEAD)
+        self._outbound = DirectionHorizon(run_config, outbound, inbound, MAX_RUN_AHEAD)
+        self._inbound = DirectionHorizon(run_config, inbound, outbound, MAX_RUN_AHEAD)
         self.is_connected = False
         self.has_greeted = False
         self.earliest_send_time = 0
@@ -103,7 +103,7 @@ class PeerLink:
             return self.has_urgent_frames()
         outbound = self._outbound
         horizon = outbound.find_earliest_frame(max(event_time, self.earliest_send_time))
-        is_long = outbound.latency > MAX_COUPLED_DELAY
+        is_long = outbound.latency > MAX_SHORT_DELAY
         step = outbound.latency // (LONG_DELAY_STEP_DIVISOR if is_long else HORIZON_STEP_DIVISOR)
         is_due = horizon > self._promise + step or self.has_urgent_frames()
         if is_due:
@@ -116,7 +116,7 @@ class PeerLink:
     def has_urgent_frames(self) -> bool:
         """Return whether there are frames that should not wait for the next horizon."""
         return len(self.frames) > 0 and (
-            self._outbound.latency <= MAX_COUPLED_DELAY
+            self._outbound.latency <= MAX_SHORT_DELAY
             or self._payload_size >= MAX_COALESCED_SIZE
             or self._promise >= NEVER
         )

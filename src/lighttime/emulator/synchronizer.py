@@ -15,7 +15,7 @@ from lighttime.emulator.peer_message import (
 )
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.ranges import measure_ranges
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import MessagePart
 from lighttime.transport.mesh import Mesh, MeshHandler
 
@@ -41,21 +41,21 @@ class Synchronizer(MeshHandler):
 
     def __init__(
         self,
-        replay: Replay,
+        run_config: RunConfig,
         node: EmulatedNode,
         group: GroupClock | None,
         write_commit: Callable[[], None],
     ) -> None:
-        plan = replay.plan
+        plan = run_config.plan
         self.node = node
         self.group = group
-        self._replay = replay
+        self._run_config = run_config
         self._write_commit = write_commit
         self._links: dict[int, PeerLink] = {}
         self._outbound_links, inbound = plan.group_links_by_neighbor(node.index)
         for peer, outbound in self._outbound_links.items():
             slot = -1 if group is None else group.slots.get(peer, -1)
-            self._links[peer] = PeerLink(replay, peer, slot, outbound, inbound[peer])
+            self._links[peer] = PeerLink(run_config, peer, slot, outbound, inbound[peer])
         self._external_links = [link for link in self._links.values() if link.slot < 0]
         self._loaded_links: list[PeerLink] = []  # in the group, with frames not in a message yet
         self.zero_copy_peers: set[int] = set()  # those that may send file ranges
@@ -190,12 +190,12 @@ class Synchronizer(MeshHandler):
             self._has_input = True
 
     def _receive_greeting(self, link: PeerLink, floor: int) -> None:
-        actual = self._replay.actual
+        actual = self._run_config.actual
         least_delay = NEVER
         for index in self._outbound_links[link.peer]:
             delays = actual.delay[actual.offsets[index] : actual.offsets[index + 1]]
             least_delay = int(delays.min(initial=least_delay))
-        latency = least_delay + self._replay.settings.processing_delay
+        latency = least_delay + self._run_config.settings.processing_delay
         # A restarted peer's `floor` may be lower, but a horizon may rest on its previous one.
         self._set_earliest_send_time(link, max(link.earliest_send_time, floor - latency))
         self._has_input = True
@@ -244,7 +244,7 @@ class Synchronizer(MeshHandler):
                 wake_time, self._get_promise_bound(link)
             ):
                 wake_time = link.quiet_until
-        plan_end: int = self._replay.plan.end
+        plan_end: int = self._run_config.plan.end
         return min(wake_time, plan_end) if self._group_safe_time <= plan_end else wake_time
 
     def _exchange_with_group(self, group: GroupClock, event_time: int) -> bool:

@@ -149,7 +149,7 @@ class FlowSource(Timer):
             agent.custodian.budget.add_usage(self._traffic_class, -count * self.charge)
             if self._traffic.payloads.create_bundles(self._fragments, first, count, None):
                 for run in agent.accept_submissions(self._fragments, first, count):
-                    agent.dispatch_run(run, QUEUED_NEW)
+                    agent.dispatch_range(run, QUEUED_NEW)
             else:
                 agent.refuse_submissions(self._fragments[0], first, count, REFUSED_STORAGE)
         if self._decisions:

@@ -9,6 +9,9 @@ HOUR: Final = 3600 * SECOND
 DAY: Final = 86400 * SECOND
 DTN_EPOCH: Final = 946_684_800 * SECOND  # 2000-01-01 UTC as a Unix time
 
+# A link with a greater one-way delay is a long-delay link, on which round trips are avoided.
+MAX_SHORT_DELAY: Final = 10 * SECOND
+
 # Later than every plan time. Sums of a few such values still fit a signed 64-bit integer.
 NEVER: Final = 1 << 60
 UNLIMITED: Final = 1 << 60

@@ -24,9 +24,9 @@ from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.deadlock import DeadlockDetector
 from lighttime.protocol.custody.holdings import (
+    BundleRange,
     Holding,
-    Run,
-    RunList,
+    RangeList,
     get_recovery_rank,
     group_fragments,
 )
@@ -89,43 +89,45 @@ class Agent:
     def recover_bundles(
         self, table: BacklogTable, restore_placement: Callable[[Placement], None]
     ) -> None:
-        runs = [self.custodian.recover_run(hold) for hold in table.other_holds]
+        ranges = [self.custodian.recover_range(hold) for hold in table.other_holds]
         placeholders = (
-            Backlog(self, table, restore_placement).recover_runs() if len(table.rows) else []
+            Backlog(self, table, restore_placement).recover_ranges() if len(table.rows) else []
         )
-        for run in group_fragments(runs):
-            origin = run.holding.header.origin
-            if run.holding.destination == self.context.node:
-                run.rank = get_recovery_rank(origin)
-            if origin > self.context.now and not run.holding.interval:
+        for bundle_range in group_fragments(ranges):
+            origin = bundle_range.holding.header.origin
+            if bundle_range.holding.destination == self.context.node:
+                bundle_range.rank = get_recovery_rank(origin)
+            if origin > self.context.now and not bundle_range.holding.interval:
                 # A lagging node accepted this client bundle before its clock reached `origin`.
-                run.move_to(self.schedule_dispatch(origin, QUEUED_RECOVERED))
+                bundle_range.move_to(self.schedule_dispatch(origin, QUEUED_RECOVERED))
             else:
-                self.dispatch_run(run, QUEUED_RECOVERED)
-        for run in placeholders:
-            if run.holding.destination == self.context.node:
-                self.delivery.queue_submission(run)
+                self.dispatch_range(bundle_range, QUEUED_RECOVERED)
+        for bundle_range in placeholders:
+            if bundle_range.holding.destination == self.context.node:
+                self.delivery.queue_submission(bundle_range)
             else:
-                self.forwarder.route_run(run, QUEUED_RECOVERED)
+                self.forwarder.route_range(bundle_range, QUEUED_RECOVERED)
 
-    def schedule_dispatch(self, time: int, reason: int) -> RunList:
-        """Return an empty list whose runs are dispatched at plan time `time`."""
-        deferred_runs = RunList(STATE_NO_ROUTE, -1)
+    def schedule_dispatch(self, time: int, reason: int) -> RangeList:
+        """Return an empty list whose ranges are dispatched at plan time `time`."""
+        deferred_ranges = RangeList(STATE_NO_ROUTE, -1)
         self.context.set_timer(
-            CallbackTimer(partial(self._dispatch_runs, deferred_runs, reason)), time
+            CallbackTimer(partial(self._dispatch_ranges, deferred_ranges, reason)), time
         )
-        return deferred_runs
+        return deferred_ranges
 
     def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
         return self._spans_by_link[link].receive_batch(link, arrival, batch)
 
-    def accept_submissions(self, fragments: list[Header], first: int, count: int) -> list[Run]:
-        """Store submissions for which the budget has space; the caller dispatches the runs."""
+    def accept_submissions(
+        self, fragments: list[Header], first: int, count: int
+    ) -> list[BundleRange]:
+        """Store submissions for which the budget has space; the caller dispatches the ranges."""
         header = fragments[0]
         self._record_offer(ACCEPT, header, first, count, header.lifetime, header.report_to)
-        runs = [self._create_run(fragment, first, count) for fragment in fragments]
-        return group_fragments(runs) if len(runs) > 1 else runs
+        ranges = [self._create_range(fragment, first, count) for fragment in fragments]
+        return group_fragments(ranges) if len(ranges) > 1 else ranges
 
     def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
         self._record_offer(REFUSE, header, first, count, reason, 0)
@@ -134,29 +136,29 @@ class Agent:
     def allocate_sequence(self, stream: int) -> int:
         return self.journal.increment_counter(f"sequence/{stream}")
 
-    def dispatch_run(self, run: Run, reason: int) -> None:
-        if run.holding.destination == self.context.node:
-            self.delivery.receive_run(run)
+    def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
+        if bundle_range.holding.destination == self.context.node:
+            self.delivery.receive_range(bundle_range)
         else:
-            self.forwarder.route_run(run, reason)
+            self.forwarder.route_range(bundle_range, reason)
 
     def expire_bundles(self, holding: Holding) -> None:
         """Replace the expired bundles of `holding` with one report per consecutive range."""
-        group: list[Run] = []
-        reports: list[Run] = []
-        for run in holding.select_runs(0, holding.find_first_alive(self.context.now)):
-            if run.owner is not None and run.owner.state == STATE_HANDED_OVER:
+        group: list[BundleRange] = []
+        reports: list[BundleRange] = []
+        for bundle_range in holding.select_ranges(0, holding.find_first_alive(self.context.now)):
+            if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
                 return
-            if group and group[-1].first + group[-1].count != run.first:
+            if group and group[-1].first + group[-1].count != bundle_range.first:
                 reports.append(self._replace_with_report(group))
                 group = []
-            group.append(run)
+            group.append(bundle_range)
         if group:
             reports.append(self._replace_with_report(group))
-        if holding.runs:
-            self.custodian.schedule_expiry(holding.runs[0])
+        if holding.ranges:
+            self.custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
-            self.dispatch_run(report, QUEUED_NEW)
+            self.dispatch_range(report, QUEUED_NEW)
 
     def watch_storage(self, threshold: int) -> None:
         """Check the neighbors' advertisement thresholds once storage use falls to `threshold`."""
@@ -188,15 +190,17 @@ class Agent:
         records.extend(Value(name, numbers) for name, numbers in self.journal.values.items())
         return records
 
-    def _dispatch_runs(self, deferred_runs: RunList, reason: int) -> None:
-        for run in deferred_runs.list_runs():
-            self.dispatch_run(run, reason)
+    def _dispatch_ranges(self, deferred_ranges: RangeList, reason: int) -> None:
+        for bundle_range in deferred_ranges.list_ranges():
+            self.dispatch_range(bundle_range, reason)
 
-    def _create_run(self, header: Header, first: int, count: int) -> Run:
-        run = Run(self.custodian.get_holding(pack_header(header)), first, count, 0, -1)
-        self.custodian.store_run(run, 0)
+    def _create_range(self, header: Header, first: int, count: int) -> BundleRange:
+        bundle_range = BundleRange(
+            self.custodian.get_holding(pack_header(header)), first, count, 0, -1
+        )
+        self.custodian.store_range(bundle_range, 0)
         self.journal.request_sync()
-        return run
+        return bundle_range
 
     def _record_offer(
         self, kind: int, header: Header, first: int, count: int, f8: int, f9: int
@@ -216,25 +220,27 @@ class Agent:
             f9,
         )
 
-    def _replace_with_report(self, runs: list[Run]) -> Run:
+    def _replace_with_report(self, ranges: list[BundleRange]) -> BundleRange:
         context = self.context
-        holding = runs[0].holding
+        holding = ranges[0].holding
         header = holding.header
         stream = make_stream(REPORT_STREAM, context.node, header.report_to)
         sequence = self.allocate_sequence(stream)
-        for run in runs:
-            peer = -1 if run.owner is None else run.owner.peer
-            state = STATE_NO_ROUTE if run.owner is None else run.owner.state
+        for bundle_range in ranges:
+            peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
+            state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
             if state == STATE_AT_DESTINATION:
-                self.delivery.discard_expired(run)
-            self.forwarder.refund_run(run)
-            self.custodian.release_run(run, RELEASED_EXPIRED)
-            holding.record(EXPIRE, run.first, run.count, peer, state, stream, sequence)
-        first = runs[0].first
+                self.delivery.discard_expired(bundle_range)
+            self.forwarder.refund_range(bundle_range)
+            self.custodian.release_range(bundle_range, RELEASED_EXPIRED)
+            holding.record(
+                EXPIRE, bundle_range.first, bundle_range.count, peer, state, stream, sequence
+            )
+        first = ranges[0].first
         subject = ReportSubject(
             stream=header.stream,
             first=first,
-            count=runs[-1].first + runs[-1].count - first,
+            count=ranges[-1].first + ranges[-1].count - first,
             source=header.source,
             source_service=header.source_service,
             created=header.origin + first * header.interval,
@@ -257,4 +263,4 @@ class Agent:
             length=0,
             subject=subject,
         )
-        return self._create_run(report, sequence, 1)
+        return self._create_range(report, sequence, 1)

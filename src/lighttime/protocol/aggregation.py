@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Final
 
-from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
 from lighttime.plan.cursor import compute_volume
 from lighttime.protocol.custody.exchange_queue import ExchangeDecision, ProbeDecision
-from lighttime.protocol.custody.holdings import Run
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
 from lighttime.protocol.ltp.transmitter import Transmitter
@@ -20,8 +20,6 @@ if TYPE_CHECKING:
 
 # A bundle waits for aggregation only if its route has this many aggregation times of slack.
 MIN_SLACK_PERIODS: Final = 20
-# Up to this one-way delay, a probe detects the end of an outage soon enough to wait for it.
-MAX_PAUSABLE_DELAY: Final = 10 * SECOND
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
@@ -37,23 +35,28 @@ class Aggregator:
         self._period: int = self._context.settings.ltp.aggregation_time
         self.queues: list[OutboundQueue] = []
 
-    def add_run(self, run: Run, decision: Decision) -> None:
+    def add_range(self, bundle_range: BundleRange, decision: Decision) -> None:
         now = self._context.now
-        holding = run.holding
+        holding = bundle_range.holding
         # Flushing at multiples of the period makes coupled nodes work in the same rounds.
         flush_time = round_up(now, self._period)
         if (
             holding.priority == EXPEDITED
             or flush_time + MAX_BLOCK_AIRTIME >= decision.valid_until
-            or run.get_expiry() - decision.arrival < MIN_SLACK_PERIODS * self._period
+            or bundle_range.get_expiry() - decision.arrival < MIN_SLACK_PERIODS * self._period
         ):
             flush_time = now
-        self._get_queue(holding.priority, holding.link_mask).add_run(run, flush_time)
+        self._get_queue(holding.priority, holding.link_mask).add_range(bundle_range, flush_time)
         self._span.request_service()
 
-    def list_runs(self) -> list[Run]:
-        """Return all queued runs, most urgent first."""
-        return [run for queue in self.queues if queue.size for run in queue.list_runs()]
+    def list_ranges(self) -> list[BundleRange]:
+        """Return all queued ranges, most urgent first."""
+        return [
+            bundle_range
+            for queue in self.queues
+            if queue.size
+            for bundle_range in queue.list_ranges()
+        ]
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
         ready_time = NEVER
@@ -70,17 +73,17 @@ class Aggregator:
                 return True
         return False
 
-    def select_block(self, priority: int, transmitter: Transmitter) -> list[Run]:
-        """Remove and return the runs of the next block, which now count as in flight."""
+    def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
+        """Remove and return the ranges of the next block, which now count as in flight."""
         for queue in self.queues:
             if (
                 queue.priority == priority
                 and queue.size
                 and self._get_flush_time(queue, transmitter) <= self._context.now
             ):
-                runs = self._select_runs(queue, transmitter)
-                if runs:
-                    return runs
+                ranges = self._select_ranges(queue, transmitter)
+                if ranges:
+                    return ranges
         return []
 
     def _get_queue(self, priority: int, link_mask: int) -> OutboundQueue:
@@ -108,7 +111,7 @@ class Aggregator:
             return NEVER
         schedule = transmitter.radio.schedule
         schedule.seek(now)
-        if span.prober.is_silent and schedule.delay <= MAX_PAUSABLE_DELAY:
+        if span.prober.is_silent and schedule.delay <= MAX_SHORT_DELAY:
             # Without an open return contact, no answer could end the pause.
             return_start, return_end = span.round_trip.inbound.find_window(now)
             if return_start == now:
@@ -122,7 +125,7 @@ class Aggregator:
         can_repair = self._span.can_answer(self._context.now)
         return self._span.parameters.get_block_size(schedule.rate, schedule.loss, can_repair)
 
-    def _select_runs(self, queue: OutboundQueue, transmitter: Transmitter) -> list[Run]:
+    def _select_ranges(self, queue: OutboundQueue, transmitter: Transmitter) -> list[BundleRange]:
         neighbor = self._neighbor
         now = self._context.now
         schedule = transmitter.radio.schedule
@@ -133,30 +136,34 @@ class Aggregator:
         volume = (volume - MAX_HEADER_SIZE) * segment_size // (segment_size + TYPICAL_HEADER_SIZE)
         remaining_size = min(self._get_block_size(transmitter), volume)
         remaining_charge = neighbor.credit.get_max_block_charge()
-        selected: list[Run] = []
+        selected: list[BundleRange] = []
         while queue.size:
-            run = queue.get_first_run()
-            holding = run.holding
-            if run.get_expiry() < now:
+            bundle_range = queue.get_first_range()
+            holding = bundle_range.holding
+            if bundle_range.get_expiry() < now:
                 if selected:
                     break
                 neighbor.agent.expire_bundles(holding)
                 continue
-            if run.decision is not None and run.decision.max_block_size:
-                remaining_size = min(remaining_size, run.decision.max_block_size)
-            is_probe = isinstance(run.decision, ProbeDecision)
+            if bundle_range.decision is not None and bundle_range.decision.max_block_size:
+                remaining_size = min(remaining_size, bundle_range.decision.max_block_size)
+            is_probe = isinstance(bundle_range.decision, ProbeDecision)
             is_alone = is_probe or holding.green_length > 0
-            count = 1 if is_alone else min(run.count, remaining_size // run.encoded_size)
+            count = (
+                1
+                if is_alone
+                else min(bundle_range.count, remaining_size // bundle_range.encoded_size)
+            )
             count = min(count, remaining_charge // holding.charge)
             if selected:
                 is_resend = selected[0].attempt > 0
-                if count <= 0 or is_alone or (run.attempt > 0) != is_resend:
+                if count <= 0 or is_alone or (bundle_range.attempt > 0) != is_resend:
                     break
-            elif min(run.encoded_size, segment_size) + MAX_HEADER_SIZE > contact_volume:
+            elif min(bundle_range.encoded_size, segment_size) + MAX_HEADER_SIZE > contact_volume:
                 break
             if is_probe:
                 sendable_count = 1
-            elif isinstance(run.decision, ExchangeDecision):
+            elif isinstance(bundle_range.decision, ExchangeDecision):
                 sendable_count = neighbor.credit.get_free_size() // holding.charge
             else:
                 sendable_count = neighbor.credit.count_sendable(holding)
@@ -164,14 +171,14 @@ class Aggregator:
             if not count:
                 if selected:
                     break
-                neighbor.back_pressure.handle_exhausted_credit(run)
+                neighbor.back_pressure.handle_exhausted_credit(bundle_range)
                 continue
-            if count < run.count:
-                run.split(count)
-            run.move_to(None)
-            selected.append(run)
+            if count < bundle_range.count:
+                bundle_range.split(count)
+            bundle_range.move_to(None)
+            selected.append(bundle_range)
             neighbor.credit.add_in_flight(holding.traffic_class, count * holding.charge)
-            remaining_size -= count * run.encoded_size
+            remaining_size -= count * bundle_range.encoded_size
             remaining_charge -= count * holding.charge
             if is_alone:
                 break

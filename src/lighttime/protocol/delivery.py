@@ -16,7 +16,7 @@ from lighttime.ledger.schema import (
 from lighttime.protocol.bp.header import Header, ReportSubject, get_stream_kind
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.custodian import Custodian
-from lighttime.protocol.custody.holdings import Holding, Run, RunOwner
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Delivered, Record
 from lighttime.protocol.mailbox import Mailbox
@@ -24,8 +24,8 @@ from lighttime.protocol.queues import ReadyQueue
 from lighttime.protocol.ranges import add_range, find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
 
-_AT_DESTINATION: Final = RunOwner(STATE_AT_DESTINATION, -1)
-_HANDED_OVER: Final = RunOwner(STATE_HANDED_OVER, -1)
+_AT_DESTINATION: Final = RangeOwner(STATE_AT_DESTINATION, -1)
+_HANDED_OVER: Final = RangeOwner(STATE_HANDED_OVER, -1)
 
 
 class Assembly:
@@ -38,10 +38,14 @@ class Assembly:
         self.size = 0
         self.charge = 0
 
-    def list_runs(self) -> list[Run]:
-        """Return one single-bundle run per fragment, in arrival order."""
+    def list_ranges(self) -> list[BundleRange]:
+        """Return one single-bundle range per fragment, in arrival order."""
         end = self.sequence + 1
-        return [run for holding in self.holdings for run in holding.select_runs(self.sequence, end)]
+        return [
+            bundle_range
+            for holding in self.holdings
+            for bundle_range in holding.select_ranges(self.sequence, end)
+        ]
 
 
 class Delivery:
@@ -97,57 +101,71 @@ class Delivery:
             charge += self._compute_missing_charge(self._awaited)
         return self._custodian.budget.can_reassemble(holding.priority, charge)
 
-    def receive_run(self, run: Run) -> None:
-        """Process a stored run that is addressed to this node."""
-        holding = run.holding
+    def receive_range(self, bundle_range: BundleRange) -> None:
+        """Process a stored range that is addressed to this node."""
+        holding = bundle_range.holding
         header = holding.header
-        run.move_to(_AT_DESTINATION)
+        bundle_range.move_to(_AT_DESTINATION)
         if header.subject is not None:
-            self._deliver_report(run, header.subject)
+            self._deliver_report(bundle_range, header.subject)
             return
         is_client = get_stream_kind(holding.stream) == CLIENT_STREAM
-        if is_client and self.find_delivered(holding.stream, run.first, run.first + 1):
-            run.move_to(_HANDED_OVER)
-            self._add_fragment(holding, run.first)
+        if is_client and self.find_delivered(
+            holding.stream, bundle_range.first, bundle_range.first + 1
+        ):
+            bundle_range.move_to(_HANDED_OVER)
+            self._add_fragment(holding, bundle_range.first)
             return
         if is_client and header.origin > self._context.now:
             # The source restarted at a commit that precedes the creation time.
-            self._context.set_timer(CallbackTimer(partial(self.receive_run, run)), header.origin)
+            self._context.set_timer(
+                CallbackTimer(partial(self.receive_range, bundle_range)), header.origin
+            )
             return
-        end = run.first + run.count
-        first = max(run.first, holding.find_first_alive(self._context.now))
+        end = bundle_range.first + bundle_range.count
+        first = max(bundle_range.first, holding.find_first_alive(self._context.now))
         if first >= end:
             return
         if holding.length == header.total_length:
             if is_client:
-                self.queue_submission(run)
+                self.queue_submission(bundle_range)
             else:
-                self._deliver_runs([run.split(first - run.first) if first > run.first else run])
+                self._deliver_ranges(
+                    [
+                        bundle_range.split(first - bundle_range.first)
+                        if first > bundle_range.first
+                        else bundle_range
+                    ]
+                )
             return
         for sequence in range(first, end):
             if self._add_fragment(holding, sequence).size < header.total_length:
                 continue
             if is_client:
-                self.queue_submission(run)
+                self.queue_submission(bundle_range)
             else:
-                self._deliver_runs(self._assemblies.pop((holding.stream, sequence)).list_runs())
+                self._deliver_ranges(self._assemblies.pop((holding.stream, sequence)).list_ranges())
 
-    def queue_submission(self, run: Run) -> None:
-        """Offer receivers the client submission that `run` completes, or a placeholder's."""
+    def queue_submission(self, bundle_range: BundleRange) -> None:
+        """Offer receivers the client submission that the range completes, or a placeholder's."""
         self.client_arrival_count += 1
-        run.rank = run.rank or self.client_arrival_count
-        run.move_to(self._ready[run.holding.header.destination_service])
+        bundle_range.rank = bundle_range.rank or self.client_arrival_count
+        bundle_range.move_to(self._ready[bundle_range.holding.header.destination_service])
 
-    def list_incomplete_runs(self) -> list[Run]:
-        return [run for assembly in self._list_incomplete() for run in assembly.list_runs()]
+    def list_incomplete_ranges(self) -> list[BundleRange]:
+        return [
+            bundle_range
+            for assembly in self._list_incomplete()
+            for bundle_range in assembly.list_ranges()
+        ]
 
-    def withdraw_fragment(self, run: Run) -> None:
-        """Remove `run` from its incomplete assembly, so that it can be evicted."""
-        identity = (run.holding.stream, run.first)
+    def withdraw_fragment(self, bundle_range: BundleRange) -> None:
+        """Remove `bundle_range` from its incomplete assembly, so that it can be evicted."""
+        identity = (bundle_range.holding.stream, bundle_range.first)
         assembly = self._assemblies[identity]
-        assembly.holdings.remove(run.holding)
-        assembly.size -= run.holding.length
-        assembly.charge -= run.holding.charge
+        assembly.holdings.remove(bundle_range.holding)
+        assembly.size -= bundle_range.holding.length
+        assembly.charge -= bundle_range.holding.charge
         if not assembly.holdings:
             self._discard_assembly(identity)
 
@@ -159,27 +177,27 @@ class Delivery:
         awaited = self._awaited
         return None if awaited is None else (awaited.header.stream, awaited.sequence)
 
-    def discard_expired(self, run: Run) -> None:
-        """Forget the assemblies of an expired run."""
+    def discard_expired(self, bundle_range: BundleRange) -> None:
+        """Forget the assemblies of an expired range."""
         if self._assemblies:
-            for sequence in range(run.first, run.first + run.count):
-                self._discard_assembly((run.holding.stream, sequence))
+            for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
+                self._discard_assembly((bundle_range.holding.stream, sequence))
 
     def hand_over(self, service: int) -> None:
         """Move the oldest complete, unexpired submission, if any, to the bundle mailbox."""
         ready = self._ready.get(service)
         now = self._context.now
         while ready is not None and ready.size:
-            head = ready.get_first_run()
+            head = ready.get_first_range()
             head.move_to(_AT_DESTINATION)
             if head.get_expiry() >= now:
                 identity = (head.holding.stream, head.first)
                 if identity not in self._assemblies:
                     self._add_fragment(head.holding, head.first)
-                runs = self._assemblies[identity].list_runs()
-                is_corrupt = not self._record_delivery(runs)
-                for run in runs:
-                    run.move_to(_HANDED_OVER)
+                ranges = self._assemblies[identity].list_ranges()
+                is_corrupt = not self._record_delivery(ranges)
+                for bundle_range in ranges:
+                    bundle_range.move_to(_HANDED_OVER)
                 self.get_bundle_mailbox(service).append((*identity, now, int(is_corrupt)))
                 self._journal.request_sync()
                 return
@@ -187,8 +205,8 @@ class Delivery:
     def acknowledge_bundles(self, service: int, number: int) -> None:
         """Release the handed-over submissions up to and including mailbox entry `number`."""
         for entry in self.get_bundle_mailbox(service).acknowledge(number):
-            for run in self._assemblies.pop((entry[0], entry[1])).list_runs():
-                self._custodian.release_run(run, RELEASED_DELIVERED)
+            for bundle_range in self._assemblies.pop((entry[0], entry[1])).list_ranges():
+                self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def build_snapshot(self) -> list[Record]:
         return [
@@ -219,23 +237,25 @@ class Delivery:
         assembly.charge += holding.charge
         return assembly
 
-    def _deliver_runs(self, fragments: list[Run]) -> None:
+    def _deliver_ranges(self, fragments: list[BundleRange]) -> None:
         self._record_delivery(fragments)
-        for run in fragments:
-            self._custodian.release_run(run, RELEASED_DELIVERED)
+        for bundle_range in fragments:
+            self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
-    def _record_delivery(self, fragments: list[Run]) -> bool:
-        """Record whole submissions, one run per fragment position; return if they are intact."""
+    def _record_delivery(self, fragments: list[BundleRange]) -> bool:
+        """Record whole submissions, one range per fragment position; return if they are intact."""
         context = self._context
         header = fragments[0].holding.header
         first = fragments[0].first
         count = fragments[0].count
         missing_size = 0
         is_intact = True
-        for run in fragments:
-            if run.gaps:
-                missing_size += measure_ranges(list(run.gaps))
-            if not context.payloads.verify_bundles(run.holding.header, first, count, run.gaps):
+        for bundle_range in fragments:
+            if bundle_range.gaps:
+                missing_size += measure_ranges(list(bundle_range.gaps))
+            if not context.payloads.verify_bundles(
+                bundle_range.holding.header, first, count, bundle_range.gaps
+            ):
                 context.ledger.append(context.now, CORRUPT, header.stream, first, count)
                 is_intact = False
         size = header.total_length
@@ -246,12 +266,12 @@ class Delivery:
         self._mark_delivered(header.stream, first, count)
         return is_intact
 
-    def _deliver_report(self, run: Run, subject: ReportSubject) -> None:
-        header = run.holding.header
+    def _deliver_report(self, bundle_range: BundleRange, subject: ReportSubject) -> None:
+        header = bundle_range.holding.header
         now = self._context.now
         stream, first, count = subject.stream, subject.first, subject.count
-        # The reports about copies that expire at one instant are equal, so they can form a run.
-        for sequence in range(run.first, run.first + run.count):
+        # The reports about copies that expire at one instant are equal, so they can form a range.
+        for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
             self._context.ledger.append(
                 now, REPORT, stream, first, count, header.source, header.stream, sequence
             )
@@ -264,8 +284,8 @@ class Delivery:
             mailbox.append((stream, first, header.source, header.origin))
             self._journal.request_sync()
             self.client_arrival_count += 1
-        self._mark_delivered(header.stream, run.first, run.count)
-        self._custodian.release_run(run, RELEASED_DELIVERED)
+        self._mark_delivered(header.stream, bundle_range.first, bundle_range.count)
+        self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def _mark_delivered(self, stream: int, first: int, count: int) -> None:
         add_range(self._delivered.setdefault(stream, []), first, first + count)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Final
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.cursor import find_next_window
-from lighttime.protocol.custody.holdings import Holding, Run
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.transfers import Transfer
 from lighttime.protocol.timers import CallbackTimer, Timer
 
@@ -97,29 +97,32 @@ class InterruptionMonitor(Timer):
         if resume_time < NEVER and not router.reroutes_blocks:
             return
         arrivals: dict[int, int] = {}  # by destination
-        urgent: list[tuple[Transfer, Run]] = []
-        latest_runs: dict[Holding, Run] = {}
+        urgent: list[tuple[Transfer, BundleRange]] = []
+        latest_ranges: dict[Holding, BundleRange] = {}
         for transfer in self._neighbor.transfers.transfers.copy():
             export = transfer.export
             if export is None or not (includes_unanswered or export.pending):
                 continue
-            for run in transfer.runs.list_runs():
-                destination = run.holding.destination
+            for bundle_range in transfer.ranges.list_ranges():
+                destination = bundle_range.holding.destination
                 if destination not in arrivals:
                     arrivals[destination] = self._find_resumed_arrival(destination, resume_time)
-                if not self._can_wait(run, arrivals[destination]):
-                    urgent.append((transfer, run))
-                    if run.first >= latest_runs.get(run.holding, run).first:
-                        latest_runs[run.holding] = run
-        for transfer, run in urgent:
-            if transfer.export is None or run.holding not in latest_runs:
+                if not self._can_wait(bundle_range, arrivals[destination]):
+                    urgent.append((transfer, bundle_range))
+                    if (
+                        bundle_range.first
+                        >= latest_ranges.get(bundle_range.holding, bundle_range).first
+                    ):
+                        latest_ranges[bundle_range.holding] = bundle_range
+        for transfer, bundle_range in urgent:
+            if transfer.export is None or bundle_range.holding not in latest_ranges:
                 continue
-            arrival = arrivals[run.holding.destination]
-            if self._has_earlier_route(run, arrival):
+            arrival = arrivals[bundle_range.holding.destination]
+            if self._has_earlier_route(bundle_range, arrival):
                 transfer.cancel_export()
-            elif not self._has_earlier_route(latest_runs[run.holding], arrival):
-                # If the run that expires last has no route, neither have the others.
-                del latest_runs[run.holding]
+            elif not self._has_earlier_route(latest_ranges[bundle_range.holding], arrival):
+                # If the range that expires last has no route, neither have the others.
+                del latest_ranges[bundle_range.holding]
 
     def _find_resumed_arrival(self, destination: int, resume_time: int) -> int:
         peer = self._neighbor.peer
@@ -131,16 +134,18 @@ class InterruptionMonitor(Timer):
             return arrival
         return self._neighbor.agent.router.find_earliest_arrival(peer, destination, arrival)[0]
 
-    def _can_wait(self, run: Run, arrival: int) -> bool:
+    def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
         # The resumed contact can fail too, so it must leave part of the remaining lifetime.
-        expiry = min(run.get_expiry(), self._context.plan.end)
+        expiry = min(bundle_range.get_expiry(), self._context.plan.end)
         deadline = expiry - (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
-        return arrival < deadline and run.holding.priority < EXPEDITED
+        return arrival < deadline and bundle_range.holding.priority < EXPEDITED
 
-    def _has_earlier_route(self, run: Run, arrival: int) -> bool:
+    def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         neighbor = self._neighbor
         agent = neighbor.agent
-        decision = agent.forwarder.decide_route(run)
+        decision = agent.forwarder.decide_route(bundle_range)
         if decision.arrival < NEVER:
-            agent.router.refund(decision, run.holding.priority, run.encoded_size, decision.count)
+            agent.router.refund(
+                decision, bundle_range.holding.priority, bundle_range.encoded_size, decision.count
+            )
         return decision.next_hop != neighbor.peer and decision.arrival < arrival

@@ -16,7 +16,7 @@ from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.exchange import Exchange
-from lighttime.protocol.custody.holdings import Run
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception
 from lighttime.protocol.custody.signal_codec import (
     STATUS_QUERY,
@@ -69,49 +69,53 @@ class Neighbor(SpanClient):
         self._query_deadline = 0
         self._query_count = 0
 
-    def forward_run(self, run: Run, decision: Decision, reason: int) -> None:
-        """Queue `run`, or hold it if the neighbor has no storage for its destination."""
-        holding = run.holding
+    def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
+        """Queue `bundle_range`, or hold it if the neighbor has no storage for its destination."""
+        holding = bundle_range.holding
         self.schedule_reroute(decision.valid_until)
         if (
             holding.priority < EXPEDITED
             and holding.destination in self.state.full_destinations
             and reason != QUEUED_EXCHANGE
         ):
-            self.back_pressure.hold_run(run)
+            self.back_pressure.hold_range(bundle_range)
         else:
-            self.enqueue_run(run, decision, reason)
+            self.enqueue_range(bundle_range, decision, reason)
 
-    def enqueue_run(self, run: Run, decision: Decision, reason: int) -> None:
-        record_queueing(run, self.peer, decision.arrival, reason)
-        self.aggregator.add_run(run, decision)
+    def enqueue_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
+        record_queueing(bundle_range, self.peer, decision.arrival, reason)
+        self.aggregator.add_range(bundle_range, decision)
         self._interruptions.watch_contact()
 
     def schedule_reroute(self, time: int) -> None:
-        """At `time`, route the queued and held runs whose decisions have lapsed."""
+        """At `time`, route the queued and held ranges whose decisions have lapsed."""
         self._context.advance_timer(self._reroute_timer, time)
 
-    def list_outbound_runs(self) -> list[Run]:
-        """Return the held, deferred, queued and unconfirmed runs."""
-        runs = self.back_pressure.held.list_runs() + self.aggregator.list_runs()
-        runs += self.agent.forwarder.list_deferred_runs(self.peer, self.state.full_destinations)
+    def list_outbound_ranges(self) -> list[BundleRange]:
+        """Return the held, deferred, queued and unconfirmed ranges."""
+        ranges = self.back_pressure.held.list_ranges() + self.aggregator.list_ranges()
+        ranges += self.agent.forwarder.list_deferred_ranges(self.peer, self.state.full_destinations)
         for transfer in self.transfers.transfers:
-            runs += transfer.runs.list_runs()
-        return runs
+            ranges += transfer.ranges.list_ranges()
+        return ranges
 
-    def select_displaced(self, size: int, priority: int) -> list[Run]:
+    def select_displaced(self, size: int, priority: int) -> list[BundleRange]:
         """Return the last `size` queued bytes below `priority`, in whole bundles."""
         displaced = []
-        for run in reversed(self.aggregator.list_runs()):
-            if size <= 0 or run.holding.priority >= priority:
+        for bundle_range in reversed(self.aggregator.list_ranges()):
+            if size <= 0 or bundle_range.holding.priority >= priority:
                 break
-            count = (size + run.encoded_size - 1) // run.encoded_size
-            size -= run.count * run.encoded_size
-            displaced.append(run.split(run.count - count) if count < run.count else run)
+            count = (size + bundle_range.encoded_size - 1) // bundle_range.encoded_size
+            size -= bundle_range.count * bundle_range.encoded_size
+            displaced.append(
+                bundle_range.split(bundle_range.count - count)
+                if count < bundle_range.count
+                else bundle_range
+            )
         return displaced[::-1]
 
     def reroute_queued(self) -> None:
-        self.agent.forwarder.reroute_runs(self.aggregator.list_runs(), QUEUED_NEIGHBOR_SILENT)
+        self.agent.forwarder.reroute_ranges(self.aggregator.list_ranges(), QUEUED_NEIGHBOR_SILENT)
 
     def send_query(self) -> int:
         """Ask for a signal, unless a query is outstanding. Return when its answer is overdue."""
@@ -159,10 +163,10 @@ class Neighbor(SpanClient):
     def open_block(self, priority: int, transmitter: Transmitter) -> bool:
         if not self.state.backlog[priority]:
             return False
-        runs = self.aggregator.select_block(priority, transmitter)
-        if runs:
-            self.transfers.start_transfer(runs)
-        return len(runs) > 0
+        ranges = self.aggregator.select_block(priority, transmitter)
+        if ranges:
+            self.transfers.start_transfer(ranges)
+        return len(ranges) > 0
 
     def reserve_block(self, session: int, priority: int, charge: int) -> bool:
         if not charge:
@@ -211,5 +215,5 @@ class Neighbor(SpanClient):
         self._context.ledger.append(self._context.now, RESERVE, self.peer, session, size)
 
     def _reroute_outdated(self) -> None:
-        runs = self.aggregator.list_runs() + self.back_pressure.held.list_runs()
-        self.agent.forwarder.reroute_outdated(runs, self._reroute_timer, QUEUED_CONTACT_ENDED)
+        ranges = self.aggregator.list_ranges() + self.back_pressure.held.list_ranges()
+        self.agent.forwarder.reroute_outdated(ranges, self._reroute_timer, QUEUED_CONTACT_ENDED)

@@ -4,49 +4,52 @@ from heapq import heappop, heappush
 
 from lighttime.ledger.schema import STATE_AT_DESTINATION, STATE_QUEUED
 from lighttime.plan.constants import NEVER
-from lighttime.protocol.custody.holdings import Run, RunOwner
+from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
 from lighttime.protocol.routing.interface import NeighborState
 
 
-class RunQueue(RunOwner):
+class RangeQueue(RangeOwner):
     """Runs in the order of their ranks. A placeholder is expanded when it is first."""
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
         self.size = 0
-        self._heap: list[tuple[int, int, int, Run]] = []
+        self._heap: list[tuple[int, int, int, BundleRange]] = []
         self._push_count = 0
 
-    def get_key(self, run: Run) -> int:
-        return run.rank
+    def get_key(self, bundle_range: BundleRange) -> int:
+        return bundle_range.rank
 
-    def track_run(self, run: Run) -> None:
+    def track_range(self, bundle_range: BundleRange) -> None:
         self._push_count += 1
-        heappush(self._heap, (self.get_key(run), run.first, self._push_count, run))
+        heappush(
+            self._heap,
+            (self.get_key(bundle_range), bundle_range.first, self._push_count, bundle_range),
+        )
 
     def add_size(self, size: int) -> None:
         self.size += size
         if not self.size:
             self._heap = []
 
-    def get_first_run(self) -> Run:
-        """Return the next run of a non-empty queue."""
+    def get_first_range(self) -> BundleRange:
+        """Return the next range of a non-empty queue."""
         while True:
-            run = self._heap[0][3]
-            if run.owner is not self:
+            bundle_range = self._heap[0][3]
+            if bundle_range.owner is not self:
                 heappop(self._heap)
-            elif not run.holding.expand_runs():
-                return run
+            elif not bundle_range.holding.expand_ranges():
+                return bundle_range
 
-    def list_runs(self) -> list[Run]:
-        """Return the runs in transmission order."""
+    def list_ranges(self) -> list[BundleRange]:
+        """Return the ranges in transmission order."""
         entries = {entry[3]: entry for entry in self._heap if entry[3].owner is self}
         self._heap = sorted(entries.values())
         return [entry[3] for entry in self._heap]
 
 
-class ReadyQueue(RunQueue):
-    """One run of each complete submission that no receiver of a service has asked for yet."""
+class ReadyQueue(RangeQueue):
+    """One range of each complete submission that no receiver of a service has asked for yet."""
 
     def __init__(self) -> None:
         super().__init__(STATE_AT_DESTINATION, -1)
@@ -56,14 +59,14 @@ class ReadyQueue(RunQueue):
         super().add_size(size)
         if size < 0:
             self._removed_count += 1
-            # Without a receiver, nothing else removes the entries of expired runs.
+            # Without a receiver, nothing else removes the entries of expired ranges.
             if 2 * self._removed_count > len(self._heap):
                 self._removed_count = 0
-                self.list_runs()
+                self.list_ranges()
 
 
-class OutboundQueue(RunQueue):
-    """The runs of one priority and link mask, by earliest expiry or first in, first out."""
+class OutboundQueue(RangeQueue):
+    """The ranges of one priority and link mask, by earliest expiry or first in, first out."""
 
     def __init__(
         self, peer: int, priority: int, link_mask: int, state: NeighborState, by_deadline: bool
@@ -75,13 +78,17 @@ class OutboundQueue(RunQueue):
         self._backlog = state.backlog
         self._by_deadline = by_deadline
 
-    def add_run(self, run: Run, flush_time: int) -> None:
-        run.move_to(self)
+    def add_range(self, bundle_range: BundleRange, flush_time: int) -> None:
+        bundle_range.move_to(self)
         self.flush_time = min(self.flush_time, flush_time)
 
-    def get_key(self, run: Run) -> int:
-        key = run.get_expiry() - run.holding.expiry_spread if self._by_deadline else run.rank
-        return key if run.decision is None else run.decision.adjust_queue_key(key)
+    def get_key(self, bundle_range: BundleRange) -> int:
+        key = (
+            bundle_range.get_expiry() - bundle_range.holding.expiry_spread
+            if self._by_deadline
+            else bundle_range.rank
+        )
+        return key if bundle_range.decision is None else bundle_range.decision.adjust_queue_key(key)
 
     def add_size(self, size: int) -> None:
         super().add_size(size)

@@ -13,7 +13,7 @@ from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
-from lighttime.scenario.replay import Crash
+from lighttime.scenario.run_config import Crash
 from lighttime.scenario.schema import Entry, FaultTable
 
 CHANGE_KEYS: Final = ("rate", "delay", "loss", "burst")

@@ -9,7 +9,7 @@ from msgspec import Meta
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.replay import Crash
+from lighttime.scenario.run_config import Crash
 
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 MAX_SEED = (1 << 63) - 1

@@ -12,10 +12,10 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.model import Flow, Plan, Policy
 from lighttime.plan.settings import RoutingSettings, Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.planning.tables import build_routing_tables
 from lighttime.protocol.routing.factory import create_router
 from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
+from lighttime.solvers.tables import build_routing_tables
 
 _LIFETIME_SAMPLE_COUNT: Final = 20_000  # route searches, shared by all flows
 _MAX_SAMPLES_PER_FLOW: Final = 500

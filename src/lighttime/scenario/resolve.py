@@ -1,4 +1,4 @@
-"""Resolution of a scenario and the run options into a `Replay`."""
+"""Resolution of a scenario and the run options into a `RunConfig`."""
 
 from dataclasses import replace
 
@@ -9,11 +9,11 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import FlowSettings, NodeSettings, Settings
 from lighttime.plan.settings_file import validate_settings
-from lighttime.planning.tables import build_routing_tables
 from lighttime.scenario.damage import apply_fault, sample_actual_contacts
 from lighttime.scenario.intervals import clip_to_windows, overlay_contacts, select_rows
 from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.replay import Crash, PayloadMode, Replay
+from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
+from lighttime.solvers.tables import build_routing_tables
 
 
 def resolve_plan(plan: Plan, settings: Settings, duration: int | None = None) -> Plan:
@@ -32,7 +32,7 @@ def resolve_plan(plan: Plan, settings: Settings, duration: int | None = None) ->
 
 
 def _resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
-    """Return `Replay.radio` and `Replay.actual`."""
+    """Return `RunConfig.radio` and `RunConfig.actual`."""
     radio = planned = scenario.plan.contacts
     actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
     for fault in scenario.faults:
@@ -64,7 +64,7 @@ def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
     return sorted(merged, key=lambda crash: crash.time)
 
 
-def build_replay(
+def build_run_config(
     scenario: Scenario,
     settings: Settings | None = None,
     *,
@@ -72,7 +72,7 @@ def build_replay(
     duration: int | None = None,
     payload_mode: PayloadMode = "real",
     speed: float | None = None,
-) -> Replay:
+) -> RunConfig:
     """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds."""
     settings = settings or scenario.settings
     seed = scenario.seed if seed is None else seed
@@ -83,7 +83,7 @@ def build_replay(
         raise InputError(f"seed {seed} is outside the range 0 to {MAX_SEED}")
     plan = resolve_plan(scenario.plan, settings, duration)
     radio, actual = _resolve_contacts(scenario, seed)
-    return Replay(
+    return RunConfig(
         name=scenario.name,
         plan=plan,
         radio=radio,

@@ -12,10 +12,10 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_size
-from lighttime.planning.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
-from lighttime.planning.derived_forecast import forecast_traffic
-from lighttime.planning.derived_hops import round_up_significant
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
+from lighttime.solvers.derived_forecast import forecast_traffic
+from lighttime.solvers.derived_hops import round_up_significant
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.plan_change import PlanChange, describe_change
 from lighttime.tuner.runner import TrialRunner

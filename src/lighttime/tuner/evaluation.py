@@ -3,7 +3,7 @@
 import time
 from dataclasses import dataclass
 
-from lighttime.planning.derived import apply_limits
+from lighttime.solvers.derived import apply_limits
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.runner import TrialRunner
 from lighttime.tuner.samples import Sample

@@ -16,10 +16,10 @@ from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.planning.derived import FORECAST_FACTOR, STORAGE_FACTOR
-from lighttime.planning.derived_forecast import forecast_traffic
 from lighttime.protocol.ltp.parameters import MAX_BLOCK_SIZE
 from lighttime.scenario.model import ErrorModel
+from lighttime.solvers.derived import FORECAST_FACTOR, STORAGE_FACTOR
+from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.tuner.link_estimates import LinkEstimates, estimate_links
 from lighttime.tuner.outcome import RecordReader, measure_outcome
 from lighttime.tuner.samples import Outages, SampleModel

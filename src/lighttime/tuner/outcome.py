@@ -71,7 +71,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
     @property
     def demands(self) -> list[int]:
-        """The use of each limit, in the order of `planning.derived.list_limit_keys`."""
+        """The use of each limit, in the order of `solvers.derived.list_limit_keys`."""
         return self.max_latency + self.peak_storage
 
 

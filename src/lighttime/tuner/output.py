@@ -14,9 +14,9 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import format_settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.writer import write_files
-from lighttime.tuner.export_hdtn import export_hdtn
-from lighttime.tuner.export_ion import export_ion
-from lighttime.tuner.export_model import ExportModel
+from lighttime.tuner.export.hdtn import export_hdtn
+from lighttime.tuner.export.ion import export_ion
+from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.report import format_report, list_verdicts
 from lighttime.tuner.report_page import build_tuning_page
 from lighttime.tuner.result import TuningResult

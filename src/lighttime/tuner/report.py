@@ -8,8 +8,8 @@ from lighttime.analysis.text_table import TextTable
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.planning.derived import apply_limits
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.solvers.derived import apply_limits
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.ranges import flatten_settings
 from lighttime.tuner.result import TuningResult

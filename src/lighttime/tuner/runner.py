@@ -13,8 +13,8 @@ from multiprocessing import forkserver, resource_tracker
 from pathlib import Path
 from typing import Final
 
-from lighttime.cluster.resources import describe_machine
-from lighttime.cluster.trials import TrialHost, open_trial_hosts
+from lighttime.cluster.local.resources import describe_machine
+from lighttime.cluster.remote.trials import TrialHost, open_trial_hosts
 from lighttime.tuner import worker
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.samples import SampleModel

@@ -7,7 +7,7 @@ RESOLUTION: Final = 1.04  # the ratio of the values of adjacent levels
 MINIMALITY_STEP: Final = 3  # a limit is minimal if it fails this many levels lower
 DEMAND_HEADROOM: Final = 1.04  # covers the storage reserves, which ordinary traffic cannot use
 
-Levels = tuple[int, ...]  # one per limit, in the order of `planning.derived.list_limit_keys`
+Levels = tuple[int, ...]  # one per limit, in the order of `solvers.derived.list_limit_keys`
 
 
 class LimitScale:

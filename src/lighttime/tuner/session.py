@@ -8,10 +8,10 @@ from typing import Final
 
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.planning.derived import Derivation, add_limits, list_limit_keys, round_up_lifetime
-from lighttime.planning.derived_hops import Explained, round_up_significant
 from lighttime.protocol.timers import round_up
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.solvers.derived import Derivation, add_limits, list_limit_keys, round_up_lifetime
+from lighttime.solvers.derived_hops import Explained, round_up_significant
 from lighttime.tuner.diagnosis import diagnose_shortfall
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.margins import MARGIN_TRIAL_COUNT, widen_wasteful_limits

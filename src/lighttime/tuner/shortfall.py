@@ -11,8 +11,8 @@ from msgspec import structs
 
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import FlowSettings
-from lighttime.planning.derived import Derivation
-from lighttime.planning.derived_hops import round_up_significant
+from lighttime.solvers.derived import Derivation
+from lighttime.solvers.derived_hops import round_up_significant
 from lighttime.tuner.runner import TrialRunner
 from lighttime.tuner.samples import Sample
 from lighttime.tuner.worker import Trial

@@ -12,8 +12,8 @@ from typing import Final
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import MIN_STORED_BUNDLES
-from lighttime.planning.derived import derive_limits
 from lighttime.protocol.custody.budget import find_largest_charges
+from lighttime.solvers.derived import derive_limits
 from lighttime.tuner.causes import BACK_PRESSURE_LOAD, CauseFinder, list_full_stores
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.limit_search import LimitSearch

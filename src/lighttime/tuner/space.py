@@ -10,14 +10,14 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import RoutingSettings, Settings, TimerSettings
-from lighttime.planning.derived import (
+from lighttime.solvers.derived import (
     Derivation,
     add_hop_settings,
     apply_limits,
     derive_global_settings,
 )
-from lighttime.planning.derived_hops import HopScales, round_up_significant
-from lighttime.planning.derived_profiles import build_hop_profiles
+from lighttime.solvers.derived_hops import HopScales, round_up_significant
+from lighttime.solvers.derived_profiles import build_hop_profiles
 
 Target = Literal["lighttime", "ion", "hdtn"]
 Candidate = Mapping[str, Any]  # a value for each parameter name

@@ -1,7 +1,7 @@
 """What limits cost on one sample, in delivery and in retransmissions.
 
 `reference` is always the sample's outcome with generous lifetimes and storage. Limits are lists in
-the order of `planning.derived.list_limit_keys`.
+the order of `solvers.derived.list_limit_keys`.
 """
 
 from typing import Final

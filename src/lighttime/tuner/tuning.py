@@ -8,18 +8,18 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.summary import read_summary
-from lighttime.cluster.launcher import Launcher
+from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import RunError, read_manifest
 from lighttime.ledger.reader import open_ledger
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
-from lighttime.planning.derived import add_limits, derive_global_settings, derive_limits
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.replay_files import load_replay
-from lighttime.scenario.resolve import build_replay, resolve_plan
+from lighttime.scenario.resolve import build_run_config, resolve_plan
+from lighttime.scenario.run_config_files import load_run_config
+from lighttime.solvers.derived import add_limits, derive_global_settings, derive_limits
 from lighttime.tuner.learning import Findings, MeasuredRun, learn_from_runs
 from lighttime.tuner.outcome import create_row_reader, measure_outcome
 from lighttime.tuner.output import TRIAL_LOG_NAME, claim_directory, find_unused_path, write_outputs
@@ -40,14 +40,14 @@ def load_measured_run(run_directory: Path) -> MeasuredRun:
     if any(item.promise == "evidence" for item in read_summary(run_directory).violations):
         raise InputError(f"{run_directory}: the run's ledger is incomplete")
     ledger = open_ledger(run_directory / "ledger")
-    replay = load_replay(run_directory / "input")
-    if ledger.nodes != list(range(len(replay.plan.nodes))):
+    run_config = load_run_config(run_directory / "input")
+    if ledger.nodes != list(range(len(run_config.plan.nodes))):
         raise InputError(f"{run_directory / 'ledger'}: expected one file per node")
 
     def read_records(kind: int) -> dict[str, IntArray]:
         return {column.name: column.to_numpy() for column in ledger.read_records(kind)}
 
-    return MeasuredRun(str(run_directory), replay.plan, replay.settings, read_records)
+    return MeasuredRun(str(run_directory), run_config.plan, run_config.settings, read_records)
 
 
 def _learn_from_pilot_run(
@@ -55,14 +55,14 @@ def _learn_from_pilot_run(
 ) -> tuple[SampleModel, Findings]:
     """Replay the scenario with default settings, and learn from the ledger if it is not nominal."""
     settings = derive_global_settings(scenario.settings).settings
-    replay = build_replay(scenario, settings, payload_mode="virtual")
+    run_config = build_run_config(scenario, settings, payload_mode="virtual")
     try:
-        read_records = create_row_reader(replay_locally(replay, deadline))
+        read_records = create_row_reader(replay_locally(run_config, deadline))
     except TrialTimeout:
         return model, Findings()
-    run = MeasuredRun("the pilot run", replay.plan, settings, read_records)
+    run = MeasuredRun("the pilot run", run_config.plan, settings, read_records)
     learned_model, findings = learn_from_runs(model, [run])
-    if findings.contradictions or not measure_outcome(replay.plan, read_records).is_complete:
+    if findings.contradictions or not measure_outcome(run_config.plan, read_records).is_complete:
         return learned_model, findings
     return model, Findings()
 
@@ -82,7 +82,7 @@ def _confirm_settings(
     timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX), launcher.request_stop)
     timer.start()
     try:
-        launcher.start_run(build_replay(scenario, settings, payload_mode="virtual"))
+        launcher.start_run(build_run_config(scenario, settings, payload_mode="virtual"))
         has_timed_out = timer.finished.is_set()
     finally:
         timer.cancel()

@@ -11,7 +11,7 @@ from typing import Final
 from msgspec import structs
 
 from lighttime.plan.model import IntArray, Plan
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 PERIOD_COUNT: Final = 64
 
@@ -32,15 +32,15 @@ class PeriodGrid:
         return ((times - self._start) // self._length).clip(0, PERIOD_COUNT - 1)
 
 
-def restrict_traffic(replay: Replay, window: Window) -> Replay:
+def restrict_traffic(run_config: RunConfig, window: Window) -> RunConfig:
     """Keep the submissions in `window`, and the routing tables of the whole forecast."""
-    start, end = map(PeriodGrid(replay.plan).get_start_time, window)
+    start, end = map(PeriodGrid(run_config.plan).get_start_time, window)
     flows = [
         structs.replace(
             flow,
             start=flow.start + flow.count_submissions(start) * flow.interval,
             end=min(flow.end, end),
         )
-        for flow in replay.plan.flows
+        for flow in run_config.plan.flows
     ]
-    return replace(replay, plan=replace(replay.plan, flows=flows))
+    return replace(run_config, plan=replace(run_config.plan, flows=flows))

@@ -8,9 +8,9 @@ from msgspec import structs
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import HopSettings, RoutingSettings, Settings, TimerSettings
-from lighttime.planning.derived import compute_mean_bundle_size, derive_global_settings
-from lighttime.planning.derived_hops import MAX_CANCEL_PROBABILITY, MIN_RETRIES, count_attempts
-from lighttime.planning.derived_profiles import build_hop_profiles
+from lighttime.solvers.derived import compute_mean_bundle_size, derive_global_settings
+from lighttime.solvers.derived_hops import MAX_CANCEL_PROBABILITY, MIN_RETRIES, count_attempts
+from lighttime.solvers.derived_profiles import build_hop_profiles
 
 REPORT_SHARE: Final = 0.01  # a workbook input: the share of each link kept for reports
 REPORT_SIZE: Final = 25

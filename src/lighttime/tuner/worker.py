@@ -12,11 +12,11 @@ from typing import Final
 import msgspec
 from numba.core.event import TimingListener, install_listener
 
-from lighttime.cluster.trials import TrialHost
+from lighttime.cluster.remote.trials import TrialHost
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.settings import Settings
-from lighttime.scenario.replay import Replay
-from lighttime.scenario.resolve import build_replay
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.outcome import Outcome, create_row_reader, measure_outcome
 from lighttime.tuner.plan_change import PlanChange
 from lighttime.tuner.samples import Sample, SampleModel
@@ -60,20 +60,20 @@ def initialize_worker() -> None:
     gc.freeze()
 
 
-def replay_locally(replay: Replay, deadline: float) -> list[bytes]:
+def replay_locally(run_config: RunConfig, deadline: float) -> list[bytes]:
     """Poll the clock: an exception from a signal handler can abort code compiled by mypyc."""
-    simulation = Simulation(replay)
+    simulation = Simulation(run_config)
     for index in range(1, SLICE_COUNT + 1):
         if time.monotonic() > deadline:
             raise TrialTimeout
-        simulation.run_until(replay.plan.end * index // SLICE_COUNT)
+        simulation.run_until(run_config.plan.end * index // SLICE_COUNT)
     return simulation.close()
 
 
-def _replay_remotely(replay: Replay, host: TrialHost, deadline: float) -> list[bytes]:
+def _replay_remotely(run_config: RunConfig, host: TrialHost, deadline: float) -> list[bytes]:
     try:
         signal.setitimer(signal.ITIMER_REAL, max(deadline - time.monotonic(), 1e-3))
-        return host.run_trial(replay)
+        return host.run_trial(run_config)
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
 
@@ -88,18 +88,18 @@ def run_trial(
     try:
         with install_listener("numba:compiler_lock", compilation):
             scenario = model.build_scenario(trial.sample, trial.change)
-            replay = build_replay(scenario, trial.settings, payload_mode="virtual")
+            run_config = build_run_config(scenario, trial.settings, payload_mode="virtual")
             if trial.sample.window:
-                replay = restrict_traffic(replay, trial.sample.window)
+                run_config = restrict_traffic(run_config, trial.sample.window)
             deadline = start_time + timeout
             ledgers = (
-                _replay_remotely(replay, host, deadline)
+                _replay_remotely(run_config, host, deadline)
                 if host
-                else replay_locally(replay, deadline)
+                else replay_locally(run_config, deadline)
             )
         start_time += compilation.duration if compilation.done else 0
         read_records = create_row_reader(ledgers)
-        outcome = measure_outcome(replay.plan, read_records, PeriodGrid(scenario.plan))
+        outcome = measure_outcome(run_config.plan, read_records, PeriodGrid(scenario.plan))
     except TrialTimeout:
         pass
     except Exception as exception:

@@ -57,11 +57,11 @@ def _has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
 
 
 def _check_transmissions(shard: Shard) -> None:
-    require, plan = shard.findings.require, shard.replay.plan
+    require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
     require("link.wrong_node", bursts, plan.link_source.take(bursts.link) == bursts.node)
     planned = _find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
-    radio = _find_contacts(shard.replay.radio, bursts.link, bursts.start, bursts.end)
+    radio = _find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
     is_inside = planned.is_found & radio.is_found & (radio.start <= bursts.start)
     require("link.outside_plan", bursts, is_inside)
     is_consistent = (bursts.start <= bursts.time) & (bursts.time <= bursts.end)
@@ -82,9 +82,11 @@ def _check_transmissions(shard: Shard) -> None:
 def _check_receptions(shard: Shard) -> None:
     require = shard.findings.require
     received = shard.records[RECEIVE]
-    destinations = shard.replay.plan.link_destination.take(received.link)
+    destinations = shard.run_config.plan.link_destination.take(received.link)
     require("link.wrong_node", received, destinations == received.node)
-    contact = _find_contacts(shard.replay.actual, received.link, received.first_start, received.end)
+    contact = _find_contacts(
+        shard.run_config.actual, received.link, received.first_start, received.end
+    )
     require("link.outside_contact", received, contact.is_found)
     error = np.abs(received.arrival - received.end - contact.delay)
     is_on_time = ~contact.is_found | (error <= contact.delay // _DELAY_TOLERANCE_DIVISOR)
@@ -93,7 +95,7 @@ def _check_receptions(shard: Shard) -> None:
 
 def _find_unrecorded_links(shard: Shard) -> Table:
     """Return the links whose TRANSMIT records may be missing from `time` on."""
-    plan, incarnations = shard.replay.plan, shard.incarnations
+    plan, incarnations = shard.run_config.plan, shard.incarnations
     truncated = incarnations[incarnations.is_truncated > 0]
     if not len(truncated):
         return Table(link=truncated.index, time=truncated.index)
@@ -111,7 +113,7 @@ def check_links(shard: Shard) -> Evidence:
     """Check each end of a link by itself, and return the records that both ends must agree on."""
     _check_transmissions(shard)
     _check_receptions(shard)
-    plan = shard.replay.plan
+    plan = shard.run_config.plan
     bursts, received = shard.records[TRANSMIT], shard.records[RECEIVE]
     cancellations = shard.records[CANCEL][shard.records[CANCEL].reason == CANCELLED_NO_ROOM]
     shard.findings.tally.add_checked("link", len(bursts) + len(received))
@@ -125,7 +127,7 @@ def check_links(shard: Shard) -> Evidence:
         ),
         "cancellations": cancellations.select_columns("node", "peer", "session"),
         "unrecorded_links": _find_unrecorded_links(shard),
-        "wall_delay_errors": measure_wall_delay_errors(received, shard.replay.speed),
+        "wall_delay_errors": measure_wall_delay_errors(received, shard.run_config.speed),
     }
 
 

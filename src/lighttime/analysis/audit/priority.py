@@ -103,7 +103,7 @@ def _is_free_of_bulk(shard: Shard, bulk: Table, intervals: Table) -> BoolArray:
     ]
     # TRANSMIT gives the starts of a burst's first and last segments only. One of the others
     # starts inside every interval that is longer than a segment's airtime.
-    max_segment_size = shard.replay.settings.ltp.segment_size + _MAX_HEADER_SIZE
+    max_segment_size = shard.run_config.settings.ltp.segment_size + _MAX_HEADER_SIZE
     max_airtime = (burst.end - burst.start) / np.maximum(burst.size, 1) * max_segment_size
     last_start = np.maximum(burst.last_start, burst.end - max_airtime.astype(np.int64) - 1)
     has_start = (burst.start > start) | (last_start < end) | (end - start > max_airtime)
@@ -129,7 +129,7 @@ def check_priority(shard: Shard) -> None:
         return
     shard.findings.tally.add_checked("priority", waits.count.sum())
     bulk = bursts[(bursts.priority == BULK) & (bursts.size > 0)]
-    waits = _expand_links(shard.replay.plan, waits[waits.end > waits.time])
+    waits = _expand_links(shard.run_config.plan, waits[waits.end > waits.time])
     require("priority.bulk_first", waits, _is_free_of_bulk(shard, bulk, waits))
     first_bursts.set_columns(forward_time=forward.time)
     gaps = _find_gaps(first_bursts[forward.is_found & (first_bursts.priority == EXPEDITED)])

@@ -17,7 +17,7 @@ from lighttime.ledger.columns import LedgerError
 from lighttime.ledger.export import get_ledger_path
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
-from lighttime.scenario.replay_files import load_replay
+from lighttime.scenario.run_config_files import load_run_config
 
 # Parquet bytes per shard, unless it is a single node. A record takes about 20 bytes.
 SHARD_SIZE: Final = 10_000_000
@@ -68,24 +68,24 @@ def audit_nodes(
 
 def audit_evidence(pool: TaskPool, run_directory: Path, evidence_directory: Path) -> Summary:
     """Run the cross-node stage, which reads the input and the files of `audit_nodes`."""
-    replay = load_replay(run_directory / "input")
+    run_config = load_run_config(run_directory / "input")
     shards, shared = tasks.open_shards(evidence_directory)
     nodes = sorted(node for shard in shards for node in shard.result.digests)
-    if nodes != list(range(len(replay.plan.nodes))):
+    if nodes != list(range(len(run_config.plan.nodes))):
         raise LedgerError(f"{evidence_directory}: the evidence does not cover each node once")
     directories = os.fsencode(run_directory), os.fsencode(evidence_directory)
-    partitions = range(tasks.count_partitions(replay))
+    partitions = range(tasks.count_partitions(run_config))
     pool.run_tasks(tasks.AuditPartition(*directories, index) for index in partitions)
     files = [
         EvidenceFile(tasks.get_partition_path(evidence_directory, index)) for index in partitions
     ]
     results = [(file.result.tally, file.read_shared()) for file in files]
-    return build_summary(replay, [shard.result for shard in shards], shared, results)
+    return build_summary(run_config, [shard.result for shard in shards], shared, results)
 
 
 def summarize_run(run_directory: Path) -> Summary:
     """Audit RUN/ledger against RUN/input. The run directory is only read."""
-    nodes = range(len(load_replay(run_directory / "input").plan.nodes))
+    nodes = range(len(load_run_config(run_directory / "input").plan.nodes))
     size = sum(_measure_ledgers(run_directory, nodes).values())
     with (
         tempfile.TemporaryDirectory(prefix="lighttime-audit-") as name,

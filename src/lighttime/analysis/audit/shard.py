@@ -13,7 +13,7 @@ from lighttime.ledger import schema
 from lighttime.ledger.columns import COLUMN_NAMES, FIRST_FIELD_COLUMN
 from lighttime.plan.constants import CONTROL, EXPEDITED, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 _AUDITED_KINDS: Final = sorted(
     schema.FIELDS.keys() - {schema.FEEDBACK, schema.TIMEOUT, schema.CRASH}
@@ -35,10 +35,14 @@ class Shard:
     """
 
     def __init__(
-        self, replay: Replay, flows: FlowTable, nodes: Sequence[int], read_columns: ColumnReader
+        self,
+        run_config: RunConfig,
+        flows: FlowTable,
+        nodes: Sequence[int],
+        read_columns: ColumnReader,
     ) -> None:
-        plan = replay.plan
-        self.replay = replay
+        plan = run_config.plan
+        self.run_config = run_config
         self.flows = flows
         self.findings = Findings(plan)
         self.nodes: IntArray = np.array(nodes, np.int64)
@@ -109,7 +113,7 @@ class Shard:
         if name.endswith("stream"):
             kinds = get_stream_kinds(values)
             is_known = (kinds == schema.CLIENT_STREAM) | (kinds == schema.REPORT_STREAM)
-            node_count = len(self.replay.plan.nodes)
+            node_count = len(self.run_config.plan.nodes)
             is_valid |= is_known & (np.maximum(*get_stream_nodes(values)) < node_count)
         if is_valid.all():
             return table

@@ -19,14 +19,14 @@ from lighttime.analysis.metrics.airtime import measure_airtime
 from lighttime.analysis.metrics.latency import measure_latencies
 from lighttime.analysis.metrics.outcomes import aggregate_outcomes
 from lighttime.ledger.schema import RESTART
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 def audit_shard(
-    replay: Replay, flows: FlowTable, nodes: Sequence[int], read_columns: ColumnReader
+    run_config: RunConfig, flows: FlowTable, nodes: Sequence[int], read_columns: ColumnReader
 ) -> tuple[ShardResult, Evidence]:
     """Run the checks that need only the ledgers of `nodes`."""
-    shard = Shard(replay, flows, nodes, read_columns)
+    shard = Shard(run_config, flows, nodes, read_columns)
     check_copies(shard)
     check_disposals(shard)
     check_priority(shard)
@@ -37,9 +37,11 @@ def audit_shard(
     return ShardResult(digests, len(shard.times), shard.findings.tally), evidence
 
 
-def audit_partition(replay: Replay, flows: FlowTable, evidence: Evidence) -> tuple[Tally, Evidence]:
+def audit_partition(
+    run_config: RunConfig, flows: FlowTable, evidence: Evidence
+) -> tuple[Tally, Evidence]:
     """Run the cross-node checks on one partition's evidence, and aggregate its metrics."""
-    findings = Findings(replay.plan)
+    findings = Findings(run_config.plan)
     outcome_audit = OutcomeAudit(flows, evidence, findings)
     outcome_audit.check_records()
     submissions = outcome_audit.classify_submissions()

@@ -9,7 +9,7 @@ from lighttime.ledger.schema import END, RECOVER, RELEASE, RESERVE, STORE
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.fragments import choose_fragment_size
 from lighttime.plan.model import IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 def _accumulate_changes(shard: Shard, changes: IntArray) -> IntArray:
@@ -20,9 +20,9 @@ def _accumulate_changes(shard: Shard, changes: IntArray) -> IntArray:
     return sums
 
 
-def _list_fragment_sizes(replay: Replay) -> IntArray:
+def _list_fragment_sizes(run_config: RunConfig) -> IntArray:
     """Return the fragment size of each flow, followed by 0 for other streams."""
-    plan, max_size = replay.plan, replay.settings.max_bundle_size
+    plan, max_size = run_config.plan, run_config.settings.max_bundle_size
     sizes = [
         choose_fragment_size(plan, max_size, flow.source.node, flow.destination.node, flow.size)
         for flow in plan.flows
@@ -34,13 +34,13 @@ def check_storage(shard: Shard) -> Evidence:
     """Check the budgets, and return each node's peak use, final use and end time."""
     require = shard.findings.require
     records, incarnations = shard.records, shard.incarnations
-    nodes = shard.replay.plan.nodes
+    nodes = shard.run_config.plan.nodes
     budgets = np.array([node.storage_bytes for node in nodes])
     stores, reservations = records[STORE], records[RESERVE]
 
     flow = shard.flows.find_flows(stores.stream)
     lengths = np.minimum(
-        flow.size - stores.offset, _list_fragment_sizes(shard.replay).take(flow.index)
+        flow.size - stores.offset, _list_fragment_sizes(shard.run_config).take(flow.index)
     )
     is_consistent = np.where(flow.is_found, stores.length == lengths, stores.length >= 0)
     require("storage.accounting", stores, is_consistent)

@@ -32,7 +32,7 @@ def _collect_offers(shard: Shard) -> Table:
 
 def _list_due_submissions(shard: Shard) -> Table:
     """Return the submissions of each flow that starts in the shard, up to its source's END."""
-    plan, ends = shard.replay.plan, shard.select_final(schema.END)
+    plan, ends = shard.run_config.plan, shard.select_final(schema.END)
     flows = shard.flows
     end_time = find_maxima(ends.node, ends.time, len(plan.nodes)).take(flows.source)
     limit = np.minimum(np.minimum(flows.end, plan.end), end_time + 1)

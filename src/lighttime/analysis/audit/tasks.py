@@ -17,8 +17,8 @@ from lighttime.analysis.audit.stages import audit_partition, audit_shard
 from lighttime.analysis.audit.streams import FlowTable
 from lighttime.ledger.export import export_ledger
 from lighttime.ledger.reader import read_columns
-from lighttime.scenario.replay import Replay
-from lighttime.scenario.replay_files import load_replay
+from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.errors import StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
@@ -52,8 +52,8 @@ class TaskFailure(msgspec.Struct):
     is_store_error: bool
 
 
-def count_partitions(replay: Replay) -> int:
-    return min(MAX_PARTITION_COUNT, len(replay.plan.nodes))
+def count_partitions(run_config: RunConfig) -> int:
+    return min(MAX_PARTITION_COUNT, len(run_config.plan.nodes))
 
 
 def get_partition_path(evidence_directory: Path, partition: int) -> Path:
@@ -70,9 +70,9 @@ def _decode_path(path: bytes) -> Path:
     return Path(os.fsdecode(path))
 
 
-def _load_input(run_directory: Path) -> tuple[Replay, FlowTable]:
-    replay = load_replay(run_directory / "input")
-    return replay, FlowTable(replay.plan)
+def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
+    run_config = load_run_config(run_directory / "input")
+    return run_config, FlowTable(run_config.plan)
 
 
 class TaskRunner:
@@ -89,17 +89,20 @@ class TaskRunner:
             return
         run_directory = _decode_path(task.run_directory)
         evidence_directory = _decode_path(task.evidence_directory)
-        replay, flows = self._load_input(run_directory)
+        run_config, flows = self._load_input(run_directory)
         if isinstance(task, AuditShard):
             result, evidence = audit_shard(
-                replay, flows, task.nodes, lambda node: read_columns(run_directory / "ledger", node)
+                run_config,
+                flows,
+                task.nodes,
+                lambda node: read_columns(run_directory / "ledger", node),
             )
             path = evidence_directory / f"{task.nodes[0]:05d}.shard"
-            write_evidence(path, result, evidence, count_partitions(replay))
+            write_evidence(path, result, evidence, count_partitions(run_config))
         else:
             files, shared = self._open_shards(evidence_directory)
             evidence = merge_evidence([file.read_partition(task.partition) for file in files])
-            tally, metrics = audit_partition(replay, flows, evidence | shared)
+            tally, metrics = audit_partition(run_config, flows, evidence | shared)
             path = get_partition_path(evidence_directory, task.partition)
             write_evidence(path, ShardResult({}, 0, tally), metrics, partition_count=0)
 

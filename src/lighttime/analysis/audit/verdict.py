@@ -17,7 +17,7 @@ from lighttime.analysis.summary import NodeSummary, Restart, Summary
 from lighttime.analysis.tables import sort_table
 from lighttime.plan.constants import NEVER, SECOND, UNLIMITED
 from lighttime.plan.model import Plan
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 
 def _summarize_nodes(plan: Plan, shared: Evidence) -> list[NodeSummary]:
@@ -38,13 +38,13 @@ def _summarize_nodes(plan: Plan, shared: Evidence) -> list[NodeSummary]:
 
 
 def build_summary(
-    replay: Replay,
+    run_config: RunConfig,
     shards: Sequence[ShardResult],
     shared: Evidence,
     partitions: Sequence[tuple[Tally, Evidence]],
 ) -> Summary:
     """`shards` cover every node once, and `shared` holds their `SHARED_TABLES`."""
-    plan = replay.plan
+    plan = run_config.plan
     tally = Tally()
     digests: dict[int, str] = {}
     for shard in shards:
@@ -57,15 +57,15 @@ def build_summary(
     end_times = sort_table(shared["nodes"], "node").end_time
     end_time = int(end_times.max())
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
-    links, airtime = summarize_links(replay, metrics["airtime"], end_times)
+    links, airtime = summarize_links(run_config, metrics["airtime"], end_times)
     restarts = sort_table(shared["restarts"], "time", "node")
     return Summary(
-        scenario=replay.name,
-        seed=replay.seed,
+        scenario=run_config.name,
+        seed=run_config.seed,
         digest=xxh3_128_hexdigest(
             "".join(digests[node] for node in range(len(plan.nodes))).encode()
         ),
-        payload_mode=replay.payload_mode,
+        payload_mode=run_config.payload_mode,
         plan_time_s=(outcome_time if outcome_time < NEVER else end_time) / SECOND,
         end_time_s=end_time / SECOND,
         record_count=sum(shard.record_count for shard in shards),
@@ -77,7 +77,7 @@ def build_summary(
         undelivered=list_undelivered(plan, outcomes, partial(format_stream, plan)),
         latency=summarize_latencies(metrics["latencies"]),
         airtime_s=airtime,
-        wall_delay_error=summarize_wall_delay_errors(shared["wall_delay_errors"], replay.speed),
+        wall_delay_error=summarize_wall_delay_errors(shared["wall_delay_errors"], run_config.speed),
         restarts=[
             Restart(plan.nodes[node].name, int(time) / SECOND, bool(scripted))
             for node, time, scripted in zip(

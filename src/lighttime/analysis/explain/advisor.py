@@ -43,7 +43,7 @@ class Advisor:
     def __init__(self, classifier: FailureClassifier) -> None:
         self._classifier = classifier
         self._run = classifier.run
-        self._settings = classifier.run.replay.settings
+        self._settings = classifier.run.run_config.settings
 
     def describe_failure(self, diagnosis: Diagnosis, bundle: UndeliveredBundle) -> Advice:
         run = self._run
@@ -195,7 +195,7 @@ class Advisor:
     ) -> tuple[float, int]:
         """Return the most unused bytes, and the peer, of another hop that meets the deadline."""
         run, node = self._run, bundle.node
-        actual = run.replay.actual
+        actual = run.run_config.actual
         bursts = run.read_records(schema.TRANSMIT, node)
         candidates = [(0.0, -1)]
         for link in run.plan.get_outbound_links(node):
@@ -218,7 +218,7 @@ class Advisor:
             [
                 f"{name} was down {format_interval(crash.time, crash.time + crash.downtime)}, "
                 "while the bundles needed it."
-                for crash in self._run.replay.crashes
+                for crash in self._run.run_config.crashes
                 if crash.node == diagnosis.node and crash.time + crash.downtime >= diagnosis.start
             ][:1],
             ["Set retry = true on flows that start there, and use lifetimes that cover the crash."],

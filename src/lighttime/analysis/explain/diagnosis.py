@@ -104,11 +104,13 @@ class FailureClassifier:
         self.run = run
         self._index = SubmissionIndex(run)
         self._detours: dict[int, ArrivalFinder] = {}  # the latest one, by the node that it avoids
-        self._largest_charges = find_largest_charges(run.plan, run.replay.settings.max_bundle_size)
+        self._largest_charges = find_largest_charges(
+            run.plan, run.run_config.settings.max_bundle_size
+        )
 
     @cached_property
     def _arrivals(self) -> FlowArrivals:
-        return FlowArrivals(self.run.plan, self.run.replay.settings)
+        return FlowArrivals(self.run.plan, self.run.run_config.settings)
 
     @cached_property
     def storms(self) -> dict[tuple[int, int], TimerStorm]:
@@ -146,7 +148,7 @@ class FailureClassifier:
         if bundle.node not in self._detours:
             rows = np.flatnonzero(plan.link_source[plan.contacts.link] != bundle.node)
             detour_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
-            self._detours = {bundle.node: ArrivalFinder(detour_plan, self.run.replay.settings)}
+            self._detours = {bundle.node: ArrivalFinder(detour_plan, self.run.run_config.settings)}
         arrivals = self._detours[bundle.node]
         deadline = min(bundle.deadline, plan.end)
         return start + SECOND * bisect.bisect_right(
@@ -332,7 +334,7 @@ class FailureClassifier:
             path.append(peer)
 
     def _find_crash(self, nodes: list[int], start: int, end: int) -> Diagnosis | None:
-        for crash in self.run.replay.crashes:
+        for crash in self.run.run_config.crashes:
             if crash.node in nodes and crash.time < end and start < crash.time + crash.downtime:
                 return Diagnosis(Failure.NODE_DOWN, crash.node, start=crash.time)
         return None

@@ -163,7 +163,7 @@ def _list_session_events(run: FinishedRun, node: int, sessions: list[int]) -> li
 def _list_crash_events(run: FinishedRun, node: int, records: list[Record]) -> list[Event]:
     return [
         Event(crash.time, node, NEVER, f"crashed; down for {describe_duration(crash.downtime)}")
-        for crash in run.replay.crashes
+        for crash in run.run_config.crashes
         if crash.node == node and records[0]["time"] <= crash.time < records[-1]["time"]
     ]
 

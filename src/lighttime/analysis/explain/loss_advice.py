@@ -38,7 +38,7 @@ def suggest_smaller_blocks(run: FinishedRun, node: int, peer: int) -> list[str]:
 
 def _suggest_repetition(run: FinishedRun, node: int, peer: int) -> list[str]:
     """Suggest a custody timeout that repeats each bundle once per contact of a one-way hop."""
-    if run.replay.settings.timers.policy == "fixed":
+    if run.run_config.settings.timers.policy == "fixed":
         return []
     rows = run.find_contacts(run.passes, (node, peer), 0, run.plan.end)
     if len(rows) < 2:

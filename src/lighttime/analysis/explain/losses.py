@@ -9,7 +9,7 @@ from lighttime.plan.model import IntArray
 
 
 def get_max_loss_rate(run: FinishedRun, node: int, peer: int) -> float:
-    actual = run.replay.actual
+    actual = run.run_config.actual
     rows = (slice(*actual.offsets[link : link + 2]) for link in run.plan.find_links(node, peer))
     return max((float(actual.loss[row].max(initial=0)) for row in rows), default=0.0)
 
@@ -47,8 +47,8 @@ def has_link_dropped_segments(run: FinishedRun, node: int, peer: int, session: i
     bursts = bursts[np.isin(bursts.use, (schema.USE_FIRST, schema.USE_CUSTODY_RESEND))]
     if not len(forwards) or bursts.data_size.sum() <= forwards.count @ forwards.length:
         return False
-    actual, receptions = run.replay.actual, run.read_records(schema.RECEIVE, peer)
-    last_arrival = run.end_time - run.replay.settings.processing_delay
+    actual, receptions = run.run_config.actual, run.read_records(schema.RECEIVE, peer)
+    last_arrival = run.end_time - run.run_config.settings.processing_delay
     columns = bursts.get_columns(("link", "start", "end", "size"))
     for link, start, end, size in zip(*columns, strict=True):
         could_lose = any(

@@ -43,7 +43,7 @@ def _compute_volumes(
     run: FinishedRun, hop: tuple[int, int], start: int, end: int
 ) -> tuple[float, float, float]:
     """Return the bits of the planned contacts, and of the actual ones at planned and own rates."""
-    planned, actual = run.plan.contacts, run.replay.actual
+    planned, actual = run.plan.contacts, run.run_config.actual
     planned_rows = run.find_contacts(planned, hop, start, end)
     rows = run.find_contacts(actual, hop, start, end)
     durations = _clip_durations(actual, rows, start, end)

@@ -36,8 +36,8 @@ def find_timer_storms(run: FinishedRun) -> dict[tuple[int, int], TimerStorm]:
         if links[link].spurious_bytes <= _MIN_SPURIOUS_FRACTION * links[link].sent_bytes:
             continue
         node, peer = int(plan.link_source[link]), int(plan.link_destination[link])
-        hop = HopParameters(plan, run.replay.settings, node, peer)
-        actual = _compute_round_trip(run, run.replay.actual, node, peer)
+        hop = HopParameters(plan, run.run_config.settings, node, peer)
+        actual = _compute_round_trip(run, run.run_config.actual, node, peer)
         if hop.has_fixed_timers:
             assumed, custody_timeout = hop.fixed_timeout - 2 * hop.margin, hop.fixed_custody_timeout
         else:

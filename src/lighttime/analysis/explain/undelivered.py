@@ -59,7 +59,7 @@ def find_undelivered(run: FinishedRun) -> Table:
     nodes = run.ledger.nodes
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         columns = dict(zip(nodes, executor.map(read_columns, nodes), strict=True))
-    shard = Shard(run.replay, FlowTable(run.plan), nodes, columns.pop)
+    shard = Shard(run.run_config, FlowTable(run.plan), nodes, columns.pop)
     audit = OutcomeAudit(shard.flows, check_submissions(shard), shard.findings)
     ranges = audit.classify_submissions()
     ranges = ranges[ranges.outcome != Outcome.DELIVERED.value]

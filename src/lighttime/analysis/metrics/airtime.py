@@ -9,7 +9,7 @@ from lighttime.analysis.tables import Table, combine_columns, join_table, rank_v
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
 from lighttime.plan.model import FloatArray, IntArray
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 _BUSY_COLUMNS: Final = Airtime.__struct_fields__[:-1]
 _SIZE_COLUMNS: Final = (
@@ -87,10 +87,10 @@ def measure_airtime(
 
 
 def summarize_links(
-    replay: Replay, airtime: Table, end_times: IntArray
+    run_config: RunConfig, airtime: Table, end_times: IntArray
 ) -> tuple[list[LinkSummary], Airtime]:
     """Return each link's use up to its source's entry in `end_times`, and the total airtime."""
-    plan, radio = replay.plan, replay.radio
+    plan, radio = run_config.plan, run_config.radio
     link_count = len(plan.link_source)
     limits = end_times.take(plan.link_source).take(radio.link)
     durations = np.maximum(np.minimum(radio.end, limits) - radio.start, 0)

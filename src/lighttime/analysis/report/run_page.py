@@ -18,7 +18,7 @@ from lighttime.analysis.summary import Airtime, Summary, format_verdict
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
-from lighttime.planning.capacity import compute_capacity_bound, describe_bottleneck
+from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
 
 _MAX_CAUSE_COUNT: Final = 8
 _MIN_EXPANDED_SHARE: Final = 0.2  # of the undelivered bytes; the first cause is always expanded
@@ -137,8 +137,8 @@ def _format_subtitle(run: FinishedRun) -> str:
         format_count(len(summary.nodes), "node"),
         format_count(len(run.plan.contacts.start), "contact"),
         f"{format_seconds(summary.end_time_s)} from T+0 = {format_utc(run.plan, 0)}",
-        f"{run.replay.settings.routing.algorithm} routing",
-        f"{run.replay.settings.timers.policy} timers",
+        f"{run.run_config.settings.routing.algorithm} routing",
+        f"{run.run_config.settings.timers.policy} timers",
         f"{summary.payload_mode} payloads",
         f"seed {summary.seed}",
     ]
@@ -150,7 +150,7 @@ def build_run_page(run: FinishedRun) -> Page:
     findings = list_findings(run, _MAX_CAUSE_COUNT)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
-    bound = compute_capacity_bound(plan, run.replay.settings)
+    bound = compute_capacity_bound(plan, run.run_config.settings)
     caption = (
         f"The planned contacts and budgets bound delivery at "
         f"{format_percent(bound.deliverable_bytes, bound.offered_bytes)} of the flows' bytes. "
@@ -177,7 +177,7 @@ def build_run_page(run: FinishedRun) -> Page:
         summary_blocks.tabulate_links(summary),
         summary_blocks.tabulate_nodes(summary),
     ]
-    settings = Listing("Settings of this run", format_settings(run.replay.settings))
+    settings = Listing("Settings of this run", format_settings(run.run_config.settings))
     return Page(
         title=summary.scenario,
         subtitle=_format_subtitle(run),

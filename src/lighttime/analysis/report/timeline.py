@@ -133,7 +133,7 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
             edges = _choose_edges(windows[row], outages[row], bin_count)
             data += _build_usage_traces(run, link, row, edges, scale)
         ends = (run.plan.link_source[link], run.plan.link_destination[link])
-        crashes = [crash for crash in run.replay.crashes if crash.node in ends]
+        crashes = [crash for crash in run.run_config.crashes if crash.node in ends]
         bounds = [(crash.time, crash.time + crash.downtime) for crash in crashes]
         downtimes.append(np.array(bounds, np.int64).reshape(-1, 2).clip(max=end))
     data.append(_build_rectangles("planned contact, down", f"{RED}d9", outages, scale))

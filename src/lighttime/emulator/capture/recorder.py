@@ -14,7 +14,7 @@ from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.ltp.codec import encode_burst
 from lighttime.protocol.ltp.layout import Burst
-from lighttime.scenario.replay import Capture, Replay
+from lighttime.scenario.run_config import Capture, RunConfig
 
 
 def get_capture_name(plan: Plan, link: int) -> str:
@@ -38,13 +38,13 @@ class NodeCapture:
 
     def __init__(
         self,
-        replay: Replay,
+        run_config: RunConfig,
         capture: Capture,
         directory: Path,
         get_node: Callable[[], EmulatedNode],
     ) -> None:
-        self._plan = replay.plan
-        self._generates_payloads = replay.payload_mode == "real"
+        self._plan = run_config.plan
+        self._generates_payloads = run_config.payload_mode == "real"
         self._capture = capture
         self._directory = directory
         self._get_node = get_node
@@ -101,16 +101,18 @@ class NodeCapture:
         return b"".join(bundles)
 
 
-def capture_node(get_node: Callable[[], EmulatedNode], replay: Replay, directory: Path) -> None:
+def capture_node(
+    get_node: Callable[[], EmulatedNode], run_config: RunConfig, directory: Path
+) -> None:
     """Write the links of `replay.capture`, if any, that start at one node to `directory`."""
-    if replay.capture is not None:
-        observer = NodeCapture(replay, replay.capture, directory, get_node)
+    if run_config.capture is not None:
+        observer = NodeCapture(run_config, run_config.capture, directory, get_node)
         get_node().burst_observer = observer.record_burst
 
 
-def capture_simulation(simulation: Simulation, replay: Replay, directory: Path) -> None:
+def capture_simulation(simulation: Simulation, run_config: RunConfig, directory: Path) -> None:
     def get_node(index: int) -> EmulatedNode:
         return simulation.nodes[index]
 
     for node in simulation.nodes:
-        capture_node(partial(get_node, node.index), replay, directory)
+        capture_node(partial(get_node, node.index), run_config, directory)

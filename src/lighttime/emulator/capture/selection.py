@@ -8,7 +8,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration, parse_duration
 from lighttime.scenario.nodes import NodeResolver
-from lighttime.scenario.replay import Capture, Replay
+from lighttime.scenario.run_config import Capture, RunConfig
 
 
 def _find_links(plan: Plan, selector: str) -> list[int]:
@@ -30,19 +30,22 @@ def _find_links(plan: Plan, selector: str) -> list[int]:
 
 
 def select_capture(
-    replay: Replay, selectors: Sequence[str], start: str | None = None, end: str | None = None
-) -> Replay:
+    run_config: RunConfig,
+    selectors: Sequence[str],
+    start: str | None = None,
+    end: str | None = None,
+) -> RunConfig:
     """Return `replay` with a capture of the links of `selectors` between two plan times."""
     if not selectors:
         if start is not None or end is not None:
             raise InputError("--pcap-start and --pcap-end require --pcap")
-        return replay
+        return run_config
     start_time = 0 if start is None else parse_duration(start)
     end_time = NEVER if end is None else parse_duration(end)
-    if start_time >= min(end_time, replay.plan.end):
+    if start_time >= min(end_time, run_config.plan.end):
         raise InputError(
             f"--pcap-start {describe_duration(start_time)} must precede both --pcap-end and the "
-            f"plan's end at {describe_duration(replay.plan.end)}"
+            f"plan's end at {describe_duration(run_config.plan.end)}"
         )
-    links = {link for selector in selectors for link in _find_links(replay.plan, selector)}
-    return replace(replay, capture=Capture(sorted(links), start_time, end_time))
+    links = {link for selector in selectors for link in _find_links(run_config.plan, selector)}
+    return replace(run_config, capture=Capture(sorted(links), start_time, end_time))

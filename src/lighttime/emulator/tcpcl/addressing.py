@@ -3,7 +3,7 @@
 from typing import Final
 
 from lighttime.plan.model import Endpoint
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 # The listener's own endpoint. It gets expiry reports, and the bundles that a peer does not accept.
 LISTENER_SERVICE: Final = 0
@@ -11,10 +11,10 @@ LISTENER_SERVICE: Final = 0
 FIRST_EXTERNAL_SERVICE: Final = 1_000_000_000
 
 
-def map_external_nodes(replay: Replay) -> dict[int, Endpoint]:
+def map_external_nodes(run_config: RunConfig) -> dict[int, Endpoint]:
     """Return the endpoint of each external node's mailbox, by ipn node number."""
     return {
         number: Endpoint(listener.node, FIRST_EXTERNAL_SERVICE + index)
-        for listener in replay.tcpcl_listeners
+        for listener in run_config.tcpcl_listeners
         for index, number in enumerate(listener.peer_numbers)
     }

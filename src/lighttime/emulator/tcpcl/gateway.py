@@ -23,7 +23,7 @@ from lighttime.protocol.bp.encoder import (
     make_sequence_number,
 )
 from lighttime.protocol.bp.metadata import Metadata, decode_metadata, encode_metadata
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 
 _logger: Final = logging.getLogger(__name__)
 _REFUSAL_REASONS: Final[dict[FailureReason, RefusalReason]] = {
@@ -34,12 +34,12 @@ _REFUSAL_REASONS: Final[dict[FailureReason, RefusalReason]] = {
 
 
 class Gateway:
-    def __init__(self, replay: Replay, node: int, port: ApplicationPort) -> None:
-        self._plan = replay.plan
+    def __init__(self, run_config: RunConfig, node: int, port: ApplicationPort) -> None:
+        self._plan = run_config.plan
         self._port = port
         self._own_endpoint = Endpoint(node, LISTENER_SERVICE)
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
-        self._external_nodes = map_external_nodes(replay)
+        self._external_nodes = map_external_nodes(run_config)
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
 
     def find_mailbox_service(self, peer_number: int) -> int | None:

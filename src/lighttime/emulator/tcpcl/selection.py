@@ -7,7 +7,7 @@ from typing import Final
 
 from lighttime.plan.errors import InputError
 from lighttime.scenario.nodes import NodeResolver, parse_node_number
-from lighttime.scenario.replay import Replay, TcpclListener
+from lighttime.scenario.run_config import RunConfig, TcpclListener
 from lighttime.transport.sockets import create_listener
 
 LOOPBACK_ADDRESS: Final = "127.0.0.1"
@@ -29,14 +29,16 @@ def _parse_listener(text: str, resolver: NodeResolver, used_numbers: set[int]) -
     return TcpclListener(resolver.find_node(match[1]), int(match[2]), peer_numbers)
 
 
-def select_listeners(replay: Replay, options: Sequence[str], *, is_local: bool = True) -> Replay:
+def select_listeners(
+    run_config: RunConfig, options: Sequence[str], *, is_local: bool = True
+) -> RunConfig:
     """Return `replay` with a listener per option. With `is_local`, its port must be free."""
     if not options:
-        return replay
-    if replay.speed is None:
+        return run_config
+    if run_config.speed is None:
         raise InputError("--tcpcl requires a numeric --speed, such as --speed 60")
-    resolver = NodeResolver(replay.plan.nodes)
-    used_numbers = {node.number for node in replay.plan.nodes}
+    resolver = NodeResolver(run_config.plan.nodes)
+    used_numbers = {node.number for node in run_config.plan.nodes}
     listeners: dict[int, TcpclListener] = {}
     for text in options:
         listener = _parse_listener(text, resolver, used_numbers)
@@ -47,4 +49,4 @@ def select_listeners(replay: Replay, options: Sequence[str], *, is_local: bool =
                 create_listener((LOOPBACK_ADDRESS, listener.port)).close()
             except OSError as error:
                 raise InputError(f"--tcpcl {text!r}: {error.strerror}") from error
-    return replace(replay, tcpcl_listeners=list(listeners.values()))
+    return replace(run_config, tcpcl_listeners=list(listeners.values()))

@@ -16,7 +16,7 @@ from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
 from lighttime.emulator.tcpcl.selection import LOOPBACK_ADDRESS
 from lighttime.emulator.tcpcl.session import Session
 from lighttime.scenario.nodes import parse_node_number
-from lighttime.scenario.replay import Replay
+from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.sockets import Acceptor, create_listener
 
@@ -29,15 +29,17 @@ _logger: Final = logging.getLogger(__name__)
 
 
 class TcpclService:
-    def __init__(self, loop: EventLoop, port: ApplicationPort, replay: Replay, node: int) -> None:
+    def __init__(
+        self, loop: EventLoop, port: ApplicationPort, run_config: RunConfig, node: int
+    ) -> None:
         self.loop = loop
         self.port = port
-        self.gateway = Gateway(replay, node, port)
+        self.gateway = Gateway(run_config, node, port)
         self.connections: list[TcpclConnection] = []
         # Peers wait in the listen queue until the node's first event.
         self._idle_listeners = [
             create_listener((LOOPBACK_ADDRESS, listener.port))
-            for listener in replay.tcpcl_listeners
+            for listener in run_config.tcpcl_listeners
             if listener.node == node
         ]
         port.arrival_callbacks.append(self._handle_arrival)

@@ -1,4 +1,4 @@
-"""The content of an LTP block, described by runs of bundles."""
+"""The content of an LTP block, described by ranges of bundles."""
 
 import msgspec
 

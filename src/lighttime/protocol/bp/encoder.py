@@ -1,7 +1,7 @@
 """RFC 9171 encoding. It defines the airtime of every bundle and the bytes in a capture.
 
 Sequence numbers, custody identifiers and creation times are at least 2**32, so every bundle of a
-run has the same encoded size.
+range has the same encoded size.
 """
 
 from typing import Final

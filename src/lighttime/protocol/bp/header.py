@@ -1,4 +1,4 @@
-"""The immutable fields that the bundles of a run share."""
+"""The immutable fields that the bundles of a range share."""
 
 from typing import Final
 

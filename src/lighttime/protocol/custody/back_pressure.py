@@ -13,7 +13,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import EXPEDITED, MINUTE
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.exchange_queue import ExchangeDecision
-from lighttime.protocol.custody.holdings import Run, RunList
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.forwarder import record_queueing
 from lighttime.protocol.timers import CallbackTimer
 
@@ -32,46 +32,48 @@ class BackPressure:
         self._context = neighbor.agent.context
         self._forwarder = neighbor.agent.forwarder
         self._advertisement_timer = CallbackTimer(self._request_advertisement)
-        self.held = RunList(STATE_NEIGHBOR_FULL, neighbor.peer)
+        self.held = RangeList(STATE_NEIGHBOR_FULL, neighbor.peer)
         self._is_refusing = False  # a bundle did not fit since the neighbor last accepted any
         self.is_overdue = False  # bundles were still held after `ADVERTISEMENT_TIMEOUT`
 
-    def hold_run(self, run: Run) -> None:
-        """Keep `run` out of the queues until the neighbor advertises space."""
+    def hold_range(self, bundle_range: BundleRange) -> None:
+        """Keep `bundle_range` out of the queues until the neighbor advertises space."""
         context = self._context
-        record_queueing(run, -1, 0, HELD_NEIGHBOR_FULL)
-        run.move_to(self.held)
+        record_queueing(bundle_range, -1, 0, HELD_NEIGHBOR_FULL)
+        bundle_range.move_to(self.held)
         self._await_advertisement()
-        self._neighbor.exchange.handle_hold(run.decision is None)
-        if run.decision is None:
+        self._neighbor.exchange.handle_hold(bundle_range.decision is None)
+        if bundle_range.decision is None:
             _, deadline = self._neighbor.span.round_trip.outbound.find_window(context.now)
-            if self._credit.can_reassemble(run.holding):
+            if self._credit.can_reassemble(bundle_range.holding):
                 deadline = min(deadline, context.now + ADVERTISEMENT_TIMEOUT)
             self._neighbor.schedule_reroute(deadline)
-        elif not isinstance(run.decision, ExchangeDecision):
+        elif not isinstance(bundle_range.decision, ExchangeDecision):
             hold_end = self._neighbor.agent.router.estimate_hold_end(context.now)
-            run.decision.valid_until = min(run.decision.valid_until, hold_end)
+            bundle_range.decision.valid_until = min(bundle_range.decision.valid_until, hold_end)
             self._neighbor.schedule_reroute(hold_end)
 
     def is_blocking(self) -> bool:
         """Return whether bundles wait for storage at the neighbor."""
         return self.held.size > 0 or len(self._state.full_destinations) > 0
 
-    def handle_exhausted_credit(self, run: Run) -> None:
-        """Reroute or hold the queued bundles of `run`'s class, for which there is no space."""
-        destination = run.holding.destination
-        if run.holding.priority == EXPEDITED or isinstance(run.decision, ExchangeDecision):
-            self.hold_run(run)
+    def handle_exhausted_credit(self, bundle_range: BundleRange) -> None:
+        """Reroute or hold the queued bundles of `bundle_range`'s class, which lack space."""
+        destination = bundle_range.holding.destination
+        if bundle_range.holding.priority == EXPEDITED or isinstance(
+            bundle_range.decision, ExchangeDecision
+        ):
+            self.hold_range(bundle_range)
             return
         self._state.full_destinations.add(destination)
         blocked = [
             queued
-            for queued in self._neighbor.aggregator.list_runs()
+            for queued in self._neighbor.aggregator.list_ranges()
             if queued.holding.destination == destination
             and queued.holding.priority < EXPEDITED
             and not isinstance(queued.decision, ExchangeDecision)
         ]
-        self._forwarder.reroute_runs(blocked, QUEUED_NEIGHBOR_FULL)
+        self._forwarder.reroute_ranges(blocked, QUEUED_NEIGHBOR_FULL)
         self._await_advertisement()
 
     def handle_advertisement(self, has_accepted: bool) -> None:
@@ -84,28 +86,30 @@ class BackPressure:
             self.is_overdue = False
 
     def _resume_held(self) -> None:
-        """Queue as many held runs as there is space for, and route those just refused."""
+        """Queue as many held ranges as there is space for, and route those just refused."""
         full_destinations = self._state.full_destinations
         previously_full = full_destinations.copy()
         full_destinations.clear()
         refused = []
         claims: list[tuple[int, int]] = []
-        for run in self.held.list_runs():
-            holding = run.holding
+        for bundle_range in self.held.list_ranges():
+            holding = bundle_range.holding
             count = self._credit.count_sendable(holding)
             if not count and holding.priority < EXPEDITED:
                 full_destinations.add(holding.destination)
-            if run.decision is None:
+            if bundle_range.decision is None:
                 # A refusal despite space, as from a full disk, waits for the reroute timer.
                 if self._credit.has_grown or not self._credit.has_advertised_space(holding):
-                    refused.append(run)
+                    refused.append(bundle_range)
             elif count:
-                claims.append((holding.traffic_class, min(count, run.count) * holding.charge))
+                claims.append(
+                    (holding.traffic_class, min(count, bundle_range.count) * holding.charge)
+                )
                 self._credit.add_in_flight(*claims[-1])
-                self._neighbor.enqueue_run(run, run.decision, QUEUED_RETRY)
+                self._neighbor.enqueue_range(bundle_range, bundle_range.decision, QUEUED_RETRY)
         for traffic_class, size in claims:
             self._credit.add_in_flight(traffic_class, -size)
-        self._forwarder.reroute_runs(refused, QUEUED_RETRY)
+        self._forwarder.reroute_ranges(refused, QUEUED_RETRY)
         if previously_full - full_destinations:
             self._forwarder.retry_unrouted()
 
@@ -114,16 +118,16 @@ class BackPressure:
         deadline = self._context.now + ADVERTISEMENT_TIMEOUT
         self._context.advance_timer(self._advertisement_timer, deadline)
 
-    def _has_waiting_runs(self) -> bool:
+    def _has_waiting_ranges(self) -> bool:
         is_full = self.is_overdue or self._is_refusing
-        return self.is_blocking() or (is_full and len(self._neighbor.list_outbound_runs()) > 0)
+        return self.is_blocking() or (is_full and len(self._neighbor.list_outbound_ranges()) > 0)
 
     def _request_advertisement(self) -> None:
         # A refused bundle can alternate between several full neighbors.
         neighbors = self._neighbor.agent.neighbors.values()
-        self.is_overdue = self._has_waiting_runs() or (
+        self.is_overdue = self._has_waiting_ranges() or (
             self._is_refusing
-            and any(other.back_pressure._has_waiting_runs() for other in neighbors)
+            and any(other.back_pressure._has_waiting_ranges() for other in neighbors)
         )
         if self.is_overdue:
             deadline = max(self._neighbor.send_query(), self._context.now + ADVERTISEMENT_TIMEOUT)

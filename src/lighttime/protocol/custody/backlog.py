@@ -18,7 +18,7 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.bp.header import unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
-from lighttime.protocol.custody.holdings import Holding, Run, get_recovery_rank
+from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
 from lighttime.protocol.custody.records import Hold, Placement, SnapshotItem
 
 if TYPE_CHECKING:
@@ -33,7 +33,7 @@ class BacklogSlice(Holding):
     """A placeholder whose sequence number `k` represents row `rows[k]` of `table`.
 
     It has the smallest size and the latest expiry of its bundles, so if it has no route, none of
-    them has. Its runs are routed, split and queued like others, but never transmitted or released.
+    them has. Its ranges are routed, split and queued like others, but never sent or released.
     """
 
     def __init__(self, agent: Agent, table: BacklogTable, rows: IntArray) -> None:
@@ -50,30 +50,30 @@ class BacklogSlice(Holding):
         )
         self._first_origin = int(table.headers["origin"].take(rows).min())
         self._max_charge = int(lengths.max()) + BUNDLE_STORAGE_OVERHEAD
-        self._expanded_runs: list[Run] = []  # whose routes `fire` has yet to check
+        self._expanded_ranges: list[BundleRange] = []  # whose routes `fire` has yet to check
         self.rows = rows
         self._depth: int = smallest.depth
         self.link_mask = table.link_masks.item(rows[0])
         self.expiry_spread = latest_expiry - int(expiries.min())
         self.stored_size = int(lengths.sum()) + len(rows) * BUNDLE_STORAGE_OVERHEAD
 
-    def recover_run(self) -> Run:
-        """Take the bundles into custody, and return the run that represents them."""
-        run = Run(self, 0, len(self.rows), self._depth, -1)
-        run.rank = get_recovery_rank(self._first_origin)
-        self.insert_run(run)
+    def recover_range(self) -> BundleRange:
+        """Take the bundles into custody, and return the range that represents them."""
+        bundle_range = BundleRange(self, 0, len(self.rows), self._depth, -1)
+        bundle_range.rank = get_recovery_rank(self._first_origin)
+        self.insert_range(bundle_range)
         self._agent.custodian.budget.add_usage(self.traffic_class, self.stored_size)
         self._agent.custodian.budget.grow_slot(self._max_charge)
         self._context.advance_timer(self, self.first_expiry - self.expiry_spread)
-        self.record(RECOVER, 0, run.count, -1, run.depth)
-        return run
+        self.record(RECOVER, 0, bundle_range.count, -1, bundle_range.depth)
+        return bundle_range
 
-    def expand_runs(self) -> bool:
-        runs = self._replace_placeholders()
+    def expand_ranges(self) -> bool:
+        ranges = self._replace_placeholders()
         if self.deadline > self._context.now:
             self.cancel()
         else:
-            self._expanded_runs = runs
+            self._expanded_ranges = ranges
         return True
 
     def check_arrival(self, arrival: int) -> None:
@@ -82,14 +82,15 @@ class BacklogSlice(Holding):
 
     def fire(self) -> None:
         """Expand the slice, and reroute the bundles that expire before their projected arrival."""
-        runs = self._replace_placeholders() if self.runs else self._expanded_runs
-        late_runs = [
-            run
-            for run in runs
-            if run.decision is not None and run.get_expiry() < run.decision.arrival < NEVER
+        ranges = self._replace_placeholders() if self.ranges else self._expanded_ranges
+        late_ranges = [
+            bundle_range
+            for bundle_range in ranges
+            if bundle_range.decision is not None
+            and bundle_range.get_expiry() < bundle_range.decision.arrival < NEVER
         ]
-        self._expanded_runs = []
-        self._agent.forwarder.reroute_runs(late_runs, QUEUED_RECOVERED)
+        self._expanded_ranges = []
+        self._agent.forwarder.reroute_ranges(late_ranges, QUEUED_RECOVERED)
 
     def record(
         self,
@@ -107,20 +108,20 @@ class BacklogSlice(Holding):
         rows[:, _BUNDLE_COLUMNS] = self._columns[:, first : first + count].T
         self._context.ledger.append_rows(rows.astype("<i8", copy=False).tobytes())
 
-    def _replace_placeholders(self) -> list[Run]:
+    def _replace_placeholders(self) -> list[BundleRange]:
         custodian = self._agent.custodian
         assert custodian.backlog is not None
         holds = custodian.backlog.take_holds(self.rows)
         custodian.budget.add_usage(self.traffic_class, -self.stored_size)
-        expanded: list[Run] = []
-        placeholders, self.runs = self.runs, []
+        expanded: list[BundleRange] = []
+        placeholders, self.ranges = self.ranges, []
         for placeholder in placeholders:
             for index in range(placeholder.first, placeholder.first + placeholder.count):
-                run = custodian.restore_run(holds[index])
-                run.rank = get_recovery_rank(run.holding.header.origin)
-                run.decision = placeholder.decision
-                run.move_to(placeholder.owner)
-                expanded.append(run)
+                bundle_range = custodian.restore_range(holds[index])
+                bundle_range.rank = get_recovery_rank(bundle_range.holding.header.origin)
+                bundle_range.decision = placeholder.decision
+                bundle_range.move_to(placeholder.owner)
+                expanded.append(bundle_range)
             placeholder.move_to(None)
         self.rows = self._columns = np.empty(0, np.int64)  # frees the memory
         return expanded
@@ -149,12 +150,12 @@ class Backlog:
         self._keys: memoryview = keys.take(order).data
         self._slice_indexes: memoryview = slice_indexes.take(order).data
 
-    def recover_runs(self) -> list[Run]:
-        """Take the bundles into custody, and return the slices' runs, most urgent first."""
+    def recover_ranges(self) -> list[BundleRange]:
+        """Take the bundles into custody, and return the slices' ranges, most urgent first."""
         self._custodian.backlog = self
-        runs = [backlog_slice.recover_run() for backlog_slice in self.slices]
-        runs.sort(key=lambda run: (-run.holding.priority, run.rank))
-        return runs
+        ranges = [backlog_slice.recover_range() for backlog_slice in self.slices]
+        ranges.sort(key=lambda bundle_range: (-bundle_range.holding.priority, bundle_range.rank))
+        return ranges
 
     def expand_bundles(self, stream: int, first: int, end: int) -> None:
         """Expand the slices that have sequence numbers `first:end` of `stream`."""
@@ -162,8 +163,8 @@ class Backlog:
         index = bisect_left(self._keys, base + first)
         while index < len(self._keys) and self._keys[index] < base + end:
             backlog_slice = self.slices[self._slice_indexes[index]]
-            if backlog_slice.runs:
-                backlog_slice.expand_runs()
+            if backlog_slice.ranges:
+                backlog_slice.expand_ranges()
             index += 1
 
     def take_holds(self, rows: IntArray) -> list[Hold]:

@@ -13,7 +13,7 @@ from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
-from lighttime.protocol.custody.holdings import Holding, Run
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Drop, Hold, SnapshotItem
 from lighttime.protocol.link_policy import LinkPolicy
@@ -27,8 +27,14 @@ MAX_EXPIRY_PERIOD: Final = MINUTE
 MIN_EXPIRY_PERIOD: Final = SECOND
 
 
-def _make_hold(run: Run) -> Hold:
-    return Hold(run.holding.packed_header, run.first, run.count, run.depth, run.gaps)
+def _make_hold(bundle_range: BundleRange) -> Hold:
+    return Hold(
+        bundle_range.holding.packed_header,
+        bundle_range.first,
+        bundle_range.count,
+        bundle_range.depth,
+        bundle_range.gaps,
+    )
 
 
 class Custodian:
@@ -67,7 +73,7 @@ class Custodian:
         return compute_charge(header.total_length, self.choose_fragment_size(header))
 
     def get_holding(self, packed_header: bytes) -> Holding:
-        """Return the holding of `packed_header`; a new one is registered with its first run."""
+        """Return the holding of `packed_header`; a new one is registered with its first range."""
         holding = self.holdings.get(packed_header)
         if holding is None:
             header = unpack_header(packed_header)
@@ -83,54 +89,80 @@ class Custodian:
             self.backlog.expand_bundles(stream, entry.first, entry.first + entry.count)
         return self.get_holding(entry.packed_header)
 
-    def store_run(self, run: Run, custody_id: int) -> None:
-        """Take a new run, for which the budget has space, into custody."""
-        self._add_run(run)
-        self._journal.records.append(_make_hold(run))
-        run.holding.record(STORE, run.first, run.count, run.previous_hop, run.depth, custody_id)
+    def store_range(self, bundle_range: BundleRange, custody_id: int) -> None:
+        """Take a new range, for which the budget has space, into custody."""
+        self._add_range(bundle_range)
+        self._journal.records.append(_make_hold(bundle_range))
+        bundle_range.holding.record(
+            STORE,
+            bundle_range.first,
+            bundle_range.count,
+            bundle_range.previous_hop,
+            bundle_range.depth,
+            custody_id,
+        )
 
-    def recover_run(self, hold: Hold) -> Run:
-        run = self.restore_run(hold)
-        run.holding.record(RECOVER, run.first, run.count, -1, run.depth)
-        return run
+    def recover_range(self, hold: Hold) -> BundleRange:
+        bundle_range = self.restore_range(hold)
+        bundle_range.holding.record(
+            RECOVER, bundle_range.first, bundle_range.count, -1, bundle_range.depth
+        )
+        return bundle_range
 
-    def restore_run(self, hold: Hold) -> Run:
+    def restore_range(self, hold: Hold) -> BundleRange:
         """Take the bundles of `hold` into custody without a record."""
-        run = Run(self.get_holding(hold.packed_header), hold.first, hold.count, hold.depth, -1)
-        run.gaps = hold.gaps
-        self._add_run(run)
-        return run
+        bundle_range = BundleRange(
+            self.get_holding(hold.packed_header), hold.first, hold.count, hold.depth, -1
+        )
+        bundle_range.gaps = hold.gaps
+        self._add_range(bundle_range)
+        return bundle_range
 
-    def merge_run(self, run: Run, peer: int, depth: int, custody_id: int) -> bool:
-        """Merge a transfer of `depth` into a stored run; return whether its depth increased."""
-        run.holding.record(MERGE, run.first, run.count, peer, depth, custody_id)
-        if depth <= run.depth:
+    def merge_range(
+        self, bundle_range: BundleRange, peer: int, depth: int, custody_id: int
+    ) -> bool:
+        """Merge a transfer of `depth` into a stored range; return whether its depth increased."""
+        bundle_range.holding.record(
+            MERGE, bundle_range.first, bundle_range.count, peer, depth, custody_id
+        )
+        if depth <= bundle_range.depth:
             return False
-        run.depth = depth
-        self._journal.records.append(_make_hold(run))
+        bundle_range.depth = depth
+        self._journal.records.append(_make_hold(bundle_range))
         return True
 
-    def release_run(
-        self, run: Run, reason: int, peer: int = -1, depth: int = 0, custody_id: int = 0
+    def release_range(
+        self,
+        bundle_range: BundleRange,
+        reason: int,
+        peer: int = -1,
+        depth: int = 0,
+        custody_id: int = 0,
     ) -> None:
-        holding = run.holding
-        size = run.count * holding.charge
-        run.move_to(None)
-        holding.remove_run(run)
+        holding = bundle_range.holding
+        size = bundle_range.count * holding.charge
+        bundle_range.move_to(None)
+        holding.remove_range(bundle_range)
         self.budget.add_usage(holding.traffic_class, -size)
-        self._context.payloads.release_bundles(holding.header, run.first, run.count)
-        self._journal.records.append(Drop(holding.packed_header, run.first, run.count))
+        self._context.payloads.release_bundles(
+            holding.header, bundle_range.first, bundle_range.count
+        )
+        self._journal.records.append(
+            Drop(holding.packed_header, bundle_range.first, bundle_range.count)
+        )
         self._journal.count_release(self._context.now, size)
-        holding.record(RELEASE, run.first, run.count, peer, depth, custody_id, reason)
-        if not holding.runs:
+        holding.record(
+            RELEASE, bundle_range.first, bundle_range.count, peer, depth, custody_id, reason
+        )
+        if not holding.ranges:
             holding.cancel()
             # Only the header of a flow is used again.
             if not holding.interval:
                 del self.holdings[holding.packed_header]
 
-    def schedule_expiry(self, run: Run) -> None:
-        expiry = run.get_expiry()
-        holding = run.holding
+    def schedule_expiry(self, bundle_range: BundleRange) -> None:
+        expiry = bundle_range.get_expiry()
+        holding = bundle_range.holding
         if expiry < holding.deadline and expiry < NEVER:
             period = min(MAX_EXPIRY_PERIOD, max(MIN_EXPIRY_PERIOD, holding.header.lifetime // 10))
             deadline = max(expiry + 1, min(round_up(expiry + 1, period), self._context.plan.end))
@@ -138,7 +170,9 @@ class Custodian:
 
     def build_snapshot(self) -> list[SnapshotItem]:
         records: list[SnapshotItem] = [
-            _make_hold(run) for holding in self.holdings.values() for run in holding.runs
+            _make_hold(bundle_range)
+            for holding in self.holdings.values()
+            for bundle_range in holding.ranges
         ]
         if self.backlog is not None:
             records += self.backlog.build_snapshot()
@@ -147,18 +181,20 @@ class Custodian:
     def record_held(self) -> None:
         slices = [] if self.backlog is None else self.backlog.slices
         for holding in [*self.holdings.values(), *slices]:
-            for run in holding.runs:
-                peer = -1 if run.owner is None else run.owner.peer
-                state = STATE_NO_ROUTE if run.owner is None else run.owner.state
-                holding.record(HELD, run.first, run.count, peer, state)
+            for bundle_range in holding.ranges:
+                peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
+                state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
+                holding.record(HELD, bundle_range.first, bundle_range.count, peer, state)
 
-    def _add_run(self, run: Run) -> None:
-        holding = run.holding
-        if not holding.runs:
+    def _add_range(self, bundle_range: BundleRange) -> None:
+        holding = bundle_range.holding
+        if not holding.ranges:
             self.holdings[holding.packed_header] = holding
-        if run.gaps:
-            run.encoded_size = self.encoder.measure_bundle(holding.header, run.gaps)
-        holding.insert_run(run)
-        self.budget.add_usage(holding.traffic_class, run.count * holding.charge)
+        if bundle_range.gaps:
+            bundle_range.encoded_size = self.encoder.measure_bundle(
+                holding.header, bundle_range.gaps
+            )
+        holding.insert_range(bundle_range)
+        self.budget.add_usage(holding.traffic_class, bundle_range.count * holding.charge)
         self.budget.grow_slot(holding.charge)
-        self.schedule_expiry(run)
+        self.schedule_expiry(bundle_range)

@@ -9,15 +9,15 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, Final
 
 from lighttime.plan.constants import MINUTE
-from lighttime.protocol.custody.holdings import Run
+from lighttime.protocol.custody.holdings import BundleRange
 
 if TYPE_CHECKING:
     from lighttime.protocol.agent import Agent
     from lighttime.protocol.neighbor import Neighbor
 
 DEADLOCK_DISTANCE: Final = 8
-# Outside a deadlock, the result of a scan is cached for one minute per this many stored runs.
-RUNS_PER_CACHED_MINUTE: Final = 200
+# Outside a deadlock, the result of a scan is cached for one minute per this many stored ranges.
+RANGES_PER_CACHED_MINUTE: Final = 200
 
 
 def _is_full(neighbor: Neighbor) -> bool:
@@ -42,26 +42,31 @@ class DeadlockDetector:
                 distance = min(distance, 1 if stall is None else stall.distance + 1)
         is_suspected = distance == DEADLOCK_DISTANCE and not self._can_drain
         if is_suspected or self._agent.context.now >= self._cache_expiry:
-            self._scan_runs()
+            self._scan_ranges()
         return 0 if self._can_drain else distance
 
-    def list_blocked_runs(self) -> list[Run]:
-        """Return the incomplete submissions' runs, and those for full or stalled neighbors."""
+    def list_blocked_ranges(self) -> list[BundleRange]:
+        """Return the incomplete submissions' ranges, and those for full or stalled neighbors."""
         agent = self._agent
-        runs = agent.delivery.list_incomplete_runs()
+        ranges = agent.delivery.list_incomplete_ranges()
         for neighbor in agent.neighbors.values():
             if _is_full(neighbor) or neighbor.exchange.peer_stall is not None:
                 if agent.custodian.backlog is not None:
-                    for run in neighbor.list_outbound_runs():
-                        if run.owner is not None:  # else its slice is already expanded
-                            run.holding.expand_runs()
-                runs += neighbor.list_outbound_runs()
-        return list(dict.fromkeys(runs))  # an unrouted run can wait for several full neighbors
+                    for bundle_range in neighbor.list_outbound_ranges():
+                        if bundle_range.owner is not None:  # else its slice is already expanded
+                            bundle_range.holding.expand_ranges()
+                ranges += neighbor.list_outbound_ranges()
+        return list(dict.fromkeys(ranges))  # an unrouted range can wait for several full neighbors
 
-    def _scan_runs(self) -> None:
+    def _scan_ranges(self) -> None:
         custodian = self._agent.custodian
         budget = custodian.budget
-        blocked_size = sum(run.count * run.holding.charge for run in self.list_blocked_runs())
+        blocked_size = sum(
+            bundle_range.count * bundle_range.holding.charge
+            for bundle_range in self.list_blocked_ranges()
+        )
         self._can_drain = budget.get_stored_size() - blocked_size >= budget.quota
-        run_count = sum(len(holding.runs) for holding in custodian.holdings.values())
-        self._cache_expiry = self._agent.context.now + run_count // RUNS_PER_CACHED_MINUTE * MINUTE
+        range_count = sum(len(holding.ranges) for holding in custodian.holdings.values())
+        self._cache_expiry = (
+            self._agent.context.now + range_count // RANGES_PER_CACHED_MINUTE * MINUTE
+        )

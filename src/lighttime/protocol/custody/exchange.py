@@ -13,7 +13,7 @@ from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.protocol.custody.budget import STALLED_SLOT_COUNT
 from lighttime.protocol.custody.deadlock import DEADLOCK_DISTANCE
 from lighttime.protocol.custody.exchange_queue import ExchangeQueue
-from lighttime.protocol.custody.holdings import Holding, Run
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signal_codec import Seniority, Stall
 from lighttime.protocol.timers import Timer
 
@@ -131,8 +131,8 @@ class Exchange(Timer):
             return None
         return demand
 
-    def _find_stall(self) -> tuple[Stall | None, list[Run]]:
-        """Return the stall to report to the neighbor, and the runs that may be exchanged."""
+    def _find_stall(self) -> tuple[Stall | None, list[BundleRange]]:
+        """Return the stall to report to the neighbor, and the ranges that may be exchanged."""
         peer_stall = self.peer_stall
         is_overdue = self._neighbor.back_pressure.is_overdue
         demand = self._find_eviction()
@@ -142,11 +142,17 @@ class Exchange(Timer):
         if not distance:
             return None, []
         can_exchange = distance == DEADLOCK_DISTANCE or demand or self.is_peer_evicting()
-        runs = self._list_blocked_runs() if can_exchange else []
-        seniority = min(map(self._order.get_run_seniority, runs), default=_MOST_JUNIOR)
-        charges = [run.holding.charge for run in self._select_senior(seniority)] if runs else []
+        ranges = self._list_blocked_ranges() if can_exchange else []
+        seniority = min(map(self._order.get_range_seniority, ranges), default=_MOST_JUNIOR)
+        charges = (
+            [bundle_range.holding.charge for bundle_range in self._select_senior(seniority)]
+            if ranges
+            else []
+        )
         evictable = [
-            run.holding.charge for run in runs if run.holding.charge <= self._peer_capacity
+            bundle_range.holding.charge
+            for bundle_range in ranges
+            if bundle_range.holding.charge <= self._peer_capacity
         ]
         stall = Stall(
             distance=distance,
@@ -158,27 +164,29 @@ class Exchange(Timer):
                 peer_stall is not None
                 and min(distance, peer_stall.distance) == DEADLOCK_DISTANCE
                 and peer_stall.size > 0
-                and self._is_junior(runs, peer_stall.seniority, bool(charges))
+                and self._is_junior(ranges, peer_stall.seniority, bool(charges))
             ),
             eviction_depth=demand.depth + 1 if demand else 0,
             eviction_charge=max(evictable, default=0) if demand else 0,
             awaited=self._order.awaited,
         )
-        return stall, runs
+        return stall, ranges
 
-    def _list_blocked_runs(self) -> list[Run]:
+    def _list_blocked_ranges(self) -> list[BundleRange]:
         agent = self._agent
         awaited = agent.delivery.choose_awaited()
         if awaited is not None:
             self._order.merge_awaited({agent.context.node: [agent.context.now, *awaited]})
-        return self._order.split_awaited(agent.deadlock_detector.list_blocked_runs())
+        return self._order.split_awaited(agent.deadlock_detector.list_blocked_ranges())
 
-    def _is_junior(self, runs: list[Run], seniority: Seniority, is_opposing: bool) -> bool:
-        """Return whether to yield. With `is_opposing`, the senior `runs` wait for the neighbor."""
-        senior = min(runs, key=self._order.get_run_seniority, default=None)
-        if senior is None or seniority < self._order.get_run_seniority(senior):
+    def _is_junior(
+        self, ranges: list[BundleRange], seniority: Seniority, is_opposing: bool
+    ) -> bool:
+        """Return whether to yield. With `is_opposing`, the senior `ranges` wait for the peer."""
+        senior = min(ranges, key=self._order.get_range_seniority, default=None)
+        if senior is None or seniority < self._order.get_range_seniority(senior):
             return True
-        if seniority > self._order.get_run_seniority(senior):
+        if seniority > self._order.get_range_seniority(senior):
             return False
         # A relay first forwards the fragments that it has, but a destination needs the others.
         # Of two relays that route one submission to each other, the lower index yields.
@@ -187,15 +195,15 @@ class Exchange(Timer):
         peer = self._neighbor.peer
         return destination == node or (is_opposing and destination != peer and node < peer)
 
-    def _select_senior(self, seniority: Seniority) -> list[Run]:
-        """Return the runs that begin with the submission `seniority` and wait for the neighbor."""
+    def _select_senior(self, seniority: Seniority) -> list[BundleRange]:
+        """Return the ranges that begin with the submission `seniority` and wait for the peer."""
         custodian = self._agent.custodian
         peer = self._neighbor.peer
         return [
-            run
-            for run in self._neighbor.list_outbound_runs()
-            if self._order.get_run_seniority(run) == seniority
-            and custodian.compute_required_charge(run.holding, peer) <= self._peer_capacity
+            bundle_range
+            for bundle_range in self._neighbor.list_outbound_ranges()
+            if self._order.get_range_seniority(bundle_range) == seniority
+            and custodian.compute_required_charge(bundle_range.holding, peer) <= self._peer_capacity
         ]
 
     def _advance_exchange(self) -> None:
@@ -203,7 +211,7 @@ class Exchange(Timer):
         now = self._agent.context.now
         peer_stall = self.peer_stall
         credit = self._neighbor.credit
-        stall, runs = self._find_stall()
+        stall, ranges = self._find_stall()
         demand = self._find_eviction()
         credit.awaited_size = 0
         if stall != self._reported_stall:
@@ -221,8 +229,8 @@ class Exchange(Timer):
                 credit.awaited_size = stall.size
             self._queue.send_senior(self._select_senior(stall.seniority))
         elif demand is not None:
-            self._queue.evict_junior(runs, demand.protected, demand.size)
+            self._queue.evict_junior(ranges, demand.protected, demand.size)
         if has_demand:
             self._probe_time = min(self._probe_time, now + PROBE_DELAY)
             if now >= self._probe_time:
-                self._queue.probe_duplicate(runs)
+                self._queue.probe_duplicate(ranges)

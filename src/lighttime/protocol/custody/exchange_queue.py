@@ -11,7 +11,7 @@ from lighttime.ledger.schema import (
     STATE_UNCONFIRMED,
 )
 from lighttime.plan.constants import MINUTE, NEVER
-from lighttime.protocol.custody.holdings import Run
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.signal_codec import Seniority
 from lighttime.protocol.routing.interface import Decision
 
@@ -29,11 +29,13 @@ class ProbeDecision(ExchangeDecision):
     """Sends one bundle without a reservation. The neighbor accepts it only as a duplicate."""
 
 
-def _is_available(run: Run) -> bool:
-    """Return whether `run` is neither in a transfer nor already queued for an exchange."""
-    if run.owner is None or run.owner.state == STATE_UNCONFIRMED:
+def _is_available(bundle_range: BundleRange) -> bool:
+    """Return whether `bundle_range` is neither in a transfer nor already queued for an exchange."""
+    if bundle_range.owner is None or bundle_range.owner.state == STATE_UNCONFIRMED:
         return False
-    return run.owner.state != STATE_QUEUED or not isinstance(run.decision, ExchangeDecision)
+    return bundle_range.owner.state != STATE_QUEUED or not isinstance(
+        bundle_range.decision, ExchangeDecision
+    )
 
 
 class ExchangeQueue:
@@ -41,76 +43,90 @@ class ExchangeQueue:
         self._neighbor = neighbor
         self._agent = neighbor.agent
         self._order = neighbor.agent.seniority_order
-        self._probe: Run | None = None  # the latest
-        self._probe_attempts: dict[Run, int] = {}  # `Run.attempt` after its probe
+        self._probe: BundleRange | None = None  # the latest
+        self._probe_attempts: dict[BundleRange, int] = {}  # `BundleRange.attempt` after its probe
 
-    def send_senior(self, runs: list[Run]) -> None:
-        """Queue the first bundle of each of the `runs` for which the neighbor has space."""
+    def send_senior(self, ranges: list[BundleRange]) -> None:
+        """Queue the first bundle of each of the `ranges` for which the neighbor has space."""
         free_size = self._neighbor.credit.get_free_size()
-        for run in runs:
-            if _is_available(run) and run.holding.charge <= free_size:
-                if run.count > 1:
-                    run.split(1)
-                free_size -= self._queue_run(run, ExchangeDecision)
+        for bundle_range in ranges:
+            if _is_available(bundle_range) and bundle_range.holding.charge <= free_size:
+                if bundle_range.count > 1:
+                    bundle_range.split(1)
+                free_size -= self._queue_range(bundle_range, ExchangeDecision)
 
-    def evict_junior(self, runs: list[Run], seniority: Seniority, size: int) -> None:
-        """Queue about `size` bytes of the `runs` that are junior to `seniority`."""
+    def evict_junior(self, ranges: list[BundleRange], seniority: Seniority, size: int) -> None:
+        """Queue about `size` bytes of the `ranges` that are junior to `seniority`."""
         free_size = self._neighbor.credit.get_free_size()
         # A crash can leave a copy of each evicted bundle at both nodes, so half stays free.
         excess = min(size, free_size // 2)
-        runs = sorted(runs, key=self._order.get_run_seniority)[::-1]
-        for run in sorted(runs, key=lambda run: self._rank_eviction(run, runs[-1])):
+        ranges = sorted(ranges, key=self._order.get_range_seniority)[::-1]
+        for bundle_range in sorted(
+            ranges, key=lambda bundle_range: self._rank_eviction(bundle_range, ranges[-1])
+        ):
             if excess <= 0:
                 break
-            charge = run.holding.charge
-            count = min(run.count, free_size // charge, max(1, excess // charge))
-            if not _is_available(run):
-                excess -= run.count * charge
-            elif count > 0 and self._order.get_run_seniority(run) > seniority:
-                evicted = run.split(run.count - count) if count < run.count else run
-                size = self._queue_run(evicted, ExchangeDecision)
+            charge = bundle_range.holding.charge
+            count = min(bundle_range.count, free_size // charge, max(1, excess // charge))
+            if not _is_available(bundle_range):
+                excess -= bundle_range.count * charge
+            elif count > 0 and self._order.get_range_seniority(bundle_range) > seniority:
+                evicted = (
+                    bundle_range.split(bundle_range.count - count)
+                    if count < bundle_range.count
+                    else bundle_range
+                )
+                size = self._queue_range(evicted, ExchangeDecision)
                 free_size -= size
                 excess -= size
 
-    def probe_duplicate(self, runs: list[Run]) -> None:
+    def probe_duplicate(self, ranges: list[BundleRange]) -> None:
         """Queue a bundle that was not probed since it was last sent, one at a time."""
         if self._probe is not None and self._probe.owner and not _is_available(self._probe):
             return
-        for run in runs:
-            is_local = run.holding.destination == self._agent.context.node
-            if not is_local and _is_available(run) and self._probe_attempts.get(run) != run.attempt:
-                if run.count > 1:
-                    run.split(1)
-                if self._queue_run(run, ProbeDecision):
-                    self._probe = run
-                    self._probe_attempts[run] = run.attempt + 1
+        for bundle_range in ranges:
+            is_local = bundle_range.holding.destination == self._agent.context.node
+            if (
+                not is_local
+                and _is_available(bundle_range)
+                and self._probe_attempts.get(bundle_range) != bundle_range.attempt
+            ):
+                if bundle_range.count > 1:
+                    bundle_range.split(1)
+                if self._queue_range(bundle_range, ProbeDecision):
+                    self._probe = bundle_range
+                    self._probe_attempts[bundle_range] = bundle_range.attempt + 1
                     return
 
     def reset_probes(self) -> None:
         self._probe = None
         self._probe_attempts.clear()
 
-    def _rank_eviction(self, run: Run, senior: Run) -> int:
-        """Order the runs that the neighbor awaits first, then local ones and `senior`'s last."""
-        holding = run.holding
-        if self._order.get_run_seniority(run) == self._order.get_run_seniority(senior):
+    def _rank_eviction(self, bundle_range: BundleRange, senior: BundleRange) -> int:
+        """Order the ranges that the neighbor awaits first, then local ones and `senior`'s last."""
+        holding = bundle_range.holding
+        if self._order.get_range_seniority(bundle_range) == self._order.get_range_seniority(senior):
             return 3
         if holding.destination == self._agent.context.node:
             return 2
         is_for_neighbor = holding.destination == self._neighbor.peer
-        return 0 if is_for_neighbor and self._order.is_awaited(holding, run.first) else 1
+        return 0 if is_for_neighbor and self._order.is_awaited(holding, bundle_range.first) else 1
 
-    def _queue_run(self, run: Run, decision_class: type[ExchangeDecision]) -> int:
-        """Queue `run` for the neighbor if a link can carry it; return the charge queued."""
+    def _queue_range(
+        self, bundle_range: BundleRange, decision_class: type[ExchangeDecision]
+    ) -> int:
+        """Queue `bundle_range` for the peer if a link can carry it; return the charge queued."""
         neighbor = self._neighbor
         start, end = neighbor.span.round_trip.outbound.find_window(self._agent.context.now)
         link_types = sum(transmitter.type_bit for transmitter in neighbor.span.transmitters)
-        if start >= NEVER or not run.holding.link_mask & link_types:
+        if start >= NEVER or not bundle_range.holding.link_mask & link_types:
             return 0
-        if run.owner is not None and run.owner.state == STATE_AT_DESTINATION:
-            self._agent.delivery.withdraw_fragment(run)
-        self._agent.forwarder.withdraw_run(run)
+        if bundle_range.owner is not None and bundle_range.owner.state == STATE_AT_DESTINATION:
+            self._agent.delivery.withdraw_fragment(bundle_range)
+        self._agent.forwarder.withdraw_range(bundle_range)
         valid_until = min(end, start + QUEUE_TIMEOUT)
-        run.decision = decision_class(neighbor.peer, run.count, valid_until, NEVER, [])
-        neighbor.forward_run(run, run.decision, QUEUED_EXCHANGE)
-        return run.count * run.holding.charge
+        bundle_range.decision = decision_class(
+            neighbor.peer, bundle_range.count, valid_until, NEVER, []
+        )
+        neighbor.forward_range(bundle_range, bundle_range.decision, QUEUED_EXCHANGE)
+        return bundle_range.count * bundle_range.holding.charge

@@ -1,4 +1,4 @@
-"""The bundles in a node's custody, as runs of consecutive sequence numbers."""
+"""The bundles in a node's custody, as ranges of consecutive sequence numbers."""
 
 from __future__ import annotations
 
@@ -13,45 +13,49 @@ from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import Timer
 
 
-class RunOwner:
-    """Where a run waits. `state` is a STATE_* value; `peer` is the next hop or -1.
+class RangeOwner:
+    """Where a range waits. `state` is a STATE_* value; `peer` is the next hop or -1.
 
-    An owner may keep references to runs that have left it, and recognizes them by `Run.owner`.
+    An owner may keep references to ranges that have left it, and recognizes them by `owner`.
     """
 
     def __init__(self, state: int, peer: int) -> None:
         self.state = state
         self.peer = peer
 
-    def track_run(self, run: Run) -> None:
-        """Remember a run that joined this owner or was split from one of its runs."""
+    def track_range(self, bundle_range: BundleRange) -> None:
+        """Remember a range that joined this owner or was split from one of its ranges."""
 
     def add_size(self, size: int) -> None:
         """Account for `size` encoded bytes that joined or, if negative, left."""
 
 
-class RunList(RunOwner):
-    """An owner whose runs are taken all at once."""
+class RangeList(RangeOwner):
+    """An owner whose ranges are taken all at once."""
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
-        self._runs: list[Run] = []
+        self._ranges: list[BundleRange] = []
         self.size = 0
 
-    def track_run(self, run: Run) -> None:
-        self._runs.append(run)
+    def track_range(self, bundle_range: BundleRange) -> None:
+        self._ranges.append(bundle_range)
 
     def add_size(self, size: int) -> None:
         self.size += size
         if not self.size:
-            self._runs = []
+            self._ranges = []
 
-    def list_runs(self) -> list[Run]:
-        self._runs = [run for run in dict.fromkeys(self._runs) if run.owner is self]
-        return self._runs.copy()
+    def list_ranges(self) -> list[BundleRange]:
+        self._ranges = [
+            bundle_range
+            for bundle_range in dict.fromkeys(self._ranges)
+            if bundle_range.owner is self
+        ]
+        return self._ranges.copy()
 
 
-class Run:
+class BundleRange:
     """Bundles `first:first + count` of a holding, all in the same state."""
 
     def __init__(
@@ -65,22 +69,22 @@ class Run:
         self.gaps: tuple[int, ...] = ()
         self.encoded_size = holding.encoded_size  # per bundle
         self.attempt = 0
-        self.owner: RunOwner | None = None
-        self.decision: Decision | None = None  # the route, until the run is sent
+        self.owner: RangeOwner | None = None
+        self.decision: Decision | None = None  # the route, until the range is sent
         self.rank = 0  # position in a first-in, first-out queue
 
-    def move_to(self, owner: RunOwner | None) -> None:
+    def move_to(self, owner: RangeOwner | None) -> None:
         size = self.count * self.encoded_size
         if self.owner is not None:
             self.owner.add_size(-size)
         self.owner = owner
         if owner is not None:
             owner.add_size(size)
-            owner.track_run(self)
+            owner.track_range(self)
 
-    def split(self, count: int) -> Run:
-        """Keep the first `count` bundles and return the others as a run with the same owner."""
-        tail = Run(
+    def split(self, count: int) -> BundleRange:
+        """Keep the first `count` bundles and return the others as a range with the same owner."""
+        tail = BundleRange(
             self.holding, self.first + count, self.count - count, self.depth, self.previous_hop
         )
         tail.gaps = self.gaps
@@ -90,9 +94,9 @@ class Run:
         tail.decision = self.decision
         tail.rank = self.rank
         self.count = count
-        self.holding.insert_run(tail)
+        self.holding.insert_range(tail)
         if self.owner is not None:
-            self.owner.track_run(tail)
+            self.owner.track_range(tail)
         return tail
 
     def get_expiry(self) -> int:
@@ -130,44 +134,44 @@ class Holding(Timer):
         self.charge = self.length + BUNDLE_STORAGE_OVERHEAD
         self.traffic_class = get_traffic_class(self.destination, self.priority)
         self.link_mask = ALL_LINK_TYPES
-        self.runs: list[Run] = []  # sorted and disjoint
+        self.ranges: list[BundleRange] = []  # sorted and disjoint
         self._firsts: list[int] = []
 
     def fire(self) -> None:
         self._on_expiry(self)
 
-    def expand_runs(self) -> bool:
-        """If the runs are placeholders, replace them with their bundles and return True."""
+    def expand_ranges(self) -> bool:
+        """If the ranges are placeholders, replace them with their bundles and return True."""
         return False
 
     def check_arrival(self, arrival: int) -> None:
-        """React to a route with the projected `arrival` for one of the runs."""
+        """React to a route with the projected `arrival` for one of the ranges."""
 
-    def insert_run(self, run: Run) -> None:
-        index = bisect_left(self._firsts, run.first)
-        self._firsts.insert(index, run.first)
-        self.runs.insert(index, run)
+    def insert_range(self, bundle_range: BundleRange) -> None:
+        index = bisect_left(self._firsts, bundle_range.first)
+        self._firsts.insert(index, bundle_range.first)
+        self.ranges.insert(index, bundle_range)
 
-    def remove_run(self, run: Run) -> None:
-        index = bisect_left(self._firsts, run.first)
+    def remove_range(self, bundle_range: BundleRange) -> None:
+        index = bisect_left(self._firsts, bundle_range.first)
         del self._firsts[index]
-        del self.runs[index]
+        del self.ranges[index]
 
-    def select_runs(self, first: int, end: int) -> list[Run]:
-        """Return the stored runs within `first:end`, splitting those that cross its bounds."""
-        runs = self.runs
-        selected: list[Run] = []
+    def select_ranges(self, first: int, end: int) -> list[BundleRange]:
+        """Return the stored ranges within `first:end`, splitting those that cross its bounds."""
+        ranges = self.ranges
+        selected: list[BundleRange] = []
         index = max(0, bisect_right(self._firsts, first) - 1)
-        while index < len(runs):
-            run = runs[index]
-            if run.first >= end:
+        while index < len(ranges):
+            bundle_range = ranges[index]
+            if bundle_range.first >= end:
                 break
-            if run.first >= first:
-                if run.first + run.count > end:
-                    run.split(end - run.first)
-                selected.append(run)
-            elif run.first + run.count > first:
-                run.split(first - run.first)
+            if bundle_range.first >= first:
+                if bundle_range.first + bundle_range.count > end:
+                    bundle_range.split(end - bundle_range.first)
+                selected.append(bundle_range)
+            elif bundle_range.first + bundle_range.count > first:
+                bundle_range.split(first - bundle_range.first)
             index += 1
         return selected
 
@@ -203,16 +207,22 @@ def get_recovery_rank(origin: int) -> int:
     return origin - NEVER
 
 
-def group_fragments(runs: list[Run]) -> list[Run]:
-    """Split and order `runs` so that the fragments of each submission are consecutive."""
-    unfragmented: list[Run] = []
-    fragments: list[Run] = []
-    for run in runs:
-        if run.holding.length == run.holding.header.total_length:
-            unfragmented.append(run)
+def group_fragments(ranges: list[BundleRange]) -> list[BundleRange]:
+    """Split and order `ranges` so that the fragments of each submission are consecutive."""
+    unfragmented: list[BundleRange] = []
+    fragments: list[BundleRange] = []
+    for bundle_range in ranges:
+        if bundle_range.holding.length == bundle_range.holding.header.total_length:
+            unfragmented.append(bundle_range)
             continue
-        fragments.append(run)
+        fragments.append(bundle_range)
         while fragments[-1].count > 1:
             fragments.append(fragments[-1].split(1))
-    fragments.sort(key=lambda run: (run.holding.stream, run.first, run.holding.offset))
+    fragments.sort(
+        key=lambda bundle_range: (
+            bundle_range.holding.stream,
+            bundle_range.first,
+            bundle_range.holding.offset,
+        )
+    )
     return unfragmented + fragments

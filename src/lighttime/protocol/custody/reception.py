@@ -8,7 +8,7 @@ from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
-from lighttime.protocol.custody.holdings import Holding, Run
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.ranges import add_range, find_missing
 
@@ -67,17 +67,25 @@ class BlockReception:
         if first == end:
             return
         agent = self._agent
-        stored = holding.select_runs(first, end)
-        # Routing may split or release a run, so the bounds are read first.
-        bounds = [(run.first, run.first + run.count) for run in stored]
-        for run in stored:
-            custody_id = self._custody_offset + run.first
-            self._signals.add_disposition(custody_id, run.count, True)
-            is_deeper = agent.custodian.merge_run(run, self._peer, self._depth, custody_id)
-            # The signal for the run's open transfer can no longer release it.
-            if is_deeper and run.owner is not None and run.owner.state == STATE_UNCONFIRMED:
-                run.previous_hop = self._peer
-                agent.forwarder.route_run(run, QUEUED_RETRY)
+        stored = holding.select_ranges(first, end)
+        # Routing may split or release a range, so the bounds are read first.
+        bounds = [
+            (bundle_range.first, bundle_range.first + bundle_range.count) for bundle_range in stored
+        ]
+        for bundle_range in stored:
+            custody_id = self._custody_offset + bundle_range.first
+            self._signals.add_disposition(custody_id, bundle_range.count, True)
+            is_deeper = agent.custodian.merge_range(
+                bundle_range, self._peer, self._depth, custody_id
+            )
+            # The signal for the range's open transfer can no longer release it.
+            if (
+                is_deeper
+                and bundle_range.owner is not None
+                and bundle_range.owner.state == STATE_UNCONFIRMED
+            ):
+                bundle_range.previous_hop = self._peer
+                agent.forwarder.route_range(bundle_range, QUEUED_RETRY)
         for stored_first, stored_end in bounds:
             self._store_new(holding, entry, first, stored_first)
             first = stored_end
@@ -112,18 +120,18 @@ class BlockReception:
                 admissible_count = budget.get_free_size() // holding.charge
             count = min(end - first, admissible_count)
         if count:
-            run = Run(holding, first, count, self._depth, self._peer)
+            bundle_range = BundleRange(holding, first, count, self._depth, self._peer)
             if holding.green_length:
-                run.gaps = self._find_gaps(holding, entry)
+                bundle_range.gaps = self._find_gaps(holding, entry)
             agent.context.payloads.adopt_bundles(
                 self._peer, self._session, self._block, self._entry_index, first, count
             )
-            agent.custodian.store_run(run, self._custody_offset + first)
+            agent.custodian.store_range(bundle_range, self._custody_offset + first)
             self._signals.add_disposition(self._custody_offset + first, count, True)
             if self._exchange.is_peer_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
-                run.previous_hop = -1
-            agent.dispatch_run(run, QUEUED_NEW)
+                bundle_range.previous_hop = -1
+            agent.dispatch_range(bundle_range, QUEUED_NEW)
         if first + count < end:
             self._skip_bundles(DECLINE, holding, first + count, end)
 

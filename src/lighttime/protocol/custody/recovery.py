@@ -71,7 +71,7 @@ class DurableState:
         self.apply_records([*self.index.decode_holds(rows), *self.index.decode_placements(rows)])
 
     def list_holds(self) -> list[Hold]:
-        """Return the maximal runs of the applied records, by header and sequence number."""
+        """Return the maximal ranges of the applied records, by header and sequence number."""
         return [
             hold for header in sorted(self._holds) for hold in _merge_holds(self._holds[header])
         ]

@@ -3,7 +3,7 @@
 from typing import Final
 
 from lighttime.plan.constants import EXPEDITED
-from lighttime.protocol.custody.holdings import Holding, Run
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signal_codec import Seniority
 
 _AWAITED_RANK: Final = -EXPEDITED - 1
@@ -29,14 +29,17 @@ class SeniorityOrder:
         rank = _AWAITED_RANK if self.is_awaited(holding, sequence) else -holding.priority
         return rank, holding.header.origin + sequence * holding.interval, holding.stream, sequence
 
-    def get_run_seniority(self, run: Run) -> Seniority:
-        return self.get_seniority(run.holding, run.first)
+    def get_range_seniority(self, bundle_range: BundleRange) -> Seniority:
+        return self.get_seniority(bundle_range.holding, bundle_range.first)
 
-    def split_awaited(self, runs: list[Run]) -> list[Run]:
-        """Return `runs`, split so that each awaited submission begins a run."""
+    def split_awaited(self, ranges: list[BundleRange]) -> list[BundleRange]:
+        """Return `ranges`, split so that each awaited submission begins a range."""
         tails = []
-        for run in runs:
-            _, stream, sequence = self.awaited.get(run.holding.destination, [0, -1, 0])
-            if stream == run.holding.stream and run.first < sequence < run.first + run.count:
-                tails.append(run.split(sequence - run.first))
-        return runs + tails
+        for bundle_range in ranges:
+            _, stream, sequence = self.awaited.get(bundle_range.holding.destination, [0, -1, 0])
+            if (
+                stream == bundle_range.holding.stream
+                and bundle_range.first < sequence < bundle_range.first + bundle_range.count
+            ):
+                tails.append(bundle_range.split(sequence - bundle_range.first))
+        return ranges + tails

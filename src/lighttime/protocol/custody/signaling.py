@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Final
 import msgspec
 
 from lighttime.ledger.schema import SIGNAL, USE_CONTROL
-from lighttime.plan.constants import ALL_LINK_TYPES, CONTROL, HOUR, SECOND
+from lighttime.plan.constants import ALL_LINK_TYPES, CONTROL, HOUR, MAX_SHORT_DELAY, SECOND
 from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.bp.encoder import FIRST_SIGNAL_SEQUENCE, SIGNAL_HOP_LIMIT, SIGNAL_LIFETIME
 from lighttime.protocol.custody.signal_codec import (
@@ -30,7 +30,6 @@ MAX_DIRECT_WAIT: Final = 4 * HOUR
 ADVERTISEMENT_DIVISOR: Final = 50
 # A neighbor within this one-way delay stalls while a signal waits for its commit to be synced, so
 # the commit starts EARLY_COMMIT_LEAD before the signal is due (journal/scale-out.md).
-MAX_EARLY_COMMIT_DELAY: Final = 10 * SECOND
 EARLY_COMMIT_LEAD: Final = 28 * SECOND
 _EMPTY_RECORD: Final = encode_signal_record([], [])
 
@@ -122,7 +121,7 @@ class SignalAggregator(Timer):
                 deadline = start
             deadline = min(deadline, end - guard_time)
         context.advance_timer(self, deadline)
-        if round_trip.inbound.get_delay() <= MAX_EARLY_COMMIT_DELAY:
+        if round_trip.inbound.get_delay() <= MAX_SHORT_DELAY:
             context.advance_timer(self._commit_timer, self.deadline - EARLY_COMMIT_LEAD)
 
     def request_signal(self, flags: int) -> None:

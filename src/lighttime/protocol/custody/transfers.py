@@ -22,7 +22,7 @@ from lighttime.plan.constants import DAY, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.custody.exchange_queue import ProbeDecision
-from lighttime.protocol.custody.holdings import Run, RunList
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
@@ -52,7 +52,7 @@ class Transfer(ExportObserver):
         self._table = table
         self.custody_id = custody_id
         self.session = table.context.allocate_session()
-        self.runs = RunList(STATE_UNCONFIRMED, table.neighbor.peer)
+        self.ranges = RangeList(STATE_UNCONFIRMED, table.neighbor.peer)
         self.export: ExportSession | None = None
         self._charges: list[tuple[int, int]] = []  # (traffic class, bytes) while in flight
         self._timer = CustodyTimer(table, custody_id)
@@ -62,17 +62,17 @@ class Transfer(ExportObserver):
         self._query_count = 0
         self._is_abandoned = False
 
-    def start(self, runs: list[Run]) -> None:
-        """Transmit `runs`, which share a priority and a link mask, as one block."""
+    def start(self, ranges: list[BundleRange]) -> None:
+        """Transmit `ranges`, which share a priority and a link mask, as one block."""
         neighbor = self._table.neighbor
         length = charge = 0
         index = 0
-        while index < len(runs):
-            head = runs[index]
+        while index < len(ranges):
+            head = ranges[index]
             holding = head.holding
             count = 0
-            while index < len(runs) and _continues_run(head, count, runs[index]):
-                count += runs[index].count
+            while index < len(ranges) and _continues_range(head, count, ranges[index]):
+                count += ranges[index].count
                 index += 1
             depth = head.depth + 1
             custody_id = self.custody_id + self._unsignalled_count
@@ -87,14 +87,14 @@ class Transfer(ExportObserver):
             self._unsignalled_count += count
             length += count * head.encoded_size
             charge += count * holding.charge
-        holding = runs[0].holding
-        use = USE_CUSTODY_RESEND if runs[0].attempt else USE_FIRST
-        if isinstance(runs[0].decision, ProbeDecision):
+        holding = ranges[0].holding
+        use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
+        if isinstance(ranges[0].decision, ProbeDecision):
             charge = 0
-        for run in runs:
-            run.attempt += 1
-            run.decision = None
-            run.move_to(self.runs)
+        for bundle_range in ranges:
+            bundle_range.attempt += 1
+            bundle_range.decision = None
+            bundle_range.move_to(self.ranges)
         red_length = length
         if holding.green_length:
             red_length -= holding.green_length + get_trailer_size(holding.header)
@@ -120,15 +120,15 @@ class Transfer(ExportObserver):
     def handle_cancelled(self, reason: int) -> None:
         self.export = None
         if reason == REASON_SYSTEM:
-            for run in self.runs.list_runs():
-                self._table.neighbor.back_pressure.hold_run(run)
+            for bundle_range in self.ranges.list_ranges():
+                self._table.neighbor.back_pressure.hold_range(bundle_range)
             self._close()
         else:
             self._abandon(QUEUED_SESSION_CANCELLED)
 
     def is_obsolete(self) -> bool:
         # An abandoned block may still arrive before its retransmission.
-        return not self.runs.size and not self._is_abandoned
+        return not self.ranges.size and not self._is_abandoned
 
     def cancel_export(self) -> None:
         if self.export is not None:
@@ -138,7 +138,7 @@ class Transfer(ExportObserver):
         table = self._table
         context = table.context
         neighbor = table.neighbor
-        if self._is_abandoned or not self.runs.size:
+        if self._is_abandoned or not self.ranges.size:
             self.cancel_export()
             self._close()
             return
@@ -180,18 +180,22 @@ class Transfer(ExportObserver):
             holding = agent.custodian.holdings.get(entry.packed_header)
             if holding is None:
                 continue
-            for run in holding.select_runs(first, end):
+            for bundle_range in holding.select_ranges(first, end):
                 if not is_accepted:
-                    # After a timeout, the run is queued or in a later transfer.
-                    if run.owner is not None and run.owner.peer == neighbor.peer:
-                        agent.forwarder.refund_run(run)
-                        neighbor.back_pressure.hold_run(run)
-                elif entry.depth > run.depth and not _is_assembled(run):
-                    agent.forwarder.refund_run(run)
-                    agent.custodian.release_run(
-                        run, RELEASED_CUSTODY, neighbor.peer, entry.depth, run.first + offset
+                    # After a timeout, the range is queued or in a later transfer.
+                    if bundle_range.owner is not None and bundle_range.owner.peer == neighbor.peer:
+                        agent.forwarder.refund_range(bundle_range)
+                        neighbor.back_pressure.hold_range(bundle_range)
+                elif entry.depth > bundle_range.depth and not _is_assembled(bundle_range):
+                    agent.forwarder.refund_range(bundle_range)
+                    agent.custodian.release_range(
+                        bundle_range,
+                        RELEASED_CUSTODY,
+                        neighbor.peer,
+                        entry.depth,
+                        bundle_range.first + offset,
                     )
-        if self._unsignalled_count <= 0 and not self.runs.size:
+        if self._unsignalled_count <= 0 and not self.ranges.size:
             if self.export is not None:
                 self.export.close()
                 self.export = None
@@ -202,8 +206,8 @@ class Transfer(ExportObserver):
         self._is_abandoned = True
         self._end_flight()
         table.context.set_timer(self._timer, table.context.now + DAY)
-        for run in self.runs.list_runs():
-            table.neighbor.agent.forwarder.route_run(run, reason)
+        for bundle_range in self.ranges.list_ranges():
+            table.neighbor.agent.forwarder.route_range(bundle_range, reason)
 
     def _end_flight(self) -> None:
         self._table.overdue.pop(self.custody_id, None)
@@ -217,18 +221,21 @@ class Transfer(ExportObserver):
         self._table.remove_transfer(self)
 
 
-def _is_assembled(run: Run) -> bool:
-    """Return whether `run` is a local fragment, which a late signal for its eviction must keep."""
-    return run.owner is not None and run.owner.state in (STATE_AT_DESTINATION, STATE_HANDED_OVER)
+def _is_assembled(bundle_range: BundleRange) -> bool:
+    """Return whether this is a local fragment, which a late signal for its eviction must keep."""
+    return bundle_range.owner is not None and bundle_range.owner.state in (
+        STATE_AT_DESTINATION,
+        STATE_HANDED_OVER,
+    )
 
 
-def _continues_run(head: Run, count: int, run: Run) -> bool:
-    """Return whether `run` follows the `count` bundles from `head` on, in the same state."""
+def _continues_range(head: BundleRange, count: int, bundle_range: BundleRange) -> bool:
+    """Return whether the range follows the `count` bundles from `head` on, in the same state."""
     return (
-        run.holding is head.holding
-        and run.first == head.first + count
-        and run.depth == head.depth
-        and run.attempt == head.attempt
+        bundle_range.holding is head.holding
+        and bundle_range.first == head.first + count
+        and bundle_range.depth == head.depth
+        and bundle_range.attempt == head.attempt
     )
 
 
@@ -246,13 +253,13 @@ class TransferTable:
         self._custody_ids: list[int] = []
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
 
-    def start_transfer(self, runs: list[Run]) -> None:
+    def start_transfer(self, ranges: list[BundleRange]) -> None:
         transfer = Transfer(self, self._next_custody_id)
         self.transfers.append(transfer)
         self._custody_ids.append(transfer.custody_id)
-        for run in runs:
-            self._next_custody_id += run.count
-        transfer.start(runs)
+        for bundle_range in ranges:
+            self._next_custody_id += bundle_range.count
+        transfer.start(ranges)
 
     def get_transfer(self, custody_id: int) -> Transfer:
         return self.transfers[bisect_left(self._custody_ids, custody_id)]

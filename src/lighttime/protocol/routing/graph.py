@@ -1,6 +1,6 @@
 """The contact graph as flat tables, which all nodes of a host share.
 
-A window is a run of adjacent contacts of one link with the same rate and loss, and with delays in
+A window is a range of adjacent contacts of one link with the same rate and loss, and with delays in
 the same whole second; it has the largest of those delays. Each table has one row per field.
 """
 

@@ -1,0 +1,1 @@
+"""Starting, watching, resuming and stopping runs."""

@@ -1,0 +1,220 @@
+"""Starts, resumes and stops runs. A launcher is on neither the data path nor the time path."""
+
+import contextlib
+import subprocess
+import threading
+import time
+import warnings
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
+from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.launch import provisioning
+from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.interrupts import request_stop_on_signal
+from lighttime.cluster.launch.monitor import Monitor, StatusCallback
+from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
+from lighttime.cluster.launch.status import build_run_status
+from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.local.resources import describe_machine
+from lighttime.cluster.manifest import (
+    MANIFEST_NAME,
+    Manifest,
+    get_lock_path,
+    read_manifest,
+    update_manifest,
+)
+from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.cluster.remote.remote_host import RemoteHost
+from lighttime.plan.document import raise_problems
+from lighttime.plan.errors import InputError
+from lighttime.scenario.run_config import RunConfig
+from lighttime.transport.cluster_key import read_key
+
+
+def _describe_ended_run(manifest: Manifest) -> str:
+    """Say why `resume` will not advance the plan time, or return ""."""
+    if manifest.closed_nodes and manifest.plan_time < manifest.plan_end:
+        return (
+            "the run was stopped, and a stop is final; `resume` only reports the result. To replay "
+            "the whole plan, start a new run with `lighttime run`"
+        )
+    if manifest.is_stopping and not manifest.closed_nodes:
+        return "the nodes were told to close, which is final; `resume` closes and audits them"
+    return ""
+
+
+@dataclass
+class Launcher:
+    """Each public method returns once the run is audited, or raises `RunError`."""
+
+    run_directory: Path
+    on_status: StatusCallback = lambda _: None
+    on_warning: Callable[[str], None] = warnings.warn
+    start_time: float = field(default_factory=time.monotonic)  # of the command
+    spare_supervisor: subprocess.Popen[bytes] | None = None  # from `spawn_supervisor`
+    _stop_requested: threading.Event = field(default_factory=threading.Event, init=False)
+
+    def start_run(
+        self,
+        run_config: RunConfig,
+        hosts_file: HostsFile | None = None,
+        *,
+        in_process: bool = False,
+        preflight: bool = True,
+    ) -> None:
+        if in_process and (hosts_file or run_config.speed is not None):
+            raise InputError("an in-process run can neither be paced nor use a hosts file")
+        provisioning.check_run_directory(self.run_directory)
+        with contextlib.ExitStack() as resources:
+            machines = [describe_machine(self.run_directory)]
+            if hosts_file:
+                key = read_key(hosts_file.key_file)
+                machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
+            layout = provisioning.create_layout(run_config, hosts_file, machines)
+            if preflight and not in_process:
+                result = provisioning.check_machines(run_config, layout, machines)
+                raise_problems(result.problems)
+                for warning in result.warnings:
+                    self.on_warning(warning)
+            start_time = time.time() - (time.monotonic() - self.start_time)
+            origin = provisioning.create_origin(self.run_directory, start_time)
+            manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
+            manifest = msgspec.structs.replace(manifest, in_process=in_process)
+            self._create_run_directory(resources, run_config, manifest)
+            self._complete_run(resources, lambda manifest: manifest)
+
+    def resume_run(self, hosts_file: HostsFile | None = None, run_id: str | None = None) -> None:
+        """Restart what has died. Nodes of hosts that `hosts_file` omits move to the others.
+
+        An absent or empty run directory is rebuilt from the hosts; `run_id` selects the run.
+        """
+        with contextlib.ExitStack() as resources:
+            if not (self.run_directory / MANIFEST_NAME).exists():
+                self._recover_run_directory(resources, hosts_file, run_id)
+            manifest = read_manifest(self.run_directory)
+            if run_id not in (None, manifest.layout.run_id):
+                raise InputError(
+                    f"{self.run_directory}: holds run {manifest.layout.run_id}, not {run_id!r}"
+                )
+            if notice := _describe_ended_run(manifest):
+                self.on_warning(f"{self.run_directory}: {notice}")
+            self._attach_to_run(hosts_file)
+
+    def stop_run(self) -> None:
+        """End the run at its current plan time."""
+        if not read_manifest(self.run_directory).closed_nodes:
+            update_manifest(self.run_directory, is_stopping=True)
+        self._stop_requested.set()
+        self._attach_to_run(None)
+
+    def _create_run_directory(
+        self, resources: contextlib.ExitStack, run_config: RunConfig, manifest: Manifest
+    ) -> None:
+        provisioning.claim_run_directory(self.run_directory)
+        self._announce_launcher(resources)
+        provisioning.write_run_files(self.run_directory, run_config, manifest)
+
+    def _recover_run_directory(
+        self, resources: contextlib.ExitStack, hosts_file: HostsFile | None, run_id: str | None
+    ) -> None:
+        if hosts_file is None:
+            raise InputError(
+                f"{self.run_directory}: not a run directory; it has no {MANIFEST_NAME}. If a run "
+                "on several hosts lost its directory, add --hosts FILE to rebuild it"
+            )
+        provisioning.check_run_directory(self.run_directory)
+        provisioning.hold_daemons(resources, hosts_file.hosts, read_key(hosts_file.key_file))
+        run_config, manifest = fetch_run(resources, self.run_directory, hosts_file, run_id)
+        self._create_run_directory(resources, run_config, manifest)
+        description = describe_run(manifest.layout.run_id, manifest.origin)
+        self.on_warning(f"{self.run_directory}: rebuilt from the hosts for {description}")
+
+    def _attach_to_run(self, hosts_file: HostsFile | None) -> None:
+        manifest = read_manifest(self.run_directory)
+        if hosts_file and not manifest.layout.hosts:
+            raise InputError(
+                f"{self.run_directory}: the run was started without a hosts file, so its nodes "
+                "have no mirrors and cannot move"
+            )
+        self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
+        with contextlib.ExitStack() as resources:
+
+            def renew_manifest(manifest: Manifest) -> Manifest:
+                if manifest.layout.hosts:
+                    hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
+                    key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
+                    provisioning.hold_daemons(resources, hosts, key)
+                return provisioning.renew_epoch(self.run_directory, manifest, hosts_file)
+
+            self._announce_launcher(resources)
+            self._complete_run(resources, renew_manifest)
+
+    def request_stop(self) -> None:
+        """From any thread, make a running `start_run` end the run at its current plan time."""
+        self._stop_requested.set()
+
+    def _announce_launcher(self, resources: contextlib.ExitStack) -> None:
+        path = get_lock_path(self.run_directory, "launcher")
+        resources.enter_context(hold_file_lock(path, shared=True))
+
+    def _complete_run(
+        self, resources: contextlib.ExitStack, renew_manifest: Callable[[Manifest], Manifest]
+    ) -> None:
+        monitor = None
+        with request_stop_on_signal(self._stop_requested):
+            manifest = read_manifest(self.run_directory)
+            if manifest.in_process:
+                self._simulate_run()
+            elif not manifest.is_audited:
+                deployment = self._deploy_run(renew_manifest)
+                monitor = Monitor(
+                    self.run_directory, deployment, self._stop_requested, self.on_status
+                )
+                resources.callback(lambda: monitor.deployment.close())
+                monitor.watch_run()
+        write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
+        if self._audit_run() and monitor is not None:
+            monitor.deployment.notify_hosts(
+                lambda _, host: host.remove_range() if isinstance(host, RemoteHost) else None
+            )
+
+    def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:
+        with hold_file_lock(get_lock_path(self.run_directory, "deployment")):
+            manifest = read_manifest(self.run_directory)
+            is_deployable = not manifest.closed_nodes
+            try:
+                manifest = renew_manifest(manifest) if is_deployable else manifest
+            except InputError:
+                if not self._stop_requested.is_set():
+                    raise
+                is_deployable = False  # a stop still reaches the hosts that answer
+            deployment = Deployment.open(self.run_directory, manifest, self.spare_supervisor)
+            if is_deployable:
+                provisioning.deploy_run(self.run_directory, manifest, deployment)
+            return deployment
+
+    def _simulate_run(self) -> None:
+        from lighttime.cluster.launch.in_process_run import simulate_run  # imports Numba
+
+        with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+            if not read_manifest(self.run_directory).closed_nodes:
+                simulate_run(self.run_directory, self._stop_requested, self.on_status)
+
+    def _audit_run(self) -> bool:
+        """Return True if this call audited the run, and found that the stores are not needed."""
+        from lighttime.analysis.audit.run_directory import audit_run  # imports Polars
+
+        with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+            manifest = read_manifest(self.run_directory)
+            if manifest.is_audited:
+                return False
+            self.on_status(build_run_status(self.run_directory, manifest, []))
+            stop_time = manifest.plan_time if manifest.plan_time < manifest.plan_end else None
+            summary = audit_run(self.run_directory, self.start_time, stop_time)
+            update_manifest(self.run_directory, is_audited=True)
+        return summary.has_passed and not any(node.stored_bytes for node in manifest.closed_nodes)

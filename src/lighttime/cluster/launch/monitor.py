@@ -1,0 +1,170 @@
+"""Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+from threading import Event
+from typing import Final
+
+from lighttime.cluster.host import Host, HostStatus
+from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
+from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.manifest import (
+    Manifest,
+    RunError,
+    get_lock_path,
+    read_manifest,
+    update_manifest,
+)
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_STARTING
+from lighttime.plan.file_system import sync_tree
+from lighttime.transport.retry_log import RetryLog
+
+STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
+_POLL_INTERVAL_S: Final = 0.05
+_PACED_POLL_INTERVAL_S: Final = 0.2
+_POLL_INTERVAL_PER_NODE_S: Final = 0.0003
+_STALLED_POLL_INTERVAL_S: Final = 0.5  # each such poll makes every daemon probe all others
+_SNAPSHOT_INTERVAL_S: Final = 1.0
+
+StatusCallback = Callable[[RunStatus], None]
+
+
+class Monitor:
+    """Owns `deployment`, and replaces it when another launcher begins a new epoch."""
+
+    def __init__(
+        self,
+        run_directory: Path,
+        deployment: Deployment,
+        stop_requested: Event,
+        on_status: StatusCallback,
+    ) -> None:
+        self.deployment = deployment
+        self._run_directory = run_directory
+        self._stop_requested = stop_requested
+        self._on_status = on_status
+        self._progress: list[tuple[int, int]] = []
+        self._progress_time = time.monotonic()
+        self._snapshot_time = 0.0
+        self._collection_log = RetryLog("collecting the ledgers")
+
+    def watch_run(self) -> None:
+        """Return once the ledgers are collected, or raise `RunError`. No process is left."""
+        layout = self.deployment.layout
+        interval = _POLL_INTERVAL_S if layout.speed is None else _PACED_POLL_INTERVAL_S
+        try:
+            while not self._advance_run():
+                delay = _STALLED_POLL_INTERVAL_S if self._is_stalled() else interval
+                time.sleep(delay + _POLL_INTERVAL_PER_NODE_S * len(layout.node_names))
+        except (RunError, KeyboardInterrupt) as error:
+            self._kill_nodes()
+            update_manifest(
+                self._run_directory,
+                self.deployment.layout.epoch,
+                failure=str(error) or "the run was aborted before its nodes had closed",
+            )
+            raise
+        self._kill_nodes()
+
+    def _kill_nodes(self) -> None:
+        self.deployment.notify_hosts(lambda _, host: host.kill_nodes(self.deployment.layout.epoch))
+
+    def _advance_run(self) -> bool:
+        manifest = read_manifest(self._run_directory)
+        layout = manifest.layout
+        if layout.epoch != self.deployment.layout.epoch:
+            self.deployment.close()
+            self.deployment = Deployment.open(self._run_directory, manifest)
+        if manifest.closed_nodes:
+            return True
+        is_inspected = self._is_stalled()
+        statuses = self.deployment.poll_hosts(inspect_processes=is_inspected)
+        failures = [s.failure for s in statuses if s.failure and s.epoch == layout.epoch]
+        if (
+            failure := manifest.failure
+            or describe_takeover(layout, statuses)
+            or "\n".join(failures)
+        ):
+            latest = read_manifest(self._run_directory)
+            if latest.layout.epoch != layout.epoch or latest.closed_nodes:
+                return False  # another launcher has just fenced or collected this epoch
+            raise RunError(failure)
+        nodes = merge_node_statuses(layout, statuses)
+        manifest = self._record_decisions(manifest, min(node.phase for node in nodes))
+        self._direct_hosts(manifest, statuses)
+        self._record_progress(nodes)
+        self._report_status(manifest, statuses, is_inspected)
+        return all(node.phase == PHASE_CLOSED for node in nodes) and self._collect_results(nodes)
+
+    def _get_stall_time(self) -> float:
+        return time.monotonic() - self._progress_time
+
+    def _is_stalled(self) -> bool:
+        return self._get_stall_time() > STALL_TIMEOUT_S
+
+    def _record_decisions(self, manifest: Manifest, phase: int) -> Manifest:
+        changes: dict[str, object] = {}
+        if phase > PHASE_STARTING and not manifest.has_started:
+            changes["has_started"] = True
+        if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
+            changes["is_stopping"] = True
+        return update_manifest(self._run_directory, None, **changes) if changes else manifest
+
+    def _direct_hosts(self, manifest: Manifest, statuses: list[HostStatus]) -> None:
+        def direct_host(index: int, host: Host) -> None:
+            status = statuses[index]
+            if status.epoch == manifest.layout.epoch:
+                if manifest.is_stopping and (not status.is_stopping or status.is_supervisor_paused):
+                    host.stop_nodes()
+                if not status.has_supervisor:
+                    host.restart_supervisor()
+
+        self.deployment.synchronize_pace(statuses)
+        self.deployment.notify_hosts(direct_host)
+
+    def _record_progress(self, nodes: list[NodeStatus]) -> None:
+        """The snapshot supplies the progress of hosts that become unreachable or lose a disk."""
+        layout = self.deployment.layout
+        progress = [(node.phase, node.plan_time) for node in nodes]
+        if progress != self._progress:
+            self._progress, self._progress_time = progress, time.monotonic()
+        if layout.hosts and time.monotonic() >= self._snapshot_time:
+            self._snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
+            state = HostState(self._run_directory, layout.run_id)
+            state.write_snapshot(state.restore_progress(nodes))
+
+    def _report_status(
+        self, manifest: Manifest, statuses: list[HostStatus], is_inspected: bool
+    ) -> None:
+        layout = manifest.layout
+        status = build_run_status(
+            self._run_directory, manifest, statuses, is_inspected=is_inspected
+        )
+        self._on_status(status)
+        if (
+            self._stop_requested.is_set()
+            and self._get_stall_time() > STOP_TIMEOUT_S
+            and any(host.epoch != layout.epoch for host in statuses)
+        ):
+            raise RunError(f"the nodes cannot close without {'; '.join(status.waiting_for)}")
+
+    def _collect_results(self, nodes: list[NodeStatus]) -> bool:
+        with hold_file_lock(get_lock_path(self._run_directory, "audit")):
+            if read_manifest(self._run_directory).closed_nodes:
+                return True
+            try:
+                self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
+            except OSError as error:
+                if any(status.connection_error for status in self.deployment.poll_hosts()):
+                    return False
+                if isinstance(error, ConnectionError | TimeoutError):
+                    self._collection_log.record_failure(error)
+                    return False
+                raise RunError(f"cannot collect the ledgers: {error}") from error
+            sync_tree(self._run_directory / "ledger")
+            plan_time = min(node.plan_time for node in nodes)
+            update_manifest(self._run_directory, closed_nodes=nodes, plan_time=plan_time)
+        return True

@@ -1,0 +1,198 @@
+"""Creates a run's directory, and brings its hosts to the manifest's epoch."""
+
+import contextlib
+import os
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
+from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.host import Host
+from lighttime.cluster.launch.deployment import Deployment, describe_takeover
+from lighttime.cluster.launch.preflight import PreflightResult, check_resources, estimate_resources
+from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, HostState
+from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, update_manifest
+from lighttime.cluster.placement.layout import (
+    Assignment,
+    HostEntry,
+    Layout,
+    Origin,
+    relocate_nodes,
+)
+from lighttime.cluster.placement.mirrors import place_mirrored_nodes
+from lighttime.cluster.placement.nodes import place_nodes
+from lighttime.cluster.remote.bootstrap import reach_daemons
+from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
+from lighttime.emulator.groups import find_groups
+from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import sync_tree
+from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config_files import save_run_config
+from lighttime.store.file_io import create_directory
+
+
+def hold_daemons(
+    resources: contextlib.ExitStack, hosts: list[HostEntry], key: bytes
+) -> list[Machine]:
+    """Reach or start the daemons of `hosts`, and keep them from exiting until `resources` close."""
+    clients = [resources.enter_context(contextlib.closing(DaemonClient(h, key))) for h in hosts]
+    return reach_daemons(clients, key)
+
+
+def create_layout(
+    run_config: RunConfig, hosts_file: HostsFile | None, machines: list[Machine]
+) -> Layout:
+    names = [node.name for node in run_config.plan.nodes]
+    layout = Layout(secrets.token_hex(8), names, [0] * len(names), run_config.speed)
+    if hosts_file is None:
+        return layout
+    hosts = hosts_file.hosts
+    weights = [host.weight or m.core_count for host, m in zip(hosts, machines, strict=True)]
+    arguments = (
+        run_config.plan,
+        find_groups(run_config),
+        run_config.settings.processing_delay,
+        weights,
+    )
+    if hosts_file.mirror and len(hosts) > 1:
+        node_hosts, mirror_hosts = place_mirrored_nodes(*arguments)
+    else:
+        node_hosts, mirror_hosts = place_nodes(*arguments), []
+    return msgspec.structs.replace(
+        layout, hosts=hosts, node_hosts=node_hosts, mirror_hosts=mirror_hosts
+    )
+
+
+def create_origin(run_directory: Path, start_time: float) -> Origin:
+    directory = os.fsencode(os.path.abspath(run_directory)).decode(errors="replace")
+    return Origin(os.uname().nodename, directory, start_time)
+
+
+def create_manifest(
+    run_config: RunConfig, layout: Layout, origin: Origin, hosts_file: HostsFile | None
+) -> Manifest:
+    return Manifest(
+        layout=layout,
+        plan_end=run_config.plan.end,
+        payload_mode=run_config.payload_mode,
+        origin=origin,
+        traffic_end=max((flow.end for flow in run_config.plan.flows), default=0),
+        key_file=str(hosts_file.key_file) if hosts_file else "",
+    )
+
+
+def check_machines(
+    run_config: RunConfig, layout: Layout, machines: list[Machine]
+) -> PreflightResult:
+    combined = PreflightResult()
+    for index, machine in enumerate(machines):
+        estimate = estimate_resources(
+            run_config.plan, run_config.payload_mode, layout.get_nodes(index)
+        )
+        name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
+        result = check_resources(estimate, machine, name)
+        combined.problems.extend(result.problems)
+        combined.warnings.extend(result.warnings)
+    return combined
+
+
+def check_run_directory(run_directory: Path) -> None:
+    """Raise `InputError` unless `run_directory` is absent or empty."""
+    if (run_directory / MANIFEST_NAME).exists():
+        raise InputError(
+            f"{run_directory}: already holds a run; choose another directory, or continue that "
+            "run with `lighttime resume`"
+        )
+    if run_directory.exists() and (not run_directory.is_dir() or any(run_directory.iterdir())):
+        raise InputError(f"{run_directory}: exists and is not an empty directory")
+
+
+def claim_run_directory(run_directory: Path) -> None:
+    """Create `run_directory`. Of several concurrent calls, one succeeds."""
+    try:
+        create_directory(run_directory)
+        (run_directory / CONTROL_DIRECTORY_NAME).mkdir()
+    except OSError as error:
+        raise InputError(f"{run_directory}: cannot create a run here: {error.strerror}") from error
+
+
+def write_run_files(run_directory: Path, run_config: RunConfig, manifest: Manifest) -> None:
+    save_run_config(run_config, run_directory / "input")
+    sync_tree(run_directory / "input")
+    write_record(run_directory / MANIFEST_NAME, manifest)
+
+
+def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None) -> Manifest:
+    """Begin a new epoch if the run has failed, its hosts change, or one of them lost its disk."""
+    layout = manifest.layout
+    hosts = hosts_file.hosts if hosts_file else layout.hosts
+    key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
+    requested = msgspec.structs.replace(
+        manifest, layout=msgspec.structs.replace(layout, hosts=hosts), key_file=key_file
+    )
+    with contextlib.closing(Deployment.open(run_directory, requested)) as deployment:
+        statuses = deployment.map_hosts(lambda _, host: host.get_status())
+    if takeover := describe_takeover(layout, statuses):
+        raise InputError(f"{run_directory}: {takeover}")
+    if (
+        {host.get_identity() for host in hosts} == {host.get_identity() for host in layout.hosts}
+        and key_file == manifest.key_file
+        and not manifest.failure
+        and all(status.epoch == layout.epoch and not status.failure for status in statuses)
+    ):
+        return manifest
+    lost_names = {layout.get_host_name(h) for h in layout.node_hosts} - {h.name for h in hosts}
+    if layout.hosts and lost_names and not layout.mirror_hosts:
+        raise InputError(
+            f"the hosts file omits {', '.join(sorted(lost_names))}, whose nodes cannot move "
+            "because the run has no mirrors"
+        )
+    kept_names = {host.name for host in hosts}
+    for node, holders in enumerate(zip(layout.node_hosts, layout.mirror_hosts, strict=False)):
+        names = {layout.get_host_name(h) for h in (*holders, *layout.get_previous_mirrors(node))}
+        if not names & kept_names:
+            raise InputError(
+                f"the hosts file omits {' and '.join(sorted(names))}, which hold the only copies "
+                f"of the store of node {layout.node_names[node]}; keep at least one of them"
+            )
+    layout = relocate_nodes(layout, hosts, manifest.has_started)
+    return update_manifest(run_directory, layout=layout, key_file=key_file, failure="")
+
+
+def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) -> None:
+    """Start whatever part of the manifest's epoch does not run."""
+    hosts = [HostEntry(*host.get_identity()) for host in manifest.layout.hosts]
+    layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
+
+    def install_assignment(index: int, host: Host) -> None:
+        if isinstance(host, RemoteHost) and host.get_status().epoch < 0:
+            host.upload_input(run_directory / "input")
+        host.install_assignment(Assignment(layout, index, manifest.origin))
+        if manifest.is_stopping:
+            host.stop_nodes()
+
+    try:
+        # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
+        deployment.map_hosts(install_assignment)
+        _write_endpoints(run_directory, manifest)
+        deployment.map_hosts(lambda _, host: host.start_nodes())
+    except OSError as error:
+        raise RunError(f"cannot start the nodes: {error}") from error
+
+
+def _write_endpoints(run_directory: Path, manifest: Manifest) -> None:
+    layout = manifest.layout
+    if layout.hosts:
+        endpoints = Endpoints(
+            daemon_addresses=[layout.get_address(host) for host in layout.node_hosts],
+            run_id=layout.run_id,
+            key_file=manifest.key_file,
+        )
+    else:
+        state = HostState(run_directory, layout.run_id)
+        endpoints = Endpoints(socket_directory=str(state.runtime_directory))
+    write_record(run_directory / ENDPOINTS_FILE_NAME, endpoints)

@@ -1,0 +1,259 @@
+"""The state of a run, as `lighttime status` and the progress bar show it."""
+
+import contextlib
+from pathlib import Path
+from typing import Final, Literal
+
+import msgspec
+
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.process_lock import is_file_locked
+from lighttime.cluster.manifest import Manifest, get_lock_path, read_manifest
+from lighttime.cluster.placement.layout import Layout
+from lighttime.emulator.context import (
+    PHASE_CLOSED,
+    PHASE_FINISHED,
+    PHASE_RUNNING,
+    PHASE_STARTING,
+    WAITING_FOR_STORE,
+)
+from lighttime.plan.constants import SECOND
+from lighttime.plan.units import describe_duration, describe_size
+
+STALL_TIMEOUT_S: Final = 5.0
+PHASE_NAMES: Final = ("starting", "connecting", "running", "finished", "closed")
+
+RunState = Literal[
+    "starting",
+    "running",
+    "stalled",  # a host is unreachable, a process is paused or dead, or no node advances
+    "stopping",
+    "auditing",
+    "finished",  # audited at the plan's end
+    "stopped",  # audited before the plan's end
+    "interrupted",  # no process is left to continue the run; `resume` does
+    "failed",
+]
+
+
+class NodeReport(msgspec.Struct, frozen=True):
+    name: str
+    host: str
+    pid: int | None
+    phase: str
+    plan_time_s: float
+    stored_bytes: int
+    waiting_for: str | None  # the neighbor whose horizon limits this node
+
+
+class RunStatus(msgspec.Struct, frozen=True):
+    state: RunState
+    plan_time_s: float  # the time that every node has reached
+    plan_end_s: float
+    traffic_end_s: float
+    payload_mode: str
+    speed: float | None
+    lag_s: float
+    delivered_bundles: int
+    delivered_bytes: int
+    has_launcher: bool
+    waiting_for: list[str]  # what prevents progress
+    failure: str
+    nodes: list[NodeReport]
+
+    def describe_progress(self) -> str:
+        times = (describe_duration(time * SECOND) for time in (self.plan_time_s, self.plan_end_s))
+        lag = "" if self.speed is None else f", lag {self.lag_s * 1000:,.0f} ms"
+        return f"{' of '.join(times)}, delivered {describe_size(self.delivered_bytes)}{lag}"
+
+
+def _describe_partition(layout: Layout, statuses: list[HostStatus], target: int) -> str:
+    """Name the hosts that cannot connect to host `target`; return "" if all can."""
+    errors = {
+        layout.get_host_name(index): status.peer_errors[target]
+        for index, status in enumerate(statuses)
+        if status.epoch == layout.epoch and target in status.peer_errors
+    }
+    return f"unreachable from {', '.join(errors)} ({min(errors.values())})" if errors else ""
+
+
+def _describe_obstacles(
+    layout: Layout, statuses: list[HostStatus], has_launcher: bool
+) -> list[str]:
+    """Name the unreachable hosts and the paused or dead processes."""
+    obstacles = []
+    for index, status in enumerate(statuses):
+        host = f"host {layout.get_host_name(index)}"
+        if status.connection_error:
+            obstacles.append(f"{host}, which does not answer ({status.connection_error})")
+        elif status.epoch != layout.epoch:
+            obstacles.append(f"{host}, whose disk lacks this run or is old; `resume` restores it")
+        elif partition := _describe_partition(layout, statuses, index):
+            obstacles.append(f"{host}, which is {partition}")
+        elif status.is_mirror_server_paused:
+            obstacles.append(f"the mirror server on {host}, which is paused")
+    for node in merge_node_statuses(layout, statuses):
+        status = statuses[layout.node_hosts[node.node]]
+        is_dead = not node.pid and node.phase != PHASE_CLOSED and status.epoch == layout.epoch
+        # A daemon or launcher replaces a dead supervisor.
+        is_supervised = status.has_supervisor or (
+            status.is_active if layout.hosts else has_launcher
+        )
+        if node.is_paused:
+            obstacles.append(f"{layout.describe_node(node.node)}, which is paused (pid {node.pid})")
+        elif is_dead and (status.is_supervisor_paused or not is_supervised):
+            condition = "paused" if status.has_supervisor else "not running"
+            obstacles.append(
+                f"{layout.describe_node(node.node)}, which is dead while its supervisor is "
+                f"{condition}"
+            )
+    return obstacles
+
+
+def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
+    return [
+        f"{layout.describe_node(node)}, whose mirror session keeps failing ({reason})"
+        for status in statuses
+        for node, reason in status.mirror_errors.items()
+    ]
+
+
+def _describe_blocking_node(layout: Layout, nodes: list[NodeStatus]) -> str:
+    """Follow the chain of waiting nodes from one that recovers, or else is furthest behind."""
+    recovering_nodes = [node for node in nodes if node.waiting_for == WAITING_FOR_STORE]
+    node = min(recovering_nodes or nodes, key=lambda node: (node.phase, node.plan_time))
+    visited = {-1, WAITING_FOR_STORE, node.node}
+    while node.phase != PHASE_STARTING and node.waiting_for not in visited:
+        node = nodes[node.waiting_for]
+        visited.add(node.node)
+    activity = PHASE_NAMES[node.phase]
+    if node.phase == PHASE_STARTING:
+        activity = "opening its store" if node.pid else "not forked yet"
+    elif node.waiting_for == WAITING_FOR_STORE:
+        activity = "reopening its store after a scripted crash"
+    elif node.waiting_for >= 0:
+        activity = f"waiting for {layout.describe_node(node.waiting_for)}"
+    if layout.mirror_hosts:
+        activity += f" (its mirror is on {layout.get_host_name(layout.mirror_hosts[node.node])})"
+    return f"{layout.describe_node(node.node)}, which is {activity}"
+
+
+def _classify_state(
+    manifest: Manifest, statuses: list[HostStatus], phase: int, has_launcher: bool
+) -> RunState | None:
+    """Return the state of a run whose nodes are not expected to make progress, else None."""
+    if manifest.is_audited:
+        return "finished" if manifest.plan_time >= manifest.plan_end else "stopped"
+    if manifest.failure or any(status.failure for status in statuses):
+        return "failed"
+    if phase == PHASE_CLOSED:
+        return "auditing" if has_launcher else "interrupted"
+    if any(status.connection_error for status in statuses):
+        return None  # the nodes of an unreachable host may be running
+    is_alive = any(s.has_supervisor or any(node.pid for node in s.nodes) for s in statuses)
+    if not has_launcher and (not is_alive or (phase == PHASE_FINISHED and manifest.layout.hosts)):
+        return "interrupted"
+    return None
+
+
+def build_run_status(
+    run_directory: Path,
+    manifest: Manifest,
+    statuses: list[HostStatus],
+    *,
+    has_launcher: bool = True,
+    is_inspected: bool = False,
+) -> RunStatus:
+    """`is_inspected` says whether `statuses` were taken with `inspect_processes`."""
+    layout = manifest.layout
+    nodes = reported_nodes = manifest.closed_nodes or merge_node_statuses(layout, statuses)
+    if layout.hosts:
+        nodes = HostState(run_directory, layout.run_id).restore_progress(nodes)
+    phase = min(node.phase for node in nodes)
+    obstacles = []
+    state = _classify_state(manifest, statuses, phase, has_launcher)
+    if state is None:
+        if is_inspected:
+            obstacles = _describe_obstacles(layout, statuses, has_launcher)
+            obstacles = obstacles or _describe_mirror_errors(layout, statuses)
+            stall_time = min((status.stall_time for status in statuses if status.nodes), default=0)
+            if not obstacles and stall_time > STALL_TIMEOUT_S * SECOND:
+                obstacles = [_describe_blocking_node(layout, nodes)]
+        if obstacles or any(status.connection_error for status in statuses):
+            state = "stalled"
+        elif manifest.is_stopping or phase == PHASE_FINISHED:
+            state = "stopping"
+        else:
+            state = "running" if phase == PHASE_RUNNING else "starting"
+    # Only a launcher keeps the snapshot current. A node with no known progress is skipped.
+    known_times = [
+        node.plan_time
+        for node in (nodes if has_launcher else reported_nodes)
+        if node.plan_time or node.phase >= PHASE_RUNNING or not manifest.has_started
+    ]
+    return RunStatus(
+        state=state,
+        plan_time_s=min(known_times or [node.plan_time for node in nodes]) / SECOND,
+        traffic_end_s=manifest.traffic_end / SECOND,
+        plan_end_s=manifest.plan_end / SECOND,
+        payload_mode=manifest.payload_mode,
+        speed=layout.speed,
+        lag_s=max(node.lag for node in nodes) / SECOND,
+        delivered_bundles=sum(node.delivered_count for node in nodes),
+        delivered_bytes=sum(node.delivered_bytes for node in nodes),
+        has_launcher=has_launcher,
+        waiting_for=obstacles,
+        failure=manifest.failure or next((s.failure for s in statuses if s.failure), ""),
+        nodes=[
+            NodeReport(
+                name=layout.node_names[node.node],
+                host=layout.get_host_name(layout.node_hosts[node.node]),
+                pid=node.pid if node.pid and node.phase != PHASE_CLOSED else None,
+                phase=PHASE_NAMES[node.phase]
+                if node.pid or node.phase == PHASE_CLOSED
+                else "absent",
+                plan_time_s=node.plan_time / SECOND,
+                stored_bytes=node.stored_bytes,
+                waiting_for=layout.node_names[node.waiting_for]
+                if node.waiting_for >= 0 and node.phase < PHASE_FINISHED
+                else None,
+            )
+            for node in nodes
+        ],
+    )
+
+
+def collect_run_stacks(run_directory: Path) -> str:
+    """Return the Python stacks of the supervisors, mirror servers and nodes on all hosts."""
+    manifest = read_manifest(run_directory)
+    if manifest.in_process or manifest.closed_nodes:
+        return ""
+    with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
+        return deployment.collect_stacks()
+
+
+def get_run_status(run_directory: Path) -> RunStatus:
+    """Ask the run's hosts directly, so that no launcher is needed."""
+    read_manifest(run_directory)
+    has_launcher = is_file_locked(get_lock_path(run_directory, "launcher"))
+    is_deploying = is_file_locked(get_lock_path(run_directory, "deployment"))
+    manifest = read_manifest(run_directory)  # a launcher updates it before it releases its locks
+    statuses = []
+    if manifest.in_process and not manifest.closed_nodes:
+        state = HostState(run_directory, manifest.layout.run_id)
+        nodes = state.read_statuses(manifest.layout.get_nodes(0))
+        for node in nodes:
+            node.phase, node.pid = (PHASE_RUNNING, node.pid) if has_launcher else (node.phase, 0)
+        statuses = [HostStatus(epoch=0, nodes=nodes, has_supervisor=has_launcher)]
+    elif not manifest.closed_nodes:
+        with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
+            statuses = deployment.poll_hosts(inspect_processes=True)
+        if failure := describe_takeover(manifest.layout, statuses):
+            if read_manifest(run_directory) != manifest:  # by a launcher of this directory
+                return get_run_status(run_directory)
+            manifest = msgspec.structs.replace(manifest, failure=failure)
+    return build_run_status(
+        run_directory, manifest, statuses, has_launcher=has_launcher, is_inspected=not is_deploying
+    )

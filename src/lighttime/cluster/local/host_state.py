@@ -1,0 +1,221 @@
+"""The files through which one host's processes of a run are observed and controlled.
+
+No process owns this state, so any of them can be killed and replaced.
+"""
+
+import contextlib
+import mmap
+import os
+import shutil
+import stat
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Final
+from urllib.parse import quote
+
+import msgspec
+
+from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.local.process_lock import ProcessLock, kill_holders
+from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator import context
+from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import replace_file, sync_path
+
+# A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
+STATUS_ERROR_COUNT: Final = context.STATUS_WIDTH
+_ROW_WIDTH: Final = context.STATUS_WIDTH + 8
+_SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
+_PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
+CONTROL_DIRECTORY_NAME: Final = "control"
+# What a launcher collects from each host.
+RESULT_DIRECTORY_NAMES: Final = ("ledger", "logs", "pcap")
+
+
+class NodeStatus(msgspec.Struct, array_like=True):
+    node: int
+    pid: int = 0
+    phase: int = context.PHASE_STARTING
+    plan_time: int = 0
+    waiting_for: int = -1
+    delivered_count: int = 0
+    delivered_bytes: int = 0
+    stored_bytes: int = 0
+    lag: int = 0
+    max_lag: int = 0
+    error_count: int = 0  # exceptions after which the node was restarted
+    is_paused: bool = False
+
+
+def get_file_name(node_name: str) -> str:
+    """Return `node_name` as a single path component."""
+    name = quote(node_name, safe="")
+    return f"%2E{name[1:]}" if name.startswith(".") else name
+
+
+class StatusTable:
+    """The status rows of all nodes, in a file that the host's processes map."""
+
+    def __init__(self, path: Path) -> None:
+        with path.open("r+b") as file:
+            self._cells = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
+
+    def get_row(self, node: int) -> memoryview:
+        return self._cells[node * _ROW_WIDTH : (node + 1) * _ROW_WIDTH]
+
+    def read_status(self, node: int) -> NodeStatus:
+        row = self.get_row(node)
+        return NodeStatus(
+            node=node,
+            phase=row[context.STATUS_PHASE],  # first, because the node writes it last
+            pid=row[context.STATUS_PID],
+            plan_time=row[context.STATUS_PLAN_TIME],
+            waiting_for=row[context.STATUS_WAITING_FOR],
+            delivered_count=row[context.STATUS_DELIVERED_COUNT],
+            delivered_bytes=row[context.STATUS_DELIVERED_BYTES],
+            stored_bytes=row[context.STATUS_STORED_BYTES],
+            lag=row[context.STATUS_LAG],
+            max_lag=row[context.STATUS_MAX_LAG],
+            error_count=row[STATUS_ERROR_COUNT],
+        )
+
+
+class HostState:
+    """`directory` is the run directory itself, or a daemon's directory for the run."""
+
+    def __init__(self, directory: Path, run_id: str) -> None:
+        self.directory = directory
+        self.run_id = run_id
+        self.input_directory = directory / "input"
+        self.ledger_directory = directory / "ledger"
+        self.log_directory = directory / "logs"
+        self.mirror_directory = directory / "mirrors"
+        self.capture_directory = directory / "pcap"
+        self.control_directory = directory / CONTROL_DIRECTORY_NAME
+        self.assignment_path = self.control_directory / "assignment.json"
+        self.active_path = self.control_directory / "active"  # exists while nodes should run
+        self.stop_path = self.control_directory / "stop"  # exists once nodes should close
+        self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
+        self.failure_path = self.control_directory / "failure.json"
+        self.snapshot_path = self.control_directory / "status.json"
+        self.supervisor_log_path = self.log_directory / "supervisor.txt"
+        self.mirror_log_path = self.log_directory / "mirror-server.txt"
+        self.supervisor_lock = ProcessLock(self.control_directory / "supervisor.lock")
+        # Held while the run's processes are killed, so that no new supervisor starts meanwhile.
+        self.startup_lock_path = self.control_directory / "startup.lock"
+        # The device and inode numbers separate daemons on one machine, and a run from its copy.
+        attributes = directory.stat()
+        name = f"lighttime-{run_id}-{attributes.st_dev:x}-{attributes.st_ino:x}"
+        root = _SHARED_MEMORY_DIRECTORY if os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK) else "/tmp"
+        self.runtime_directory = Path(root, name)
+        self.table_path = self.runtime_directory / "status"
+        self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
+
+    def get_node_lock(self, node: int) -> ProcessLock:
+        return ProcessLock(self.runtime_directory / f"node-{node}.process")
+
+    def get_store_directory(self, node_name: str) -> Path:
+        return self.directory / "nodes" / get_file_name(node_name)
+
+    def get_log_path(self, node_name: str) -> Path:
+        return self.log_directory / f"{get_file_name(node_name)}.log"
+
+    def read_assignment(self) -> Assignment | None:
+        return read_record(self.assignment_path, Assignment)
+
+    def read_failure(self) -> str:
+        for directory in (self.control_directory, self.runtime_directory):
+            if failure := read_record(directory / self.failure_path.name, str):
+                return failure
+        return ""
+
+    def record_failure(self, reason: str) -> None:
+        """Record why the run cannot continue. The first reason is kept."""
+        if not self.read_failure():
+            try:
+                write_record(self.failure_path, reason)
+            except OSError:  # a full or failing disk may be the reason
+                write_record(self.runtime_directory / self.failure_path.name, reason)
+
+    def read_mirror_error(self, node: int) -> str:
+        return read_record(self._get_mirror_error_path(node), str) or ""
+
+    def record_mirror_error(self, node: int, reason: str) -> None:
+        """Record why the mirror sessions of `node` keep failing; "" means that they do not."""
+        path = self._get_mirror_error_path(node)
+        with contextlib.suppress(OSError):  # the node's log has `reason` too
+            if reason:
+                write_record(path, reason, sync=False)
+            else:
+                path.unlink(missing_ok=True)
+
+    def _get_mirror_error_path(self, node: int) -> Path:
+        return self.runtime_directory / f"mirror-error-{node}.json"
+
+    def read_statuses(self, nodes: list[int]) -> list[NodeStatus]:
+        """Read the status table or, if it is gone, its last snapshot."""
+        with contextlib.suppress(FileNotFoundError):
+            return self.restore_progress(map(StatusTable(self.table_path).read_status, nodes))
+        snapshot = self._read_snapshot()
+        return [snapshot.get(node) or NodeStatus(node) for node in nodes]
+
+    def restore_progress(self, statuses: Iterable[NodeStatus]) -> list[NodeStatus]:
+        """Give the snapshot's progress to the nodes that are behind it, as in a host restart."""
+        snapshot = self._read_snapshot()
+
+        def restore_node(status: NodeStatus) -> NodeStatus:
+            saved = snapshot.get(status.node, status)
+            if saved.plan_time <= status.plan_time or status.phase == context.PHASE_CLOSED:
+                return status
+            progress = {name: getattr(saved, name) for name in _PROGRESS_FIELDS}
+            return msgspec.structs.replace(status, **progress)
+
+        return list(map(restore_node, statuses))
+
+    def _read_snapshot(self) -> dict[int, NodeStatus]:
+        try:
+            statuses = read_record(self.snapshot_path, list[NodeStatus])
+        except InputError:  # snapshots are not synced
+            return {}
+        return {status.node: status for status in statuses or []}
+
+    def write_snapshot(self, statuses: list[NodeStatus]) -> None:
+        """Save the nodes' progress for `status`. No node of a snapshot counts as running."""
+        snapshot = [
+            status
+            if status.phase == context.PHASE_CLOSED
+            else msgspec.structs.replace(status, phase=context.PHASE_STARTING)
+            for status in statuses
+        ]
+        with contextlib.suppress(OSError):  # nodes keep running on a full disk
+            write_record(self.snapshot_path, snapshot, sync=False)
+
+    def create_runtime_directory(self, node_count: int) -> None:
+        self.runtime_directory.mkdir(mode=0o700)
+        with replace_file(self.table_path, sync=False) as temporary_path:
+            temporary_path.write_bytes(bytes(8 * _ROW_WIDTH * node_count))
+
+    def has_runtime_directory(self) -> bool:
+        """Return whether the directory exists; raise PermissionError if it is another user's."""
+        try:
+            attributes = self.runtime_directory.lstat()
+        except FileNotFoundError:
+            return False
+        if attributes.st_uid != os.geteuid() or not stat.S_ISDIR(attributes.st_mode):
+            raise PermissionError(f"{self.runtime_directory} is not a directory of this user")
+        return True
+
+    def kill_processes(self) -> None:
+        """Kill the nodes and the mirror server."""
+        if self.has_runtime_directory():
+            kill_holders([ProcessLock(path) for path in self.runtime_directory.glob("*.process")])
+
+    def remove_runtime_directory(self) -> None:
+        self.kill_processes()
+        shutil.rmtree(self.runtime_directory, ignore_errors=True)
+
+    def deactivate(self) -> None:
+        """Prevent further supervisors from starting."""
+        with contextlib.suppress(FileNotFoundError):
+            self.active_path.unlink()
+            sync_path(self.control_directory)

@@ -1,0 +1,199 @@
+"""Controls the processes of a run on this machine."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+
+from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
+from lighttime.cluster.local.process_lock import hold_file_lock, is_process_paused, kill_holders
+from lighttime.cluster.local.stack_dumps import collect_stacks
+from lighttime.cluster.local.subprocesses import (
+    SupervisorRequest,
+    discard_process,
+    discard_unused_supervisor,
+    spawn_supervisor,
+)
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.context import (
+    PHASE_CLOSED,
+    PHASE_STARTING,
+    STATUS_PHASE,
+    STATUS_PROGRESS_TIME,
+    STATUS_WALL_ORIGIN,
+)
+from lighttime.plan.file_system import sync_path, sync_tree
+
+
+class LocalHost:
+    """Implements `host.Host`. `spare_supervisor` is an unused result of `spawn_supervisor`."""
+
+    def __init__(
+        self,
+        directory: Path,
+        run_id: str,
+        key: bytes | None = None,
+        spare_supervisor: subprocess.Popen[bytes] | None = None,
+    ) -> None:
+        self.state = HostState(directory.absolute(), run_id)
+        self.lock = threading.RLock()
+        self._key = key
+        self._spare_supervisor = spare_supervisor
+        self._supervisor: subprocess.Popen[bytes] | None = None
+
+    def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
+        state = self.state
+        assignment = state.read_assignment()
+        if assignment is None:
+            return HostStatus()
+        supervisor_pid = state.supervisor_lock.get_holder()
+        status = HostStatus(
+            epoch=assignment.layout.epoch,
+            is_active=state.active_path.exists(),
+            nodes=state.read_statuses(assignment.get_nodes()),
+            has_supervisor=supervisor_pid is not None,
+            is_stopping=state.stop_path.exists(),
+            is_removed=state.removed_path.exists(),
+            failure=state.read_failure(),
+        )
+        if inspect_processes:
+            status.is_supervisor_paused = is_process_paused(supervisor_pid)
+            status.is_mirror_server_paused = is_process_paused(state.mirror_lock.get_holder())
+            for node in status.nodes:
+                if state.get_node_lock(node.node).get_holder() is None:
+                    node.pid = 0
+                node.is_paused = is_process_paused(node.pid)
+                if node.pid and (reason := state.read_mirror_error(node.node)):
+                    status.mirror_errors[node.node] = reason
+        status.sample_time = time.monotonic_ns()
+        with contextlib.suppress(FileNotFoundError):
+            table = StatusTable(state.table_path)
+            if origin := table.get_row(0)[STATUS_WALL_ORIGIN]:
+                status.elapsed_time = status.sample_time - origin
+            times = (table.get_row(node.node)[STATUS_PROGRESS_TIME] for node in status.nodes)
+            if progress_time := max(times, default=0):
+                status.stall_time = status.sample_time - progress_time
+        return status
+
+    def collect_stacks(self) -> str:
+        return collect_stacks(self.state)
+
+    def install_assignment(self, assignment: Assignment) -> None:
+        state = self.state
+        with self.lock:
+            installed = state.read_assignment()
+            if installed == assignment:
+                return
+            if installed is not None and installed.layout.epoch >= assignment.layout.epoch:
+                raise RunError(
+                    f"{state.directory} already belongs to host {installed.host} in epoch "
+                    f"{installed.layout.epoch} of the run"
+                )
+            self.kill_nodes(assignment.layout.epoch)
+            progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
+            state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
+            state.write_snapshot(progress)
+            state.failure_path.unlink(missing_ok=True)
+            for directory in (state.control_directory, state.log_directory):
+                directory.mkdir(exist_ok=True)
+            sync_tree(state.input_directory)
+            sync_path(state.directory.parent)
+            write_record(state.assignment_path, assignment)
+
+    def start_nodes(self) -> None:
+        with self.lock:
+            status = self.get_status()
+            if not status.is_active:
+                if {node.phase for node in status.nodes} == {PHASE_CLOSED}:
+                    return
+                write_record(self.state.active_path, True)
+            self.restart_supervisor()
+
+    def restart_supervisor(self) -> None:
+        state = self.state
+        with self.lock:
+            if self._supervisor is not None:
+                if self._supervisor.poll() is None:
+                    return
+                self._check_supervisor_exit(self._supervisor)
+                self._discard_supervisor()
+            if (
+                state.active_path.exists()
+                and state.supervisor_lock.get_holder() is None
+                and not state.read_failure()
+            ):
+                self._supervisor = self._spare_supervisor or spawn_supervisor()
+                self._spare_supervisor = None
+                request = SupervisorRequest(os.fsencode(state.directory), state.run_id, self._key)
+                assert self._supervisor.stdin is not None
+                with contextlib.suppress(BrokenPipeError), self._supervisor.stdin as pipe:
+                    pipe.write(msgspec.msgpack.encode(request))
+
+    def set_elapsed_time(self, elapsed_time: int) -> None:
+        origin = time.monotonic_ns() - elapsed_time
+        state = self.state
+        with self.lock, contextlib.suppress(FileNotFoundError):
+            table = StatusTable(state.table_path)
+            assignment = state.read_assignment()
+            previous_origin = table.get_row(0)[STATUS_WALL_ORIGIN]
+            if assignment is None or (previous_origin and previous_origin <= origin):
+                return
+            nodes = assignment.get_nodes()
+            for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete on every host
+                table.get_row(node)[STATUS_WALL_ORIGIN] = origin
+            for node in nodes:
+                if table.get_row(node)[STATUS_PHASE] != PHASE_STARTING:
+                    state.get_node_lock(node).signal_holder(signal.SIGUSR1)
+
+    def stop_nodes(self) -> None:
+        self.state.stop_path.touch()
+        sync_path(self.state.control_directory)
+        for signal_number in (signal.SIGCONT, signal.SIGUSR1):
+            self.state.supervisor_lock.signal_holder(signal_number)
+
+    def kill_nodes(self, epoch: int) -> None:
+        with self.lock:
+            installed = self.state.read_assignment()
+            if installed is not None and installed.layout.epoch <= epoch:
+                self.state.deactivate()
+                self.kill_processes()
+
+    def kill_processes(self) -> None:
+        """Kill all processes, but leave the run active for `restart_supervisor`."""
+        with self.lock, contextlib.ExitStack() as locks:
+            self._discard_supervisor()
+            with contextlib.suppress(FileNotFoundError):  # the run has been removed
+                locks.enter_context(hold_file_lock(self.state.startup_lock_path))
+            kill_holders([self.state.supervisor_lock])
+            if self.state.table_path.exists():
+                self.state.write_snapshot(self.get_status().nodes)
+            self.state.remove_runtime_directory()
+
+    def collect_results(self, run_directory: Path) -> None:
+        from lighttime.cluster.local.results import export_results  # imports Polars
+
+        export_results(self.state)
+
+    def close(self) -> None:
+        discard_unused_supervisor(self._spare_supervisor)
+
+    def _check_supervisor_exit(self, supervisor: subprocess.Popen[bytes]) -> None:
+        """Fail the run if `supervisor` exited with an error, rather than being killed."""
+        if supervisor.returncode > 0:
+            assert supervisor.stderr is not None
+            os.set_blocking(supervisor.stderr.fileno(), False)
+            output = (supervisor.stderr.read() or b"").decode(errors="replace")
+            self.state.record_failure(f"the supervisor failed to start:\n{output}")
+
+    def _discard_supervisor(self) -> None:
+        if self._supervisor is not None:
+            discard_process(self._supervisor)
+            self._supervisor = None

@@ -1,0 +1,23 @@
+"""Exports the ledgers of one host's closed stores."""
+
+from lighttime.analysis.audit.run_directory import export_stores
+from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.manifest import RunError
+from lighttime.store.errors import StoreError
+
+
+def export_results(state: HostState) -> None:
+    """Write the ledgers as Parquet, and delete the logs to which nothing was written."""
+    assignment = state.read_assignment()
+    assert assignment is not None
+    stores = {
+        node: state.get_store_directory(assignment.layout.node_names[node])
+        for node in assignment.get_nodes()
+    }
+    try:
+        export_stores(stores, state.ledger_directory)
+    except StoreError as error:
+        raise RunError(str(error)) from error
+    for path in state.log_directory.iterdir():
+        if not path.stat().st_size:
+            path.unlink()

@@ -1,0 +1,44 @@
+"""Starts lighttime's own modules in new interpreters. It imports nothing heavy."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+
+class SupervisorRequest(msgspec.Struct, frozen=True):
+    directory: bytes
+    run_id: str
+    key: bytes | None
+
+
+def spawn_module(module: str, *arguments: str | Path) -> subprocess.Popen[bytes]:
+    """Start `module` in its own session, with pipes for its input and its error output."""
+    return subprocess.Popen(
+        [sys.executable, "-P", "-m", module, *arguments],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        bufsize=0,
+        start_new_session=True,
+        env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+    )
+
+
+def spawn_supervisor() -> subprocess.Popen[bytes]:
+    """Start a supervisor. It warms up, then reads a `SupervisorRequest` from its input."""
+    return spawn_module("lighttime.cluster.local.supervisor")
+
+
+def discard_unused_supervisor(supervisor: subprocess.Popen[bytes] | None) -> None:
+    """Kill `supervisor` unless it has received its request."""
+    if supervisor is not None and supervisor.stdin is not None and not supervisor.stdin.closed:
+        discard_process(supervisor)
+
+
+def discard_process(process: subprocess.Popen[bytes]) -> None:
+    """Kill `process` if it still runs, close its pipes and reap it."""
+    with process:
+        process.kill()

@@ -1,0 +1,263 @@
+"""The process that forks one host's nodes and restarts them when they die.
+
+It stays free of threads and of the analysis libraries, so that a fork is safe and cheap. Nodes
+outlive it: its successor finds them by their locks and adopts them.
+"""
+
+import contextlib
+import ctypes
+import faulthandler
+import gc
+import logging
+import os
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Final, NoReturn
+
+import msgspec
+
+from lighttime.cluster.local.host_state import STATUS_ERROR_COUNT, HostState, StatusTable
+from lighttime.cluster.local.process_lock import ProcessLock, hold_file_lock, is_process_alive
+from lighttime.cluster.local.resources import raise_soft_limits
+from lighttime.cluster.local.services import HostServices
+from lighttime.cluster.local.stack_dumps import enable_stack_dumps
+from lighttime.cluster.local.subprocesses import SupervisorRequest
+from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.context import (
+    PHASE_CLOSED,
+    PHASE_FINISHED,
+    PHASE_STARTING,
+    STATUS_PHASE,
+    STATUS_PID,
+    STATUS_PROGRESS_TIME,
+    STATUS_STOP,
+    STATUS_WIDTH,
+)
+from lighttime.emulator.node_process import warm_up
+from lighttime.store.errors import FencedError
+
+MAX_ERROR_COUNT: Final = 3
+_POLL_INTERVAL_S: Final = 0.05
+_SNAPSHOT_INTERVAL_S: Final = 5.0
+_PR_SET_NAME: Final = 15
+_PR_SET_CHILD_SUBREAPER: Final = 36
+_WAKE_SIGNALS: Final = {signal.SIGCHLD, signal.SIGUSR1, signal.SIGTERM}
+# A process that dies of one of these has a defect. Any other signal is an injected fault.
+_DEFECT_SIGNALS: Final = {
+    signal.SIGABRT,
+    signal.SIGBUS,
+    signal.SIGFPE,
+    signal.SIGILL,
+    signal.SIGSEGV,
+}
+_LIBC: Final = ctypes.CDLL(None)
+_logger: Final = logging.getLogger(__name__)
+
+
+@dataclass
+class Child:
+    """A supervised process group."""
+
+    name: str
+    description: str
+    lock: ProcessLock
+    row: memoryview
+    log_path: Path
+    main: Callable[[], None]
+    is_forked: bool = False  # this supervisor forked it and has not reaped it yet
+    has_closed: bool = False
+
+
+def _redirect_output(path: Path) -> None:
+    with contextlib.suppress(OSError), path.open("ab") as log:  # a full disk must not stop a node
+        os.dup2(log.fileno(), 1)
+        os.dup2(log.fileno(), 2)
+
+
+class Supervisor:
+    def __init__(self, state: HostState, assignment: Assignment, key: bytes | None) -> None:
+        self._state = state
+        self._layout = assignment.layout
+        self._node_indexes = assignment.get_nodes()
+        self._children_by_pid: dict[int, Child] = {}
+        node_count = len(self._layout.node_names)
+        if not (state.has_runtime_directory() and self._has_live_processes()):
+            state.remove_runtime_directory()
+            state.create_runtime_directory(node_count + 1)  # the last row is the mirror server's
+        self._table = StatusTable(state.table_path)
+        services = HostServices(state, assignment, key)
+        self._nodes = [self._describe_node(services, node) for node in self._node_indexes]
+        self._children = list(self._nodes)
+        if self._layout.mirror_hosts:
+            mirror_server = Child(
+                name="mirror-server",
+                description="the mirror server",
+                lock=state.mirror_lock,
+                row=self._table.get_row(node_count),
+                log_path=state.mirror_log_path,
+                main=services.run_mirror_server,
+            )
+            self._children.insert(0, mirror_server)
+
+    def supervise_children(self) -> bool:
+        """Keep the children running. Return True if the run is over, or False on SIGTERM."""
+        state = self._state
+        gc.collect()
+        gc.freeze()
+        snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
+        try:
+            while state.active_path.exists() and not state.read_failure():
+                if state.stop_path.exists() or self._has_run_reached(PHASE_FINISHED):
+                    self._stop_nodes()
+                self._reap_children()
+                for child in self._children:
+                    if not child.is_forked and not child.has_closed:
+                        self._restart_if_dead(child)
+                if self._has_run_reached(PHASE_CLOSED):
+                    break
+                if time.monotonic() >= snapshot_time:
+                    snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
+                    self._write_snapshot()
+                received = signal.sigtimedwait(_WAKE_SIGNALS, _POLL_INTERVAL_S)
+                if received is not None and received.si_signo == signal.SIGTERM:
+                    return False
+            return True
+        finally:
+            self._write_snapshot()
+
+    def _has_live_processes(self) -> bool:
+        locks = [*map(self._state.get_node_lock, self._node_indexes), self._state.mirror_lock]
+        return any(lock.get_holder() for lock in locks)
+
+    def _describe_node(self, services: HostServices, node: int) -> Child:
+        name = self._layout.node_names[node]
+        row = self._table.get_row(node)
+        return Child(
+            name=name,
+            description=f"node {name}",
+            lock=self._state.get_node_lock(node),
+            row=row,
+            log_path=self._state.get_log_path(name),
+            main=partial(services.run_node, node, row[:STATUS_WIDTH]),
+        )
+
+    def _has_run_reached(self, phase: int) -> bool:
+        """On one machine, a run ends without its launcher."""
+        return not self._layout.hosts and all(n.row[STATUS_PHASE] >= phase for n in self._nodes)
+
+    def _write_snapshot(self) -> None:
+        self._state.write_snapshot(self._state.read_statuses(self._node_indexes))
+
+    def _stop_nodes(self) -> None:
+        nodes = [node for node in self._nodes if not node.row[STATUS_STOP]]
+        for node in nodes:
+            node.row[STATUS_STOP] = 1
+        for node in nodes:
+            if node.row[STATUS_PHASE] != PHASE_STARTING:
+                node.lock.signal_holder(signal.SIGUSR1)
+        for child in self._children:
+            if child.row[STATUS_PHASE] != PHASE_CLOSED:
+                child.lock.signal_holder(signal.SIGCONT)
+
+    def _reap_children(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while result := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG):
+                if child := self._children_by_pid.pop(result.si_pid, None):
+                    child.is_forked = False
+                    if result.si_code != os.CLD_EXITED and result.si_status in _DEFECT_SIGNALS:
+                        self._count_error(child, signal.Signals(result.si_status).name)
+                    elif result.si_code == os.CLD_EXITED and result.si_status:
+                        self._count_error(child, f"exit status {result.si_status}")
+
+    def _restart_if_dead(self, child: Child) -> None:
+        pid = child.row[STATUS_PID]
+        if child.lock.get_holder() is None:
+            child.has_closed = child.row[STATUS_PHASE] == PHASE_CLOSED
+            if not child.has_closed and not (pid and self._state.read_failure()):
+                if pid:
+                    _logger.warning("restarting %s, whose pid %d died", child.description, pid)
+                self._fork_child(child)
+        elif not is_process_alive(pid) and child.row[STATUS_PID] == pid:
+            # The main process died without naming a successor, and left others of its group.
+            child.lock.signal_holder(signal.SIGKILL)
+
+    def _fork_child(self, child: Child) -> None:
+        child.row[STATUS_PHASE] = PHASE_STARTING
+        child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
+        pid = os.fork()
+        if not pid:
+            self._run_child(child)
+        child.is_forked = True
+        self._children_by_pid[pid] = child
+
+    def _run_child(self, child: Child) -> NoReturn:
+        """Errors are recorded here, since a successor of the supervisor gets no exit status."""
+        try:
+            os.setsid()
+            if child.lock.acquire():
+                child.row[STATUS_PID] = os.getpid()
+                # Closed only now, so that the process is never without a lock that reveals it.
+                self._state.supervisor_lock.close()
+                _redirect_output(child.log_path)
+                _LIBC.prctl(_PR_SET_NAME, child.name.encode(), 0, 0, 0)
+                signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+                signal.pthread_sigmask(signal.SIG_SETMASK, ())
+                child.main()
+        except FencedError as error:
+            self._state.record_failure(f"{child.description}: {error}")
+            traceback.print_exc()
+        except Exception as error:
+            self._count_error(child, f"{type(error).__name__}: {error}")
+            traceback.print_exc()  # last, because it raises on a full disk
+        finally:
+            os._exit(0)
+
+    def _count_error(self, child: Child, reason: str) -> None:
+        child.row[STATUS_ERROR_COUNT] += 1
+        if child.row[STATUS_ERROR_COUNT] >= MAX_ERROR_COUNT:
+            self._state.record_failure(
+                f"{child.description} failed {MAX_ERROR_COUNT} times, last with {reason}; "
+                f"see {child.log_path}"
+            )
+
+
+def supervise_host(request: SupervisorRequest) -> None:
+    state = HostState(Path(os.fsdecode(request.directory)), request.run_id)
+    signal.pthread_sigmask(signal.SIG_BLOCK, _WAKE_SIGNALS)
+    enable_stack_dumps()  # before the lock reveals this process
+    with hold_file_lock(state.startup_lock_path):
+        if not state.supervisor_lock.acquire() or not state.active_path.exists():
+            return
+    os.set_blocking(2, False)  # if the log cannot be created, output goes to an unread pipe
+    _redirect_output(state.supervisor_log_path)
+    faulthandler.enable()
+    logging.basicConfig(format="%(asctime)s pid %(process)d: %(message)s")
+    is_over = True
+    try:
+        assignment = state.read_assignment()
+        assert assignment is not None
+        raise_soft_limits()
+        _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        is_over = Supervisor(state, assignment, request.key).supervise_children()
+    except Exception as error:
+        state.record_failure(f"the supervisor failed: {error}; see {state.supervisor_log_path}")
+        raise
+    finally:
+        if is_over:
+            state.deactivate()
+        state.kill_processes()
+        if not (state.runtime_directory / state.failure_path.name).exists():
+            state.remove_runtime_directory()
+
+
+if __name__ == "__main__":
+    os.chdir("/")
+    warm_up()
+    if encoded_request := sys.stdin.buffer.read():
+        supervise_host(msgspec.msgpack.decode(encoded_request, type=SupervisorRequest))

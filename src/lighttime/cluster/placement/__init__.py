@@ -1,0 +1,1 @@
+"""Assignment of nodes and mirrors to hosts."""

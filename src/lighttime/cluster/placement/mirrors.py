@@ -1,0 +1,50 @@
+"""Assignment of nodes and their mirrors to hosts.
+
+A group that exceeds every host's share of the load sets the speed of the run, and all its members
+wait whenever one of them waits for a mirror. Its host therefore holds no mirrors, and its own
+mirrors get hosts without nodes as far as the other hosts have capacity to spare.
+"""
+
+from typing import Final
+
+from lighttime.cluster.placement.nodes import MAX_IMBALANCE, estimate_node_load, place_nodes
+from lighttime.plan.model import Plan
+
+MAX_RESERVED_HOST_COUNT: Final = 2
+# After a reservation, the load per weight of the other hosts relative to that of the group's host.
+MAX_RELATIVE_LOAD: Final = 0.7
+
+
+def _reserve_hosts(group_load: float, host_weights: list[float]) -> list[int]:
+    """Return the hosts that the nodes outside a group with `group_load` do not need."""
+    largest, *others = sorted(range(len(host_weights)), key=lambda host: -host_weights[host])
+    load_per_weight = MAX_RELATIVE_LOAD * group_load / host_weights[largest]
+    reserved: list[int] = []
+    while len(reserved) < MAX_RESERVED_HOST_COUNT and len(others) > 1:
+        if sum(host_weights[host] for host in others[:-1]) * load_per_weight < 1 - group_load:
+            break
+        reserved.append(others.pop())
+    return reserved
+
+
+def place_mirrored_nodes(
+    plan: Plan, groups: list[list[int]], processing_delay: int, host_weights: list[float]
+) -> tuple[list[int], list[int]]:
+    """Return the host index of each node and of each node's mirror, given two hosts or more."""
+    node_load = estimate_node_load(plan)
+    group_load, group = max((float(node_load[group].sum()), group) for group in groups)
+    is_bottleneck = group_load > MAX_IMBALANCE * max(host_weights) / sum(host_weights)
+    reserved = _reserve_hosts(group_load, host_weights) if is_bottleneck else []
+    hosts = [host for host in range(len(host_weights)) if host not in reserved]
+    weights = [host_weights[host] for host in hosts]
+    node_hosts = [hosts[index] for index in place_nodes(plan, groups, processing_delay, weights)]
+    bottleneck_host = node_hosts[group[0]] if is_bottleneck and len(hosts) > 2 else -1
+    candidates = {
+        host: [other for other in hosts if other not in (host, bottleneck_host)] for host in hosts
+    }
+    if reserved:
+        candidates[node_hosts[group[0]]] = reserved
+    mirror_hosts = [
+        candidates[host][node % len(candidates[host])] for node, host in enumerate(node_hosts)
+    ]
+    return node_hosts, mirror_hosts

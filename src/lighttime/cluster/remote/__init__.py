@@ -1,0 +1,1 @@
+"""The host daemon and its clients."""

@@ -1,0 +1,74 @@
+"""Reaches the daemons of a hosts file, starting through OpenSSH those that do not run."""
+
+import shlex
+import subprocess
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Final
+
+from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.layout import HostEntry
+from lighttime.cluster.remote.remote_host import DaemonClient
+from lighttime.plan.document import raise_problems
+from lighttime.transport.framing import AuthenticationError
+
+SSH_TIMEOUT_S: Final = 120
+
+
+def build_ssh_command(entry: HostEntry) -> list[str]:
+    """The daemon reads the key from its input, so that it is in no command line or remote file."""
+    assert entry.ssh is not None
+    arguments = ["host", "--address", entry.address, "--port", str(entry.port)]
+    arguments += ["--key-file", "-", "--detach", "--exit-when-idle"]
+    if entry.directory is not None:
+        arguments += ["--directory", entry.directory]
+    # The remote shell starts in the home directory.
+    executable = f"./{entry.command[2:]}" if entry.command.startswith("~/") else entry.command
+    options = [*entry.ssh_options, "-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=15"]
+    return ["ssh", *options, "--", entry.ssh, shlex.join([executable, *arguments])]
+
+
+def _start_daemon(entry: HostEntry, key: bytes) -> None:
+    try:
+        result = subprocess.run(
+            build_ssh_command(entry), input=key, capture_output=True, timeout=SSH_TIMEOUT_S
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise RunError(f"host {entry.name}: cannot run ssh: {error}") from error
+    if result.returncode:
+        output = result.stderr.decode(errors="replace").strip()
+        raise RunError(f"host {entry.name}: starting its daemon through ssh failed: {output}")
+
+
+def _reach_daemon(client: DaemonClient, key: bytes) -> Machine | str:
+    """Return the daemon's machine, or the reason why it cannot be used."""
+    entry = client.entry
+    try:
+        try:
+            return client.describe_machine()
+        except ConnectionRefusedError:
+            if entry.ssh is None:
+                raise
+        _start_daemon(entry, key)
+        return client.describe_machine()
+    except AuthenticationError:
+        return (
+            f"host {entry.name}: its daemon has a different cluster key; set `key_file` to that "
+            "key or, if it is lost, end the daemon with SIGTERM so that one with this key can start"
+        )
+    except OSError as error:
+        return (
+            f"host {entry.name}: no daemon answers at {entry.address} port {entry.port} ({error}); "
+            "start `lighttime host` there, or change the hosts file"
+        )
+    except RunError as error:
+        return str(error)
+
+
+def reach_daemons(clients: Sequence[DaemonClient], key: bytes) -> list[Machine]:
+    """Connect `clients`, or raise one `InputError` that names every unusable host."""
+    with ThreadPoolExecutor(len(clients)) as executor:
+        results = list(executor.map(lambda client: _reach_daemon(client, key), clients))
+    raise_problems([result for result in results if isinstance(result, str)])
+    return [result for result in results if isinstance(result, Machine)]

@@ -1,0 +1,128 @@
+"""`lighttime host`: serves one machine to runs and tuner trials, on one TCP port.
+
+The daemon hands node and mirror connections to their processes, so it is not on the data path. It
+keeps no state in memory: a restarted daemon continues every active run in its directory.
+"""
+
+import contextlib
+import logging
+import socket
+import threading
+import time
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from lighttime.cluster.remote.daemon_requests import RequestServer
+from lighttime.cluster.remote.run_registry import RunRegistry
+from lighttime.emulator.client_protocol import CLIENT_SERVICE_PREFIX, get_client_socket_path
+from lighttime.transport.blocking import BlockingConnection, PeerClosedError, open_connection
+from lighttime.transport.framing import AuthenticationError, ProtocolError
+from lighttime.transport.gateway import forward_socket, read_route
+from lighttime.transport.retry_log import RetryLog
+
+_TICK_INTERVAL_S: Final = 0.2
+_IDLE_TIMEOUT_S: Final = 1.0
+_FIRST_REQUEST_TIMEOUT_S: Final = 60.0
+# A receiver locks its endpoint until its connection closes, and a lost machine sends no reset.
+_CLIENT_UNACKNOWLEDGED_TIMEOUT_S: Final = 10.0
+# An open launcher connection prevents the exit of an idle daemon.
+_LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S: Final = 60.0
+_logger: Final = logging.getLogger(__name__)
+
+
+def _copy_messages(source: BlockingConnection, target: BlockingConnection) -> None:
+    with contextlib.suppress(OSError):
+        while True:
+            target.send(source.receive())
+    source.shutdown()
+    target.shutdown()
+
+
+class HostDaemon:
+    def __init__(self, listener: socket.socket, directory: Path, key: bytes) -> None:
+        self._listener = listener
+        self._key = key
+        self._registry = RunRegistry(directory, key)
+        self._request_server = RequestServer(self._registry)
+        self._launcher_connections: set[BlockingConnection] = set()
+        self._route_logs: dict[tuple[str, str], RetryLog] = {}  # of the routes that are failing
+        self._idle_deadline = time.monotonic() + _FIRST_REQUEST_TIMEOUT_S
+
+    def serve_connections(self, *, exit_when_idle: bool) -> None:
+        """Serve until interrupted; then kill the nodes, which the next daemon restarts."""
+        self._listener.settimeout(_TICK_INTERVAL_S)
+        self._registry.rejoin_runs()
+        try:
+            while not (exit_when_idle and self._is_idle()):
+                try:
+                    stream, peer = self._listener.accept()
+                except TimeoutError:
+                    continue
+                except OSError as error:
+                    _logger.warning("cannot accept a connection: %s", error)
+                    time.sleep(_TICK_INTERVAL_S)
+                    continue
+                threading.Thread(
+                    target=self._serve_socket, args=(stream, peer[0]), daemon=True
+                ).start()
+        finally:
+            self._registry.close()
+
+    def _is_idle(self) -> bool:
+        if self._launcher_connections or self._registry.has_active_runs():
+            self._idle_deadline = time.monotonic() + _IDLE_TIMEOUT_S
+        return time.monotonic() > self._idle_deadline
+
+    def _serve_socket(self, stream: socket.socket, peer_address: str) -> None:
+        with stream:
+            try:
+                route = read_route(stream, self._key)
+                if route is None:
+                    self._serve_launcher(BlockingConnection(stream, self._key))
+                else:
+                    self._serve_route(stream, *route)
+            except (AuthenticationError, ProtocolError, msgspec.DecodeError, ValueError) as error:
+                _logger.warning("refused a connection from %s: %s", peer_address, error)
+            except PeerClosedError:
+                pass
+            except OSError as error:
+                _logger.warning("a connection from %s failed: %s", peer_address, error)
+
+    def _serve_launcher(self, connection: BlockingConnection) -> None:
+        connection.set_unacknowledged_timeout(_LAUNCHER_UNACKNOWLEDGED_TIMEOUT_S)
+        self._launcher_connections.add(connection)
+        try:
+            self._request_server.serve_requests(connection)
+        finally:
+            self._idle_deadline = time.monotonic() + _IDLE_TIMEOUT_S
+            self._launcher_connections.remove(connection)
+
+    def _serve_route(self, stream: socket.socket, run_id: str, service: str) -> None:
+        """Peers retry many times per second while `service` restarts, so errors are summarized."""
+        route = run_id, service
+        try:
+            self._route_socket(stream, run_id, service)
+        except (FileNotFoundError, ConnectionRefusedError) as error:
+            retry_log = RetryLog(f"run {run_id}: forwarding a connection to {service}")
+            self._route_logs.setdefault(route, retry_log).record_failure(error)
+        else:
+            self._route_logs.pop(route, None)
+
+    def _route_socket(self, stream: socket.socket, run_id: str, service: str) -> None:
+        host = self._registry.find_run(run_id)
+        if host is None:
+            raise FileNotFoundError(f"{self._registry.directory} has no record of the run")
+        runtime_directory = host.state.runtime_directory
+        if not service.startswith(CLIENT_SERVICE_PREFIX):
+            forward_socket(stream, runtime_directory, service)
+            return
+        node = int(service.removeprefix(CLIENT_SERVICE_PREFIX))
+        with open_connection(get_client_socket_path(runtime_directory, node)) as node_connection:
+            client = BlockingConnection(stream, self._key)
+            client.set_unacknowledged_timeout(_CLIENT_UNACKNOWLEDGED_TIMEOUT_S)
+            thread = threading.Thread(target=_copy_messages, args=(node_connection, client))
+            thread.start()
+            _copy_messages(client, node_connection)
+            thread.join()

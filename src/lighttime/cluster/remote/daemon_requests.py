@@ -1,0 +1,177 @@
+"""Executes the requests that a host daemon receives from authenticated launchers."""
+
+import os
+import select
+import shutil
+import signal
+import tempfile
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
+from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.resources import describe_machine
+from lighttime.cluster.local.subprocesses import discard_process, spawn_module
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.remote import messages
+from lighttime.cluster.remote.run_registry import RunRegistry
+from lighttime.plan.errors import InputError
+from lighttime.transport.blocking import BlockingConnection
+from lighttime.transport.framing import ProtocolError
+
+_REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
+
+
+class _Session:
+    """One launcher's connection."""
+
+    def __init__(self, connection: BlockingConnection, executor: ThreadPoolExecutor) -> None:
+        self.connection = connection
+        self.is_closed = False
+        self._executor = executor
+
+    def send_result(self, operation: Callable[[], object]) -> bool:
+        """Run `operation`, sending heartbeats and then its reply. Return whether it succeeded."""
+        future = self._executor.submit(operation)
+        while wait([future], messages.HEARTBEAT_INTERVAL_S).not_done:
+            self.connection.send(b"")
+        value, error_text = None, ""
+        try:
+            value = future.result()
+        except (OSError, InputError, RunError) as error:
+            error_text = str(error) or repr(error)
+        reply = messages.Reply(msgspec.Raw(msgspec.msgpack.encode(value)), error_text)
+        self.connection.send(msgspec.msgpack.encode(reply))
+        return not error_text
+
+    def run_worker(self, *arguments: str | Path) -> None:
+        """Run `cluster.remote.worker` to its end, or until the launcher disconnects."""
+        worker = spawn_module("lighttime.cluster.remote.worker", *arguments)
+        assert worker.stderr is not None
+        output = b""
+        poller = select.poll()  # `select.select` rejects descriptors from 1024 on
+        poller.register(worker.stderr, select.POLLIN)
+        try:
+            while not self.is_closed:
+                if poller.poll(1000 * messages.HEARTBEAT_INTERVAL_S):
+                    if not (chunk := worker.stderr.read(4096)):
+                        worker.wait()
+                        break
+                    output += chunk
+        finally:
+            discard_process(worker)
+        if worker.returncode == -signal.SIGTERM:
+            # A host shutdown signals every process. The launcher must see a lost host, whose
+            # request it can repeat, rather than a failed request.
+            self.connection.shutdown()
+        if worker.returncode:
+            message = f"the {arguments[0]} ended with status {worker.returncode}"
+            raise RunError(f"{message}\n{output.decode(errors='replace')}".rstrip())
+
+
+class RequestServer:
+    def __init__(self, registry: RunRegistry) -> None:
+        self._registry = registry
+        self._trial_slots = threading.Semaphore(len(os.sched_getaffinity(0)))
+        self._trial_directory = registry.directory / "trials"
+        for path in self._trial_directory.glob("lighttime-trial-*"):
+            shutil.rmtree(path)
+
+    def serve_requests(self, connection: BlockingConnection) -> None:
+        """Answer requests until the connection ends, which raises OSError."""
+        with ThreadPoolExecutor(1) as executor:
+            session = _Session(connection, executor)
+            try:
+                while True:
+                    self._serve_request(session, _REQUEST_DECODER.decode(connection.receive()))
+            finally:
+                session.is_closed = True
+
+    def _serve_request(self, session: _Session, request: messages.AnyRequest) -> None:
+        match request:
+            case messages.RunTrial():
+                self._serve_trial(session)
+            case messages.UploadInput(run_id):
+                state = self._registry.create_run(run_id).state
+                if state.assignment_path.exists():  # nodes may have mapped the files
+                    raise ProtocolError(f"run {run_id} already has its input")
+                messages.receive_files(session.connection, state.input_directory)
+                session.send_result(lambda: None)
+            case messages.DownloadInput(run_id):
+                if session.send_result(lambda: self._get_run(run_id).state.run_id):
+                    directory = self._get_run(run_id).state.input_directory
+                    messages.send_files(session.connection, directory, directory.iterdir())
+            case messages.CollectResults(run_id):
+                if session.send_result(partial(self._export_ledgers, session, run_id)):
+                    directory = self._get_run(run_id).state.directory
+                    paths = [
+                        p for name in RESULT_DIRECTORY_NAMES for p in (directory / name).rglob("*")
+                    ]
+                    messages.send_files(session.connection, directory, paths)
+            case _:
+                session.send_result(partial(self._execute_request, request))
+
+    def _execute_request(self, request: messages.AnyRequest) -> object:
+        match request:
+            case messages.DescribeMachine(version):
+                if version != messages.PROTOCOL_VERSION:
+                    raise RunError(
+                        f"the daemon's protocol version is {messages.PROTOCOL_VERSION} and the "
+                        f"launcher's is {version}; install the same lighttime on both"
+                    )
+                return describe_machine(self._registry.directory)
+            case messages.ListRuns():
+                return self._registry.list_ranges()
+            case messages.GetStatus(run_id, inspect_processes):
+                return self._registry.get_status(run_id, inspect_processes=inspect_processes)
+            case messages.CollectStacks(run_id):
+                return self._get_run(run_id).collect_stacks()
+            case messages.InstallAssignment(run_id, assignment):
+                self._get_run(run_id).install_assignment(assignment)
+            case messages.SetElapsedTime(run_id, elapsed_time):
+                self._get_run(run_id).set_elapsed_time(elapsed_time)
+            case messages.StartNodes(run_id):
+                self._get_run(run_id).start_nodes()
+                self._registry.watch_run(run_id)
+            case messages.StopNodes(run_id):
+                self._get_run(run_id).stop_nodes()
+            case messages.KillNodes(run_id, epoch):
+                self._get_run(run_id).kill_nodes(epoch)
+            case messages.RemoveRun(run_id):
+                self._remove_run(self._get_run(run_id))
+        return None
+
+    def _get_run(self, run_id: str) -> LocalHost:
+        host = self._registry.find_run(run_id)
+        if host is None:
+            raise RunError(f"{self._registry.directory} has no record of run {run_id}")
+        return host
+
+    def _export_ledgers(self, session: _Session, run_id: str) -> None:
+        session.run_worker("export", self._get_run(run_id).state.directory)
+
+    def _remove_run(self, host: LocalHost) -> None:
+        """The assignment stays, to tell a host that returns late that its epoch is over."""
+        host.kill_nodes(host.get_status().epoch)
+        host.state.removed_path.touch()
+        for path in host.state.directory.iterdir():
+            if path != host.state.control_directory:
+                shutil.rmtree(path)
+
+    def _serve_trial(self, session: _Session) -> None:
+        def run_trial(directory: Path) -> None:
+            with self._trial_slots:
+                session.run_worker("trial", directory)
+
+        self._trial_directory.mkdir(exist_ok=True)
+        with tempfile.TemporaryDirectory("", "lighttime-trial-", self._trial_directory) as name:
+            messages.receive_files(session.connection, Path(name, "input"))
+            if session.send_result(partial(run_trial, Path(name))):
+                ledgers = Path(name, "ledger")
+                messages.send_files(session.connection, ledgers, ledgers.iterdir())

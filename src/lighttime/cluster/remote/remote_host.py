@@ -1,0 +1,148 @@
+"""The client side of the host daemon's protocol."""
+
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
+from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.layout import Assignment, HostEntry
+from lighttime.cluster.remote import messages
+from lighttime.transport.blocking import BlockingConnection, open_connection
+from lighttime.transport.framing import ProtocolError
+
+CONNECT_TIMEOUT_S: Final = 3.0
+STATUS_TIMEOUT_S: Final = 3.0
+REQUEST_TIMEOUT_S: Final = 30.0
+
+
+class DaemonClient:
+    """A connection to a host daemon that is reopened after an error. Not thread-safe."""
+
+    def __init__(self, entry: HostEntry, key: bytes) -> None:
+        self.entry = entry
+        self._key = key
+        self._connection: BlockingConnection | None = None
+
+    def describe_machine(self) -> Machine:
+        reply = self.send_request(messages.DescribeMachine(messages.PROTOCOL_VERSION))
+        return msgspec.msgpack.decode(reply, type=Machine)
+
+    def list_ranges(self) -> list[messages.StoredRun]:
+        reply = self.send_request(messages.ListRuns())
+        return msgspec.msgpack.decode(reply, type=list[messages.StoredRun])
+
+    def download_input(self, run_id: str, input_directory: Path) -> None:
+        self.send_request(messages.DownloadInput(run_id))
+        self.download_files(input_directory)
+
+    def send_request(
+        self,
+        request: messages.Request,
+        upload_directory: Path | None = None,
+        timeout: float = REQUEST_TIMEOUT_S,
+    ) -> msgspec.Raw:
+        """Send `request` and the files in `upload_directory`; return the reply's value."""
+        with self._use_connection() as connection:
+            connection.set_timeout(timeout)
+            connection.send(msgspec.msgpack.encode(request))
+            if upload_directory is not None:
+                messages.send_files(connection, upload_directory, upload_directory.iterdir())
+            while not (message := connection.receive()):
+                pass
+            reply = msgspec.msgpack.decode(message, type=messages.Reply)
+        if reply.error:
+            raise RunError(f"host {self.entry.name}: {reply.error}")
+        return reply.value
+
+    def download_files(self, directory: Path, subdirectories: tuple[str, ...] = ()) -> None:
+        with self._use_connection() as connection:
+            messages.receive_files(connection, directory, subdirectories)
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    @contextmanager
+    def _use_connection(self) -> Iterator[BlockingConnection]:
+        try:
+            if self._connection is None:
+                address = (self.entry.address, self.entry.port)
+                self._connection = open_connection(address, self._key, CONNECT_TIMEOUT_S)
+            yield self._connection
+        except BaseException as error:
+            self.close()
+            if isinstance(error, msgspec.DecodeError):
+                raise ProtocolError(f"malformed reply: {error}") from error
+            raise
+
+
+def probe_daemons(entries: Sequence[HostEntry], key: bytes) -> dict[int, str]:
+    """Return the connection error of each unreachable daemon, by its index in `entries`."""
+
+    def probe_daemon(entry: HostEntry) -> str:
+        try:
+            open_connection((entry.address, entry.port), key, CONNECT_TIMEOUT_S).close()
+        except OSError as error:
+            return str(error) or repr(error)
+        return ""
+
+    with ThreadPoolExecutor(len(entries)) as executor:
+        errors = executor.map(probe_daemon, entries)
+    return {index: error for index, error in enumerate(errors) if error}
+
+
+class RemoteHost(DaemonClient):
+    """Implements `host.Host` through the host's daemon."""
+
+    def __init__(self, entry: HostEntry, key: bytes, run_id: str) -> None:
+        super().__init__(entry, key)
+        self._run_id = run_id
+
+    def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
+        request = messages.GetStatus(self._run_id, inspect_processes)
+        reply = self.send_request(request, timeout=STATUS_TIMEOUT_S)
+        sample_time = time.monotonic_ns()
+        status = msgspec.msgpack.decode(reply, type=HostStatus)
+        status.sample_time = sample_time
+        return status
+
+    def collect_stacks(self) -> str:
+        reply = self.send_request(messages.CollectStacks(self._run_id))
+        return msgspec.msgpack.decode(reply, type=str)
+
+    def upload_input(self, input_directory: Path) -> None:
+        self.send_request(messages.UploadInput(self._run_id), input_directory)
+
+    def install_assignment(self, assignment: Assignment) -> None:
+        self.send_request(messages.InstallAssignment(self._run_id, assignment))
+
+    def start_nodes(self) -> None:
+        self.send_request(messages.StartNodes(self._run_id))
+
+    def restart_supervisor(self) -> None:
+        """The daemon does this by itself."""
+
+    def set_elapsed_time(self, elapsed_time: int) -> None:
+        self.send_request(messages.SetElapsedTime(self._run_id, elapsed_time))
+
+    def stop_nodes(self) -> None:
+        self.send_request(messages.StopNodes(self._run_id))
+
+    def kill_nodes(self, epoch: int) -> None:
+        self.send_request(messages.KillNodes(self._run_id, epoch), timeout=STATUS_TIMEOUT_S)
+
+    def collect_results(self, run_directory: Path) -> None:
+        self.send_request(messages.CollectResults(self._run_id))
+        self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
+
+    def remove_range(self) -> None:
+        self.send_request(messages.RemoveRun(self._run_id))

@@ -1,0 +1,134 @@
+"""The runs in a host daemon's directory, each kept going by one thread."""
+
+import contextlib
+import logging
+import threading
+import time
+from pathlib import Path
+from typing import Final
+
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.remote.messages import StoredRun
+from lighttime.cluster.remote.remote_host import probe_daemons
+from lighttime.plan.errors import InputError
+from lighttime.store.file_io import create_directory
+
+_SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
+_PEER_CHECK_INTERVAL_S: Final = 5.0
+_logger: Final = logging.getLogger(__name__)
+
+
+class RunRegistry:
+    def __init__(self, directory: Path, key: bytes) -> None:
+        self.directory = directory
+        self._runs_directory = directory / "runs"
+        create_directory(self._runs_directory, 0o700)
+        self._key = key
+        self._lock = threading.Lock()
+        self._closed = threading.Event()
+        self._watched_run_ids: set[str] = set()
+        self._hosts = {
+            path.name: LocalHost(path, path.name, key) for path in self._runs_directory.iterdir()
+        }
+
+    def find_run(self, run_id: str) -> LocalHost | None:
+        return self._hosts.get(run_id)
+
+    def create_run(self, run_id: str) -> LocalHost:
+        with self._lock:
+            path = self._runs_directory / run_id
+            if not path.exists() or run_id not in self._hosts:
+                create_directory(path, 0o700)
+                self._hosts[run_id] = LocalHost(path, run_id, self._key)
+            return self._hosts[run_id]
+
+    def get_status(self, run_id: str, *, inspect_processes: bool) -> HostStatus:
+        host = self.find_run(run_id)
+        if host is None:
+            return HostStatus()
+        peer_errors = {}
+        if inspect_processes and (assignment := host.state.read_assignment()):
+            peer_errors = probe_daemons(assignment.layout.hosts, self._key)
+            peer_errors.pop(assignment.host, None)  # behind NAT, a host may not reach itself
+        # Sampled after the probes, whose timeout would make `elapsed_time` stale.
+        status = host.get_status(inspect_processes=inspect_processes)
+        status.peer_errors = peer_errors
+        return status
+
+    def list_ranges(self) -> list[StoredRun]:
+        runs = []
+        for state in [host.state for host in self._hosts.copy().values()]:
+            try:
+                assignment = state.read_assignment()
+            except InputError as error:  # one corrupt run must not hide the others
+                _logger.warning("run %s: %s", state.run_id, error)
+                continue
+            if assignment is not None:
+                flags = state.stop_path.exists(), state.removed_path.exists()
+                runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
+        return runs
+
+    def has_active_runs(self) -> bool:
+        return bool(self._watched_run_ids)
+
+    def rejoin_runs(self) -> None:
+        for run_id, host in self._hosts.items():
+            if host.state.active_path.exists():
+                self.watch_run(run_id)
+
+    def watch_run(self, run_id: str) -> None:
+        with self._lock:
+            if run_id not in self._watched_run_ids:
+                _logger.info("run %s: active", run_id)
+                self._watched_run_ids.add(run_id)
+                threading.Thread(target=self._maintain_run, args=(run_id,), daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+        for run_id in list(self._watched_run_ids):
+            self._hosts[run_id].kill_processes()
+
+    def _maintain_run(self, run_id: str) -> None:
+        peer_check_time = 0.0
+        while self._is_active(run_id):
+            host = self._hosts[run_id]
+            try:
+                with host.lock:
+                    if not self._closed.is_set():
+                        host.restart_supervisor()
+                if time.monotonic() >= peer_check_time and self._consult_peers(host):
+                    peer_check_time = time.monotonic() + _PEER_CHECK_INTERVAL_S
+            except (OSError, InputError, RunError) as error:
+                _logger.warning("run %s: %s", run_id, error)
+                self._closed.wait(_PEER_CHECK_INTERVAL_S)
+            self._closed.wait(_SUPERVISOR_CHECK_INTERVAL_S)
+        _logger.info("run %s: no longer active", run_id)
+
+    def _is_active(self, run_id: str) -> bool:
+        with self._lock:
+            if self._closed.is_set() or not self._hosts[run_id].state.active_path.exists():
+                if not self._closed.is_set():
+                    self._watched_run_ids.remove(run_id)
+                return False
+        return True
+
+    def _consult_peers(self, host: LocalHost) -> bool:
+        """Learn from the other hosts what a launcher, which may be dead, would say.
+
+        Return False while this host's nodes still lack a paced run's wall clock.
+        """
+        assignment = host.state.read_assignment()
+        if assignment is None:
+            return True
+        layout = assignment.layout
+        with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
+            statuses = deployment.poll_hosts()
+            if any(status.epoch > layout.epoch for status in statuses):
+                _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
+                host.kill_nodes(layout.epoch)
+                return True
+            deployment.synchronize_pace(statuses)
+        return layout.speed is None or statuses[assignment.host].elapsed_time is not None

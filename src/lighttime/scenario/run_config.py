@@ -1,0 +1,62 @@
+"""The complete, resolved input of one run."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.plan.settings import Settings
+
+PayloadMode = Literal["real", "virtual"]
+
+
+class Crash(msgspec.Struct, frozen=True):
+    """A scripted crash: `node` is down from `time` until `time + downtime`."""
+
+    node: int
+    time: int
+    downtime: int
+
+
+class Capture(msgspec.Struct, frozen=True):
+    """Links whose segments are written to pcap files when they depart in `start:end`."""
+
+    links: list[int]
+    start: int = 0
+    end: int = NEVER
+
+
+class TcpclListener(msgspec.Struct, frozen=True):
+    """A loopback TCPCL port of `node`, and the ipn numbers of the external nodes behind it."""
+
+    node: int
+    port: int
+    peer_numbers: list[int]
+
+
+@dataclass(frozen=True)
+class RunConfig:
+    """A scenario with its settings, duration, seed and faults applied.
+
+    `plan.flows` end at the run's duration and have the lifetimes from `settings`; `plan.nodes`
+    have the storage budgets from `settings`. All three contact tables share the plan's links.
+    """
+
+    name: str
+    plan: Plan
+    # When transmitters radiate: planned time less announced outages, at the actual rate where
+    # an actual contact exists and the planned rate elsewhere, with the planned delay and loss.
+    radio: ContactTable
+    # When segments are carried: planned time intersected with actual time, with actual values.
+    actual: ContactTable
+    crashes: list[Crash]  # sorted by time; the downtimes of one node are disjoint
+    settings: Settings
+    seed: int
+    payload_mode: PayloadMode = "real"
+    speed: float | None = None  # plan seconds per wall second; None is `--speed max`
+    capture: Capture | None = None
+    # Arrays that `solvers` computes from `plan` and `settings` for the routers.
+    routing_tables: dict[str, IntArray] = field(default_factory=dict)
+    tcpcl_listeners: list[TcpclListener] = field(default_factory=list)

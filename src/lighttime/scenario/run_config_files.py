@@ -1,0 +1,123 @@
+"""A `RunConfig` on disk: `replay.json` and one memory-mapped `.npy` file per array."""
+
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import replace_file
+from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy
+from lighttime.plan.settings import Settings
+from lighttime.scenario.intervals import CONTACT_COLUMNS
+from lighttime.scenario.run_config import Capture, Crash, PayloadMode, RunConfig, TcpclListener
+
+FORMAT_VERSION: Final = 1
+_MANIFEST_NAME: Final = "replay.json"
+_TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
+_LINK_COLUMNS: Final = ("link_source", "link_destination", "link_type")
+
+
+class _PlanFields(msgspec.Struct):
+    nodes: list[Node]
+    link_types: list[str]
+    flows: list[Flow]
+    policies: list[Policy]
+    end: int
+    epoch_ms: int
+
+
+class _RunConfigFields(msgspec.Struct):
+    name: str
+    crashes: list[Crash]
+    settings: Settings
+    seed: int
+    payload_mode: PayloadMode
+    speed: float | None
+    capture: Capture | None
+    tcpcl_listeners: list[TcpclListener] = []
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class _Manifest(_Header):
+    plan: _PlanFields
+    run_config: _RunConfigFields = msgspec.field(name="replay")
+    routing_tables: list[str]
+
+
+def _expand_defaults(value: object) -> object:
+    """Convert structs to dicts with every field, so that a saved run pins its defaults."""
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.asdict(value)
+    if isinstance(value, dict):
+        return {key: _expand_defaults(item) for key, item in value.items()}
+    return value
+
+
+def _select_fields(source: object, struct_type: type[msgspec.Struct]) -> object:
+    return _expand_defaults({name: getattr(source, name) for name in struct_type.__struct_fields__})
+
+
+def save_run_config(run_config: RunConfig, directory: Path) -> None:
+    """Write `replay` as regular files directly in `directory`. The manifest is written last."""
+    directory.mkdir(parents=True, exist_ok=True)
+    tables = {
+        "planned": run_config.plan.contacts,
+        "radio": run_config.radio,
+        "actual": run_config.actual,
+    }
+    arrays = {name: getattr(run_config.plan, name) for name in _LINK_COLUMNS}
+    for prefix, table in tables.items():
+        arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
+    for index, array in enumerate(run_config.routing_tables.values()):
+        arrays[f"routing_{index}"] = array
+    for name, array in arrays.items():
+        np.save(directory / f"{name}.npy", array, allow_pickle=False)
+    manifest = {
+        "format_version": FORMAT_VERSION,
+        "plan": _select_fields(run_config.plan, _PlanFields),
+        "replay": _select_fields(run_config, _RunConfigFields),
+        "routing_tables": list(run_config.routing_tables),
+    }
+    # Clients read the manifest as soon as it exists.
+    with replace_file(directory / _MANIFEST_NAME, sync=False) as temporary_path:
+        temporary_path.write_bytes(msgspec.json.encode(manifest))
+
+
+def load_run_config(directory: Path) -> RunConfig:
+    """Load a saved replay. Its arrays are read-only mappings, shared between processes."""
+    try:
+        return _map_run_config(directory)
+    except (OSError, ValueError, EOFError, msgspec.DecodeError) as error:
+        raise InputError(f"{directory}: cannot load the run's input: {error}") from error
+
+
+def _map_run_config(directory: Path) -> RunConfig:
+    def map_array(name: str) -> NDArray[Any]:
+        return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
+
+    def map_table(prefix: str) -> ContactTable:
+        return ContactTable(**{name: map_array(f"{prefix}_{name}") for name in _TABLE_COLUMNS})
+
+    encoded = (directory / _MANIFEST_NAME).read_bytes()
+    version = msgspec.json.decode(encoded, type=_Header).format_version
+    if version != FORMAT_VERSION:
+        raise ValueError(f"format_version is {version}, expected {FORMAT_VERSION}")
+    manifest = msgspec.json.decode(encoded, type=_Manifest)
+    link_columns: dict[str, Any] = {name: map_array(name) for name in _LINK_COLUMNS}
+    plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns
+    return RunConfig(
+        plan=Plan(contacts=map_table("planned"), **plan_fields),
+        radio=map_table("radio"),
+        actual=map_table("actual"),
+        routing_tables={
+            name: map_array(f"routing_{index}")
+            for index, name in enumerate(manifest.routing_tables)
+        },
+        **msgspec.structs.asdict(manifest.run_config),
+    )

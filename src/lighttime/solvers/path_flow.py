@@ -1,0 +1,206 @@
+"""A flow over paths of the time-expanded graph, which can express what a flow over arcs cannot.
+
+Each path ends before its own bundles expire, all destinations compete, and a transmission also
+occupies the sender's storage until custody is confirmed. The linear program is solved approximately
+by column generation. Its prices give an upper bound whether or not they have converged.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.model import FloatArray, Flow, IntArray
+from lighttime.protocol.routing.graph import DELAY
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.expansion import STORAGE_ARC, TimeExpandedGraph, Vertices
+from lighttime.solvers.path_kernels import find_cheapest_paths, improve_path_sizes
+
+_MAX_ROUND_COUNT: Final = 800
+# A round adds paths for one of this many groups of demands.
+_GROUP_COUNT: Final = 8
+_SWEEPS_PER_ROUND: Final = 2
+_ROUNDS_PER_CHECK: Final = 16
+# The price increase, in one round, of a row that is loaded to twice its capacity.
+_PRICE_STEP: Final = 0.1
+_MAX_RELATIVE_GAP: Final = 0.0005
+_MIN_GAIN: Final = 1e-6
+_MAX_NEW_ROW_COUNT: Final = 2_000_000
+
+
+@dataclass(frozen=True)
+class Demands:
+    """Consecutive submissions of one flow that share an origin and a deadline vertex."""
+
+    flow: IntArray
+    first: IntArray  # index of the first submission
+    count: IntArray
+    origin: IntArray
+    deadline: IntArray  # the destination's vertex that contains the expiry; ascending
+
+
+@dataclass(frozen=True)
+class PathFlow:
+    """Path `p` carries `sizes[p]` bytes of `demand[p]` over `arcs[offsets[p]:offsets[p + 1]]`."""
+
+    demand: IntArray
+    sizes: FloatArray
+    offsets: IntArray
+    arcs: IntArray  # the transmission arcs in order, and the storage arcs that can be full
+    value: float  # once the remaining overloads are removed
+    upper_bound: float  # on the value of any flow
+
+
+def split_demands(vertices: Vertices, flows: list[Flow]) -> Demands:
+    index, origins, counts, created = vertices.count_submissions(flows)
+    columns = [(flow.destination.node, flow.start, flow.interval, flow.lifetime) for flow in flows]
+    destination, start, interval, lifetime = np.array(columns, dtype=np.int64).T[:, index]
+    expiry = created + lifetime
+    part, deadlines, *bounds = vertices.split_intervals(
+        destination, expiry, expiry + (counts - 1) * interval + 1
+    )
+    first, end = -(((start + lifetime)[part] - bounds) // interval[part])
+    table = np.array([index[part], first, end - first, origins[part], deadlines])[:, first < end]
+    return Demands(*table[:, table[-1].argsort(kind="stable")])
+
+
+def find_signal_times(
+    graph: TimeExpandedGraph,
+    search: RouteSearch,
+    offered: int,
+    find_arrival: Callable[[int, int, int], int],
+) -> IntArray:
+    """Return, per arc, when a reply to its first byte reaches a sender that can be full, or 0.
+
+    `find_arrival(source, destination, time)` routes the reply.
+    """
+    senders, receivers = graph.vertices.get_nodes(np.array([graph.tail, graph.head]))
+    is_storage = graph.window == STORAGE_ARC
+    can_fill = np.isin(senders, senders[is_storage & (graph.capacity < offered)])
+    times = np.zeros_like(graph.start)
+    for arc in np.flatnonzero(can_fill & ~is_storage):
+        arrival = graph.start[arc] + search.windows[DELAY, graph.window[arc]]
+        time = int(arrival) + search.processing_delay
+        reply_time = find_arrival(int(receivers[arc]), int(senders[arc]), time)
+        times[arc] = reply_time - search.processing_delay
+    return times
+
+
+class PathFlowSolver:
+    """Maximizes the sum over delivered bytes of `demand_values` less their path's `arc_costs`.
+
+    The bytes on a transmission arc occupy the sender's storage until the arc's `signal_times`.
+    The program has one row per arc, followed by one per demand.
+    """
+
+    def __init__(
+        self,
+        graph: TimeExpandedGraph,
+        signal_times: IntArray,
+        arc_costs: FloatArray,
+        demands: Demands,
+        demand_sizes: IntArray,
+        demand_values: FloatArray,
+    ) -> None:
+        self._arc_count = len(graph.tail)
+        self._arc_costs = arc_costs
+        self._demand_values = demand_values
+        self._held_rows = _find_held_rows(graph, signal_times)
+        is_row = (graph.window != STORAGE_ARC) | (graph.capacity < demand_sizes.sum())
+        inbound = graph.head.argsort(kind="stable")
+        self._arcs = np.array([graph.tail, graph.head, is_row, *self._held_rows, inbound])
+        indexes = np.arange(len(graph.vertices.keys) + 1)
+        offsets = graph.head[inbound].searchsorted(indexes)
+        by_time = graph.vertices.get_start_times(indexes[:-1]).argsort(kind="stable")
+        self._vertices = np.array([offsets[:-1], offsets[1:], by_time, by_time.argsort()])
+        first_sinks = graph.vertices.find_vertices(graph.vertices.get_nodes(demands.deadline), 0)
+        demand_rows = self._arc_count + np.arange(len(demand_sizes))
+        self._demands = np.array([demands.origin, first_sinks, demands.deadline, demand_rows])
+
+        self._capacity = np.append(graph.capacity, demand_sizes).astype(np.float64)
+        self._penalties = 1 / self._capacity.clip(min=demand_sizes.sum() / len(demand_sizes))
+        self._prices = np.zeros_like(self._capacity)
+        self._excess = -self._capacity
+        self._new_rows = np.empty(_MAX_NEW_ROW_COUNT, dtype=np.int64)
+        self._rows = np.empty(0, dtype=np.int64)
+        self._offsets = np.zeros(1, dtype=np.int64)
+        self._values = self._sizes = np.empty(0)
+
+    def solve_flow(self) -> PathFlow:
+        upper_bound, value = np.inf, 0.0
+        for index in range(1, _MAX_ROUND_COUNT + 1):
+            self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
+            paths = (self._offsets, self._rows, self._values, self._sizes)
+            improve_path_sizes(
+                *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND
+            )
+            self._prices = (self._prices + _PRICE_STEP * self._penalties * self._excess).clip(0)
+            if not index % _ROUNDS_PER_CHECK:
+                upper_bound = min(upper_bound, self._compute_upper_bound())
+                value = self._compute_feasible_value()
+                if value >= (1 - _MAX_RELATIVE_GAP) * upper_bound:
+                    break
+        return PathFlow(
+            self._rows[self._offsets[:-1]] - self._arc_count,
+            self._sizes,
+            self._offsets - np.arange(len(self._offsets)),
+            self._rows[self._rows < self._arc_count],
+            value,
+            upper_bound,
+        )
+
+    def _find_paths(self, group: slice, max_costs: FloatArray) -> tuple[FloatArray, IntArray]:
+        """Return the `costs` and `lengths` of `find_cheapest_paths` for the demands in `group`."""
+        prices = self._prices[: self._arc_count]
+        first, end = np.append(0, prices.cumsum())[self._held_rows]
+        arc_costs = self._arc_costs + prices + (end - first)
+        demands, max_costs = self._demands[:, group].copy(), max_costs[group].copy()
+        results = np.empty_like(max_costs), np.empty_like(demands[0])
+        find_cheapest_paths(
+            self._arcs, self._vertices, arc_costs, demands, max_costs, *results, self._new_rows
+        )
+        return results
+
+    def _replace_unused_paths(self, group: slice) -> None:
+        """Drop the unused paths, and add those for `group` that are cheaper than the used ones."""
+        is_used, lengths = self._sizes > 0, np.diff(self._offsets)
+        rows, lengths = self._rows[is_used.repeat(lengths)], lengths[is_used]
+        values, sizes = self._values[is_used], self._sizes[is_used]
+        starts = lengths.cumsum() - lengths
+        gains = np.zeros_like(self._prices)
+        np.maximum.at(gains, rows[starts], values - np.add.reduceat(self._prices[rows], starts))
+        max_costs = self._demand_values - (self._prices + gains)[self._arc_count :] - _MIN_GAIN
+        costs, new_lengths = self._find_paths(group, max_costs)
+
+        is_new = new_lengths > 0
+        new_rows, new_lengths = self._new_rows[: new_lengths.sum()], new_lengths[is_new]
+        new_gains = (self._demand_values - self._prices[self._arc_count :])[group] - costs
+        new_prices = np.add.reduceat(self._prices[new_rows], new_lengths.cumsum() - new_lengths)
+        self._rows = np.append(rows, new_rows)
+        self._offsets = np.concatenate(([0], lengths, new_lengths)).cumsum()
+        self._values = np.append(values, new_gains[is_new] + new_prices)
+        self._sizes = np.append(sizes, np.zeros_like(new_prices))
+
+    def _compute_upper_bound(self) -> float:
+        """Return the dual objective: the capacity at its prices, plus each demand's best gain."""
+        costs, _ = self._find_paths(slice(None), np.zeros_like(self._demand_values))
+        prices = np.append(self._prices[: self._arc_count], (self._demand_values - costs).clip(0))
+        return float((prices * self._capacity).sum())
+
+    def _compute_feasible_value(self) -> float:
+        """Return the value of the paths, each scaled down by the overload of its worst row."""
+        overloads = 1 + self._excess.clip(0) / self._capacity.clip(1)
+        sizes = self._sizes / np.maximum.reduceat(overloads[self._rows], self._offsets[:-1])
+        return float((self._values * sizes).sum())
+
+
+def _find_held_rows(graph: TimeExpandedGraph, signal_times: IntArray) -> IntArray:
+    """Return, per arc, the (first, end) of the sender's storage arcs before `signal_times`."""
+    vertices = graph.vertices
+    storage_arcs = np.flatnonzero(graph.window == STORAGE_ARC)
+    outbound_arcs = np.zeros_like(vertices.keys)
+    outbound_arcs[graph.tail[storage_arcs]] = storage_arcs
+    last = vertices.find_vertices(vertices.get_nodes(graph.tail), (signal_times - 1).clip(0))
+    first = outbound_arcs[graph.tail]
+    return np.array([first, first + (last - graph.tail).clip(0)])

@@ -1,0 +1,197 @@
+"""Contact quotas for `balanced`: minimum-cost flows of the forecast traffic.
+
+Destinations are solved in sequence, each on the residual capacity of the earlier ones: expedited
+traffic first, then by ascending load.
+"""
+
+from collections import defaultdict
+from itertools import chain
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
+from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
+from lighttime.protocol.routing.graph import MAX_VOLUME, compute_window_volumes
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.contention import estimate_contention
+from lighttime.solvers.expansion import (
+    BUNDLE_HEADER_SIZE,
+    STORAGE_ARC,
+    TimeExpandedGraph,
+    choose_vertices,
+    count_offered_bytes,
+    expand_plan,
+    find_release_times,
+    group_flows_by_destination,
+)
+from lighttime.solvers.schedule import build_schedule
+
+# Larger plans get no quotas, and further destinations none once the arcs add up to the limit.
+_MAX_WINDOW_COUNT: Final = 40_000
+_MAX_TOTAL_ARC_COUNT: Final = 200_000
+_MAX_VERTEX_COUNT: Final = 10_000
+_MAX_GRID_COUNT: Final = 150
+_MIN_CONTENTION: Final = 0.02
+_COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
+_TYPICAL_HOP_COUNT: Final = 3
+
+
+def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> dict[str, IntArray]:
+    """Return "forecast" and either "quotas" or "flow_schedule"; nothing without congestion."""
+    windows = search.windows
+    commodities = group_flows_by_destination(plan)
+    offered = sum(map(count_offered_bytes, commodities))
+    if not 0 < offered <= MAX_VOLUME or not 0 < windows.shape[1] <= _MAX_WINDOW_COUNT:
+        return {}
+    if estimate_contention(plan, [*chain(*commodities)], search) < _MIN_CONTENTION:
+        return {}
+    delay = settings.processing_delay
+    vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+    charges = find_largest_charges(plan, settings.max_bundle_size)
+    budgets = [StorageBudget(0, node.storage_bytes, charges).shared_limit for node in plan.nodes]
+    graph = expand_plan(plan, windows, delay, vertices, budgets)
+
+    residual = graph.capacity.copy()
+    loads: dict[int, IntArray] = {}
+    for flows in _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(residual) + 1)):
+        load = _solve_min_cost_flow(graph, residual, flows, plan.end)
+        residual -= load
+        if flows[0].priority != EXPEDITED:
+            loads[flows[0].destination.node] = load
+    if not loads:
+        return {}
+    if _needs_schedule(plan, graph, residual, loads, commodities):
+        result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
+        if result is not None:
+            schedule, residual = result
+            return {
+                "flow_schedule": schedule,
+                "forecast": _build_forecast(graph, residual, windows),
+            }
+    release_times = find_release_times(graph, residual, windows)
+    parts = []
+    for destination, load in loads.items():
+        arcs = np.flatnonzero((load > 0) & (graph.window != STORAGE_ARC))
+        arrival = _find_arrivals(graph, load, destination)[graph.head[arcs]]
+        parts.append(
+            [
+                graph.vertices.get_nodes(graph.tail[arcs]),
+                np.full_like(arcs, destination),
+                graph.end[arcs],
+                arrival + graph.end[arcs] - graph.start[arcs],
+                graph.window[arcs],
+                release_times[arcs],
+                load[arcs],
+            ]
+        )
+    quotas = np.hstack(parts)
+    return {
+        "quotas": np.ascontiguousarray(quotas[:, np.lexsort(quotas[::-1])]),
+        "forecast": _build_forecast(graph, residual, windows),
+    }
+
+
+def _needs_schedule(
+    plan: Plan,
+    graph: TimeExpandedGraph,
+    residual: IntArray,
+    loads: dict[int, IntArray],
+    commodities: list[list[Flow]],
+) -> bool:
+    """Return whether `loads` fill a store, or drop traffic where bundles can expire."""
+    if not residual[graph.window == STORAGE_ARC].all():
+        return True
+    receivers = np.where(graph.window == STORAGE_ARC, -1, graph.vertices.get_nodes(graph.head))
+    for commodity in commodities:
+        flows = [flow for flow in commodity if flow.priority != EXPEDITED]
+        destination = commodity[0].destination.node
+        if (
+            destination in loads
+            and any(flow.start + flow.lifetime < plan.end for flow in flows)
+            and loads[destination][receivers == destination].sum() < count_offered_bytes(flows)
+        ):
+            return True
+    return False
+
+
+def _order_commodities(commodities: list[list[Flow]], max_count: int) -> list[list[Flow]]:
+    """Separate the expedited flows, and return the `max_count` largest groups in solving order."""
+    groups = [
+        [flow for flow in flows if (flow.priority == EXPEDITED) == is_expedited]
+        for flows in commodities
+        for is_expedited in (False, True)
+    ]
+    largest = sorted(filter(None, groups), key=count_offered_bytes, reverse=True)[:max_count]
+    return sorted(largest, key=lambda flows: flows[0].priority == EXPEDITED)[::-1]
+
+
+def _solve_min_cost_flow(
+    graph: TimeExpandedGraph, capacity: IntArray, flows: list[Flow], plan_end: int
+) -> IntArray:
+    """Return each arc's load. A delivered byte costs its arrival time, a dropped one its expiry.
+
+    No byte therefore takes a path that outlasts its lifetime.
+    """
+    from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
+
+    solver = SimpleMinCostFlow()
+
+    def add_arcs(
+        tails: IntArray, heads: IntArray | int, sizes: IntArray | int, costs: IntArray
+    ) -> None:
+        columns = np.array(np.broadcast_arrays(tails, heads, sizes, costs))
+        solver.add_arcs_with_capacity_and_unit_cost(*columns)
+
+    index, sources, counts, created = graph.vertices.count_submissions(flows)
+    sizes, lifetimes = np.array([(flow.size, flow.lifetime) for flow in flows]).T[:, index]
+    supply = counts * (sizes + BUNDLE_HEADER_SIZE)
+    total = int(supply.sum())
+    sink = len(graph.vertices.keys)
+    times = graph.vertices.get_start_times(np.arange(sink)) // _COST_UNIT
+    costs = times[graph.head] - times[graph.tail] + (graph.window != STORAGE_ARC)
+    add_arcs(graph.tail, graph.head, capacity.clip(max=total), costs.clip(min=0))
+    arrivals = graph.vertices.list_vertices(flows[0].destination.node, plan_end)
+    add_arcs(arrivals, sink, total, np.zeros_like(arrivals))
+    expiry = np.where(created + lifetimes < plan_end, created + lifetimes, 2 * plan_end)
+    origins = sink + 1 + np.arange(len(supply))
+    add_arcs(origins, sources, supply, np.zeros_like(supply))
+    add_arcs(origins, sink, supply, expiry // _COST_UNIT - times[sources] + _TYPICAL_HOP_COUNT)
+    solver.set_nodes_supplies(np.append(origins, sink), np.append(supply, -total))
+    status = solver.solve()
+    if status != solver.OPTIMAL:
+        raise RuntimeError(f"the minimum-cost flow solver returned {status}")
+    return np.asarray(solver.flows(np.arange(len(capacity))), dtype=np.int64)
+
+
+def _find_arrivals(graph: TimeExpandedGraph, load: IntArray, destination: int) -> IntArray:
+    """Return each vertex's earliest arrival at `destination` over the arcs that have a load."""
+    predecessors = defaultdict(list)
+    for tail, head in np.column_stack((graph.tail, graph.head))[load > 0].tolist():
+        predecessors[head].append(tail)
+    arrivals = np.full(len(graph.vertices.keys), NEVER)
+    for last in graph.vertices.list_vertices(destination, NEVER):
+        arrival = graph.vertices.get_start_times(last)
+        stack = [int(last)]
+        while stack:
+            vertex = stack.pop()
+            arrivals[vertex] = min(arrivals[vertex], arrival)
+            stack += predecessors.pop(vertex, [])
+    return arrivals
+
+
+def _build_forecast(graph: TimeExpandedGraph, residual: IntArray, windows: IntArray) -> IntArray:
+    is_storage = graph.window == STORAGE_ARC
+    window, head = graph.window[~is_storage], graph.head[~is_storage]
+    spare_volume = compute_window_volumes(windows)
+    np.subtract.at(spare_volume, window, (graph.capacity - residual)[~is_storage])
+    full_time = np.full_like(spare_volume, NEVER)
+    full_arcs = np.flatnonzero(is_storage & (residual == 0))
+    if len(full_arcs):
+        arcs = full_arcs.take(graph.tail[full_arcs].searchsorted(head), mode="clip")
+        is_receiver = graph.vertices.get_nodes(graph.tail[arcs]) == graph.vertices.get_nodes(head)
+        is_next = is_receiver & (graph.tail[arcs] >= head)
+        np.minimum.at(full_time, window[is_next], graph.start[arcs[is_next]])
+    return np.array([spare_volume, full_time])

@@ -1,0 +1,209 @@
+"""A schedule for `balanced`: the contacts of each forecast submission, from a path flow."""
+
+from bisect import bisect_right
+from collections import Counter
+from functools import partial
+from typing import Final
+
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import EXPEDITED, MAX_SHORT_DELAY, NEVER, SECOND
+from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT
+from lighttime.protocol.routing.graph import (
+    DELAY,
+    END,
+    FIRST_ROW,
+    LINK,
+    START,
+    WINDOW_OFFSET,
+    compute_window_volumes,
+)
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.assignments import (
+    Assignment,
+    merge_assignments,
+    reassign_late_submissions,
+    round_route_sizes,
+    sum_route_sizes,
+)
+from lighttime.solvers.expansion import (
+    BUNDLE_HEADER_SIZE,
+    STORAGE_ARC,
+    TimeExpandedGraph,
+    find_release_times,
+)
+from lighttime.solvers.path_flow import (
+    PathFlowSolver,
+    find_signal_times,
+    split_demands,
+)
+
+_MAX_ARC_DESTINATION_COUNT: Final = 60_000
+_MAX_DEMAND_COUNT: Final = 10_000
+# A fractional flow is a poor model of fewer submissions.
+_MIN_SUBMISSION_COUNT: Final = 500
+_MIN_OPTIMALITY: Final = 0.97
+_DEADLINE_MARGIN: Final = 30 * SECOND
+_MAX_SIGNAL_MARGIN: Final = 90 * SECOND
+_MARGINS_PER_ROUND_TRIP: Final = 10
+_FULL_SHARE: Final = 0.98  # of an arc's capacity, because the loads are approximate
+
+# A delivered bulk byte has the value 1.
+_VALUE_PER_PRIORITY: Final = 0.5
+_HOP_COST: Final = 0.01
+_PLAN_DURATION_COST: Final = 0.05
+
+# Where a repair is costly, blocks are sized so that this share of them needs one.
+_REPAIRED_BLOCK_SHARE: Final = 0.02
+_MAX_BLOCKS_PER_WINDOW: Final = 2000
+
+_FIELD_COUNT: Final = 10
+
+
+def build_schedule(
+    plan: Plan, settings: Settings, search: RouteSearch, graph: TimeExpandedGraph, flows: list[Flow]
+) -> tuple[IntArray, IntArray] | None:
+    """Return the "flow_schedule" table and each arc's residual capacity, if a schedule applies."""
+    destination_count = len({flow.destination.node for flow in flows})
+    if destination_count * len(graph.tail) > _MAX_ARC_DESTINATION_COUNT:
+        return None
+    if not _can_model(plan, settings, flows):
+        return None
+    demands = split_demands(graph.vertices, [_shorten_lifetime(flow) for flow in flows])
+    if len(demands.flow) > _MAX_DEMAND_COUNT or demands.count.sum() < _MIN_SUBMISSION_COUNT:
+        return None
+    sizes, priorities = np.array([(flow.size, flow.priority) for flow in flows]).T[:, demands.flow]
+    sizes += BUNDLE_HEADER_SIZE
+    signal_times = find_signal_times(
+        graph, search, int(sizes @ demands.count), partial(_find_signal_arrival, plan, search)
+    )
+    margins = ((signal_times - graph.start) // _MARGINS_PER_ROUND_TRIP).clip(max=_MAX_SIGNAL_MARGIN)
+    margins += (graph.end - graph.start) // 2
+    start, end = graph.vertices.get_start_times(np.array([graph.tail, graph.head]))
+    latency_costs = _PLAN_DURATION_COST * (end - start).clip(0) / plan.end
+    path_flow = PathFlowSolver(
+        graph,
+        np.where(signal_times, signal_times + margins, 0),
+        latency_costs + _HOP_COST * (graph.window != STORAGE_ARC),
+        demands,
+        sizes * demands.count,
+        1 + _VALUE_PER_PRIORITY * priorities,
+    ).solve_flow()
+    if path_flow.value < _MIN_OPTIMALITY * path_flow.upper_bound:
+        return None
+    weights = path_flow.sizes.repeat(np.diff(path_flow.offsets))
+    load = np.bincount(path_flow.arcs, weights, len(graph.tail)).astype(np.int64)
+    residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
+    release_times = _pace_arcs(plan, graph, residual, search.windows)
+    route_sizes = sum_route_sizes(graph, path_flow, release_times, search.windows)
+    assignments = round_route_sizes(route_sizes, demands, sizes)
+    assignments = reassign_late_submissions(assignments, flows, search)
+    table = _build_table(plan, settings, search.windows, flows, merge_assignments(assignments))
+    return table, residual
+
+
+def _can_model(plan: Plan, settings: Settings, flows: list[Flow]) -> bool:
+    """Return whether there are no link policies, no fragments and no sources that can be full."""
+    live_bytes: Counter[int] = Counter()
+    for flow in flows:
+        if flow.size > settings.max_bundle_size or flow.end + flow.lifetime >= NEVER:
+            return False
+        live_count = flow.count_submissions(flow.start + flow.lifetime)
+        live_bytes[flow.source.node] += live_count * flow.size
+    return not plan.policies and all(
+        size <= plan.nodes[node].storage_bytes for node, size in live_bytes.items()
+    )
+
+
+def _shorten_lifetime(flow: Flow) -> Flow:
+    return structs.replace(flow, lifetime=max(flow.lifetime // 2, flow.lifetime - _DEADLINE_MARGIN))
+
+
+def _find_signal_arrival(
+    plan: Plan, search: RouteSearch, node: int, destination: int, time: int
+) -> int:
+    """Follow a custody signal, for which each node prefers a direct contact to an earlier route."""
+    windows, offsets = search.windows, search.links[WINDOW_OFFSET]
+    while node != destination:
+        _, route = search.find_route(node, destination, time)
+        if not route:
+            return NEVER
+        window = route[0]
+        for link in plan.find_links(node, destination):
+            direct = bisect_right(windows[END].data, time, offsets[link], offsets[link + 1])
+            if direct < offsets[link + 1] and windows[START, direct] <= time + MAX_DIRECT_WAIT:
+                window = direct
+        departure = max(time, windows.item(START, window))
+        time = departure + windows.item(DELAY, window) + search.processing_delay
+        node = search.get_receiver(window)
+    return time
+
+
+def _pace_arcs(
+    plan: Plan, graph: TimeExpandedGraph, residual: IntArray, windows: IntArray
+) -> IntArray:
+    """Return each transmission arc's release time.
+
+    That is the start of its window, unless the window's load exceeds the receiver's storage.
+    """
+    is_transmission = graph.window != STORAGE_ARC
+    indexes = graph.window[is_transmission]
+    loads = np.bincount(indexes, (graph.capacity - residual)[is_transmission])[indexes]
+    budgets = np.array([node.storage_bytes for node in plan.nodes])
+    is_paced = loads > budgets[plan.link_destination[windows[LINK, indexes]]]
+    release_times = is_paced * find_release_times(graph, residual, windows)
+    return np.asarray(np.maximum(release_times, windows[START, indexes]))
+
+
+def _choose_block_limits(
+    plan: Plan, settings: Settings, windows: IntArray
+) -> tuple[IntArray, IntArray]:
+    """Return each window's maximum block size, or 0, and the expiry below which it applies.
+
+    One lost segment delays its whole block by a round trip, or until the link's next window. That
+    is costly if the bundles expire before then, or if the sender's storage is small.
+    """
+    senders, receivers = plan.link_source[windows[LINK]], plan.link_destination[windows[LINK]]
+    loss, volumes = plan.contacts.loss[windows[FIRST_ROW]], compute_window_volumes(windows)
+    block_sizes, expiries = np.zeros_like(volumes), np.full_like(volumes, NEVER)
+    has_next = np.diff(windows[LINK], append=-1) == 0
+    for window in np.flatnonzero((loss > 0) & (windows[DELAY] > MAX_SHORT_DELAY)):
+        hop = settings.hops.get(plan.format_hop(senders[window], receivers[window]))
+        if settings.ltp.block_size or (hop and hop.block_size):
+            continue
+        size = _REPAIRED_BLOCK_SHARE / loss[window] * settings.ltp.segment_size
+        block_sizes[window] = size.clip(volumes[window] // _MAX_BLOCKS_PER_WINDOW, volumes[window])
+        if has_next[window] and plan.nodes[senders[window]].storage_bytes > 4 * volumes[window]:
+            expiries[window] = windows[START, window + 1] + 2 * windows[DELAY, window + 1]
+    return block_sizes, expiries
+
+
+def _build_table(
+    plan: Plan,
+    settings: Settings,
+    windows: IntArray,
+    flows: list[Flow],
+    assignments: list[Assignment],
+) -> IntArray:
+    """Return one column per hop of `assignments`, with the fields that `ScheduleRouter` lists."""
+    block_sizes, expiries = _choose_block_limits(plan, settings, windows)
+    senders = plan.link_source[windows[LINK]]
+    streams = {flow.name: stream for stream, flow in enumerate(plan.flows)}
+    columns = []
+    for index, first, end, route in assignments:
+        flow = flows[index]
+        if flow.priority == EXPEDITED:
+            continue
+        first_expiry = flow.start + flow.lifetime + first * flow.interval
+        last_expiry = first_expiry + (end - first - 1) * flow.interval
+        due_time = NEVER  # the last departure from the next node that keeps the route
+        for depth, (window, release_time) in reversed(list(enumerate(route))):
+            arrival = windows[END, route[-1][0]] + windows[DELAY, route[-1][0]]
+            block_size = block_sizes[window] if first_expiry < expiries[window] else 0
+            entry = (last_expiry, end - first, window, release_time, arrival, due_time, block_size)
+            columns.append((senders[window], streams[flow.name], depth, *entry))
+            due_time = min(due_time - windows.item(DELAY, window), windows.item(END, window))
+    return np.array(sorted(columns), dtype=np.int64).reshape(-1, _FIELD_COUNT).T.copy()

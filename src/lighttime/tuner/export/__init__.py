@@ -1,0 +1,1 @@
+"""Settings as configuration files of flight software."""

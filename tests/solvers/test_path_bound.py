@@ -1,0 +1,115 @@
+"""The path bound against an exhaustive search over the transmissions of each byte."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from lighttime.plan.settings import Settings
+from lighttime.solvers import path_bound
+from lighttime.solvers.capacity import compute_capacity_bound
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+PLAN_END = 20
+BYTE_PER_SECOND = 8
+
+
+def compute_bounds(plan):
+    """Return the (path, flow) bounds."""
+    bound = compute_capacity_bound(plan, Settings())
+    return path_bound.tighten_bound(plan, Settings(), bound), bound.deliverable_bytes
+
+
+def enumerate_paths(contacts, nodes, time, destination):
+    """Yield each loop-free list of (contact, departure) from `nodes[-1]`, in one-second slots."""
+    if nodes[-1] == destination:
+        yield []
+        return
+    for contact in contacts:
+        sender, receiver, start, end, _, delay = contact
+        if sender == nodes[-1] and receiver not in nodes:
+            for slot in range(max(time, start), end):
+                for rest in enumerate_paths(
+                    contacts, nodes + receiver, slot + delay + 1, destination
+                ):
+                    yield [(contact, slot), *rest]
+
+
+def list_resource_sets(contacts, source, created, expiry):
+    """Return the contact slots and (node, time) storage units of each timely path to "d"."""
+    resource_sets = []
+    for path in enumerate_paths(contacts, source, created, "d"):
+        resources, arrival = list(path), created
+        for (sender, receiver, *_, delay), slot in path:
+            stored, arrival = arrival, slot + delay + 1
+            replies = enumerate_paths(contacts, receiver, arrival, sender)
+            release = min([expiry, *(time + contact[5] for *_, (contact, time) in replies)])
+            resources += [(sender, time) for time in range(stored + 1, min(release, PLAN_END))]
+        if arrival <= expiry:
+            resource_sets.append(Counter(resources))
+    return resource_sets
+
+
+def count_most_delivered(choices, storage, used):
+    if not choices:
+        return 0
+    best = count_most_delivered(choices[1:], storage, used)
+    for resources in choices[0]:
+        if all(used[key] < storage.get(key[0], 1) for key in resources):
+            count = 1 + count_most_delivered(choices[1:], storage, used + resources)
+            if count > best:
+                return count
+    return best
+
+
+def test_bound_is_at_least_the_best_schedule_and_usually_equals_it(monkeypatch):
+    monkeypatch.setattr(path_bound, "_MAX_GRID_COUNT", PLAN_END)
+    monkeypatch.setattr(path_bound, "_MAX_LOAD_FACTOR", 256)
+    random = Random(0)
+    exact_count = tighter_count = 0
+    for _ in range(40):
+        contacts = []
+        for ends in ["ab", "bd", *random.sample(["ac", "ba", "bc", "cd", "db", "dc"], 4)]:
+            start = random.randrange(7)
+            end = start + random.randint(2, 4)
+            contacts.append((*ends, start, end, BYTE_PER_SECOND, random.randrange(2)))
+        lifetimes = random.choice(((3, 5, 30), (30,)))
+        submissions = [(random.randrange(5), random.choice(lifetimes)) for _ in range(5)]
+        storage = {"a": 5, "b": random.randint(1, 2), "c": 1}
+        choices = [
+            list_resource_sets(contacts, "a", time, time + lifetime)
+            for time, lifetime in submissions
+        ]
+        expected = count_most_delivered(choices, storage, Counter())
+        flows = [
+            make_flow("a", "d", size=1, start=time, lifetime=lifetime)
+            for time, lifetime in submissions
+        ]
+        plan = make_scenario(contacts, flows, nodes="abcd", storage=storage, end=PLAN_END).plan
+        tight, loose = compute_bounds(plan)
+        assert expected <= tight <= loose
+        exact_count += tight == expected
+        tighter_count += tight < loose
+    assert exact_count >= 36
+    assert tighter_count >= 20
+
+
+def test_each_bundle_must_arrive_before_its_own_expiry():
+    flows = [make_flow("a", "b", count=100, size=1000, lifetime=31.5)]
+    plan = make_scenario([("a", "b", 100, 101, 800_000, 0)], flows).plan
+    assert compute_bounds(plan) == (30_000, 100_000)
+
+
+def test_relay_forwards_one_store_per_round_trip():
+    contacts = [*both_ways("a", "b", 0, 1000, 8000), *both_ways("b", "c", 0, 1000, 8000, 200)]
+    flows = [make_flow("a", "c", count=1000)]
+    tight, loose = compute_bounds(make_scenario(contacts, flows, storage={"b": 50_000}).plan)
+    assert 150_000 <= tight <= 151_000
+    assert loose > 900_000
+
+
+@pytest.mark.parametrize(("retry", "expected"), [(False, 10_000), (True, 50_000)])
+def test_retried_submissions_need_no_storage_at_the_source(retry, expected):
+    flows = [make_flow("a", "b", count=50, retry=retry)]
+    plan = make_scenario([("a", "b", 100, 160, 8000)], flows, storage={"a": 10_000}).plan
+    assert compute_bounds(plan) == (expected, expected)

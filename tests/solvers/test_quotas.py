@@ -1,0 +1,49 @@
+"""Quotas steer a source that has a choice away from a relay that another source depends on."""
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import run_in_process
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def make_shared_relay(algorithm, count=100, downlink_end=3090, **options):
+    contacts = [
+        *both_ways("flexible", "shared", 100, 700),
+        *both_ways("captive", "shared", 1000, 1600),
+        *both_ways("flexible", "late", 2000, 2600),
+        *both_ways("shared", "earth", 3000, downlink_end),
+        *both_ways("late", "earth", 9000, 9600),
+    ]
+    flows = [
+        make_flow(node, "earth", count=count, size=100_000) for node in ("flexible", "captive")
+    ]
+    settings = [f"routing.algorithm={algorithm}"]
+    return make_run_config(contacts, flows, settings=settings, payload_mode="virtual", **options)
+
+
+def count_delivered(run_config):
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert summary.has_passed
+    return summary.bundles.delivered
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"downlink_end": 3600, "storage": {"shared": 11_500_000}}],
+    ids=["downlink", "storage"],
+)
+def test_balanced_leaves_the_shared_bottleneck_to_the_captive_source(options):
+    assert count_delivered(make_shared_relay("sabr", **options)) <= 115
+    # Quotas round up to whole bundles, which can overfill the bottleneck by one per source.
+    assert count_delivered(make_shared_relay("balanced", **options)) >= 198
+
+
+def test_quota_of_a_lost_contact_moves_to_spare_capacity():
+    faults = [make_fault("flexible", "shared", announced=True)]
+    assert count_delivered(make_shared_relay("balanced", faults=faults)) == 200
+
+
+def test_only_a_congested_plan_gets_quotas():
+    assert "quotas" in make_shared_relay("balanced").routing_tables
+    assert "quotas" not in make_shared_relay("balanced", count=10).routing_tables
