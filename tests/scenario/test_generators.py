@@ -15,9 +15,21 @@ def stress():
     return generate_stress()
 
 
+def select_fields(struct, last_field):
+    """Return the fields up to `last_field`, and the later ones that differ from their default."""
+    last_index = struct.__struct_fields__.index(last_field)
+    return {
+        field.name: getattr(struct, field.name)
+        for index, field in enumerate(msgspec.structs.fields(struct))
+        if index <= last_index or getattr(struct, field.name) != field.default
+    }
+
+
 def compute_checksum(scenario):
     plan = scenario.plan
-    digest = hashlib.sha256(msgspec.json.encode([plan.nodes, plan.flows, plan.end]))
+    nodes = [select_fields(node, last_field="storage_bytes") for node in plan.nodes]
+    flows = [select_fields(flow, last_field="retry") for flow in plan.flows]
+    digest = hashlib.sha256(msgspec.json.encode([nodes, flows, plan.end]))
     arrays = [plan.link_source, plan.link_destination]
     for table in (plan.contacts, scenario.actual):
         arrays += [getattr(table, name) for name in ("offsets", *CONTACT_COLUMNS)]

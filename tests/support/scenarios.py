@@ -1,6 +1,6 @@
 """Builders for small scenarios. Times are in seconds and nodes are named by strings.
 
-replay = make_run_config(
+run_config = make_run_config(
     contacts=[*both_ways("rover", "relay", 0, 600), ("relay", "earth", 900, 1500, 2e6, 240)],
     flows=[make_flow("rover", "earth", count=10, size=64_000)],
     faults=[make_fault("rover", "relay", 100, 200)],
@@ -13,10 +13,13 @@ A contact is (source, destination, start, end[, rate[, delay[, loss[, link_type]
 indexes follow `nodes`, then first appearance; the node with index `i` is ipn:(i + 1).
 """
 
+import numpy as np
+
 from lighttime.plan.constants import NEVER, NORMAL, SECOND, UNLIMITED
-from lighttime.plan.model import Endpoint, Flow, Node
+from lighttime.plan.model import Endpoint, Flow, Node, SubmissionList
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
+from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.contact_list import (
     DEFAULT_LINK_TYPE,
     Contact,
@@ -75,7 +78,11 @@ def _build_flow(
     green_size=0,
     retry=False,
     name=None,
+    deadline=None,
+    submissions=None,
 ):
+    """`submissions`, a list of (time, size) or of (time, size, lifetime), makes a listed flow."""
+    deadline = to_nanoseconds(deadline or lifetime)
     start, interval = to_nanoseconds(start), to_nanoseconds(interval)
     endpoints = [
         Endpoint(node_indexes[node], index + 1)
@@ -84,7 +91,13 @@ def _build_flow(
     lifetime = plan_end + SECOND if lifetime is None else to_nanoseconds(lifetime)
     timing = (start, start + count * interval, interval)
     name = name or f"flow{index}"
-    return Flow(name, *endpoints, *timing, size, lifetime, priority, green_size, retry)
+    flow = Flow(name, *endpoints, *timing, size, lifetime, priority, green_size, retry, deadline)
+    if submissions is None:
+        return flow
+    times, sizes, *lifetimes = zip(*submissions, strict=True)
+    times, *lifetimes = (np.array([*map(to_nanoseconds, column)]) for column in (times, *lifetimes))
+    deadlines = lifetimes if deadline == NEVER else []
+    return attach_submissions(flow, SubmissionList(times, np.array(sizes), *lifetimes, *deadlines))
 
 
 def _assert_disjoint(table):
@@ -101,6 +114,7 @@ def make_scenario(
     faults=(),
     crashes=(),
     storage=None,
+    non_transit=(),
     end=None,
     error_model=None,
     settings=(),
@@ -121,7 +135,10 @@ def make_scenario(
         plan_end = to_nanoseconds(end)
     budgets = storage or {}
     plan = build_plan(
-        [Node(name, index + 1, budgets.get(name, UNLIMITED)) for name, index in indexes.items()],
+        [
+            Node(name, index + 1, budgets.get(name, UNLIMITED), name not in non_transit)
+            for name, index in indexes.items()
+        ],
         build_contact_list(rows),
         [_build_flow(index, indexes, plan_end, **flow) for index, flow in enumerate(flows)],
         plan_end,

@@ -12,6 +12,7 @@ RunArgument = Annotated[Path, typer.Argument(metavar="RUN", help="The run's dire
 DurationOption = Annotated[
     str | None, typer.Option(help="Create traffic for this long, such as 1d (default: all).")
 ]
+LoadOption = Annotated[float, typer.Option(help="Multiply the traffic by this factor.")]
 SettingsOption = Annotated[Path | None, typer.Option("--settings", help="A settings.toml.")]
 AssignmentsOption = Annotated[
     list[str] | None,

@@ -9,9 +9,10 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
-from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NORMAL, UNLIMITED
+from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER, NORMAL, UNLIMITED
 
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
@@ -23,6 +24,8 @@ class Node(msgspec.Struct, frozen=True):
     name: str
     number: int
     storage_bytes: int = UNLIMITED
+    transit: bool = True  # whether it forwards other nodes' bundles
+    antennas: int | None = None  # the most neighbors that it serves at once on intermittent links
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -32,8 +35,33 @@ class Endpoint(msgspec.Struct, frozen=True):
     service: int
 
 
+class SubmissionList(msgspec.Struct, frozen=True, eq=False):
+    """The submissions of one flow as columns, in time order. Row `k` has sequence number `k`."""
+
+    times: IntArray
+    sizes: IntArray
+    lifetimes: IntArray | None = None  # None if `Flow.lifetime` applies to every row
+    deadlines: IntArray | None = None  # None if `Flow.deadline` applies to every row
+    name_bounds: IntArray | None = None  # one (start, end) in `name_text` per row
+    name_text: NDArray[np.uint8] | None = None  # UTF-8
+
+    def select_rows(self, rows: IntArray | slice) -> "SubmissionList":
+        lifetimes, deadlines, name_bounds = (
+            None if column is None else column[rows]
+            for column in (self.lifetimes, self.deadlines, self.name_bounds)
+        )
+        return SubmissionList(
+            self.times[rows], self.sizes[rows], lifetimes, deadlines, name_bounds, self.name_text
+        )
+
+
 class Flow(msgspec.Struct, frozen=True):
-    """Periodic traffic: submission `k` occurs at `start + k * interval`, if below `end`."""
+    """The submissions from one endpoint to another, at one priority, before `end`.
+
+    In a periodic flow, submission `k` occurs at `start + k * interval`. In a listed flow it is row
+    `k` of `submissions`; `interval` and `size` are then means, and `lifetime` and `deadline` are
+    maxima. The methods serve both kinds.
+    """
 
     name: str
     source: Endpoint
@@ -47,10 +75,104 @@ class Flow(msgspec.Struct, frozen=True):
     priority: int = NORMAL
     green_size: int = 0  # length of the best-effort payload suffix
     retry: bool = False  # a refused submission is retried until its lifetime ends
+    deadline: int = NEVER  # the latency that the mission requires
+    submissions: SubmissionList | None = None
+    shared_class: str | None = None  # the name of its class, if that has several flows
+
+    @property
+    def class_name(self) -> str:
+        """The name under which settings and results group this flow."""
+        return self.shared_class or self.name
+
+    @property
+    def max_size(self) -> int:
+        return int(self.submissions.sizes.max(initial=1)) if self.submissions else self.size
+
+    @property
+    def min_lifetime(self) -> int:
+        if self.submissions and self.submissions.lifetimes is not None:
+            return int(self.submissions.lifetimes.min(initial=self.lifetime))
+        return self.lifetime
 
     def count_submissions(self, before: int) -> int:
         """Return the number of submissions at instants earlier than `before`."""
+        if self.submissions:
+            return int(self.submissions.times.searchsorted(min(self.end, before)))
         return max(0, -((self.start - min(self.end, before)) // self.interval))
+
+    def count_before(self, times: IntArray) -> IntArray:
+        """Return `count_submissions` for each of `times`."""
+        limits: IntArray = np.minimum(times, self.end)
+        if self.submissions:
+            return self.submissions.times.searchsorted(limits)
+        return (-((self.start - limits) // self.interval)).clip(0)
+
+    def count_bytes(self, before: int) -> int:
+        """Return the payload bytes submitted at instants earlier than `before`."""
+        count = self.count_submissions(before)
+        return int(self.submissions.sizes[:count].sum()) if self.submissions else count * self.size
+
+    def sum_sizes(self, counts: IntArray) -> IntArray:
+        """Return the payload bytes of the first `n` submissions, for each `n` in `counts`."""
+        if self.submissions:
+            return np.append(0, self.submissions.sizes.cumsum()).take(counts)
+        return counts * self.size
+
+    def get_time(self, sequence_number: int) -> int:
+        if self.submissions:
+            return self.submissions.times.item(sequence_number)
+        return self.start + sequence_number * self.interval
+
+    def get_size(self, sequence_number: int) -> int:
+        return self.submissions.sizes.item(sequence_number) if self.submissions else self.size
+
+    def get_lifetime(self, sequence_number: int) -> int:
+        if self.submissions and self.submissions.lifetimes is not None:
+            return self.submissions.lifetimes.item(sequence_number)
+        return self.lifetime
+
+    def get_submission_name(self, sequence_number: int) -> str:
+        """Return the submission's `name` in its list, or "" if it has none."""
+        rows = self.submissions
+        if rows is None or rows.name_bounds is None or rows.name_text is None:
+            return ""
+        start, end = rows.name_bounds[sequence_number]
+        return rows.name_text[start:end].tobytes().decode()
+
+    def get_times(self, sequence_numbers: IntArray) -> IntArray:
+        if self.submissions:
+            return self.submissions.times[sequence_numbers]
+        return self.start + sequence_numbers * self.interval
+
+    def get_sizes(self, sequence_numbers: IntArray) -> IntArray:
+        column = self.submissions.sizes if self.submissions else None
+        return _select_values(column, self.size, sequence_numbers)
+
+    def get_lifetimes(self, sequence_numbers: IntArray) -> IntArray:
+        column = self.submissions.lifetimes if self.submissions else None
+        return _select_values(column, self.lifetime, sequence_numbers)
+
+    def get_deadlines(self, sequence_numbers: IntArray) -> IntArray:
+        column = self.submissions.deadlines if self.submissions else None
+        return _select_values(column, self.deadline, sequence_numbers)
+
+    def replace_lifetime(self, lifetime: int) -> "Flow":
+        """Return this flow with `lifetime` for every submission."""
+        rows = self.submissions and structs.replace(self.submissions, lifetimes=None)
+        return structs.replace(self, lifetime=lifetime, submissions=rows)
+
+    def select_period(self, start: int, end: int) -> "Flow":
+        """Return the flow of the submissions in `start:end`, renumbered from 0."""
+        first, end = self.count_submissions(start), min(self.end, end)
+        if self.submissions is None:
+            return structs.replace(self, start=self.get_time(first), end=end)
+        rows = self.submissions.select_rows(slice(first, self.count_submissions(end)))
+        first_time = rows.times.item(0) if len(rows.times) else end
+        return structs.replace(self, start=first_time, end=end, submissions=rows)
+
+
+def _select_values(column: IntArray | None, default: int, rows: IntArray) -> IntArray:
+    return np.full(np.shape(rows), default) if column is None else column[rows]
 
 
 class Policy(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ import msgspec
 from lighttime.plan.document import Document, KeyPath, describe_unknown_name, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
+from lighttime.plan.overrides import WILDCARD
 from lighttime.plan.settings import Settings
 from lighttime.plan.toml_file import format_toml, read_toml
 
@@ -21,24 +22,26 @@ def list_hop_names(plan: Plan) -> list[str]:
     return [plan.format_hop(source, peer) for source, peer in pairs]
 
 
+def _list_names(plan: Plan, table: str) -> list[str]:
+    if table == "flows":
+        return [name for flow in plan.flows for name in (flow.class_name, flow.name)]
+    return list_hop_names(plan) if table == "hops" else [node.name for node in plan.nodes]
+
+
 def _remove_unknown_names(
     document: Document, values: dict[str, Any], plan: Plan, key_path: KeyPath
 ) -> None:
-    for table in _NAMED_TABLES:
-        if not values.get(table):
-            continue
-        known_names = dict.fromkeys(
-            list_hop_names(plan)
-            if table == "hops"
-            else (item.name for item in getattr(plan, table))
-        )
-        for name in values[table]:
-            if name not in known_names:
+    """Report and remove the names that `plan` lacks. A pattern need not match any name."""
+    for table in filter(values.get, _NAMED_TABLES):
+        known_names = dict.fromkeys(_list_names(plan, table))
+        valid_entries = {}
+        for name, entry in values[table].items():
+            if name in known_names or WILDCARD in name:
+                valid_entries[name] = entry
+            else:
                 message = describe_unknown_name(table.removesuffix("s"), name, known_names)
                 document.report_problem((*key_path, table, name), message)
-        values[table] = {
-            name: entry for name, entry in values[table].items() if name in known_names
-        }
+        values[table] = valid_entries
 
 
 def validate_settings(settings: Settings, plan: Plan) -> None:

@@ -6,7 +6,7 @@ from lighttime.plan.units import describe_duration, describe_size, format_count
 
 def describe_plan(plan: Plan) -> str:
     submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    byte_count = sum(flow.count_submissions(plan.end) * flow.size for flow in plan.flows)
+    byte_count = sum(flow.count_bytes(plan.end) for flow in plan.flows)
     return (
         f"{format_count(len(plan.nodes), 'node')}, "
         f"{format_count(len(plan.contacts.start), 'contact')} over {describe_duration(plan.end)}, "

@@ -66,7 +66,8 @@ def build_nodes(entries: list[Entry[NodeTable]]) -> list[Node]:
             entry.report_problem(
                 "id", f"nodes {names_by_number[number]!r} and {name!r} share number {number}"
             )
-        nodes.setdefault(name, Node(name, number, entry.table.storage))
+        table = entry.table
+        nodes.setdefault(name, Node(name, number, table.storage, table.transit, table.antennas))
     return list(nodes.values())
 
 

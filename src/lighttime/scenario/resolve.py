@@ -7,8 +7,10 @@ from msgspec import structs
 
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
-from lighttime.plan.settings import FlowSettings, NodeSettings, Settings
+from lighttime.plan.overrides import get_flow_settings, get_node_settings
+from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
+from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.damage import apply_fault, sample_actual_contacts
 from lighttime.scenario.intervals import clip_to_windows, overlay_contacts, select_rows
 from lighttime.scenario.model import MAX_SEED, Scenario
@@ -16,19 +18,25 @@ from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
 from lighttime.solvers.tables import build_routing_tables
 
 
-def resolve_plan(plan: Plan, settings: Settings, duration: int | None = None) -> Plan:
-    """Return `plan` with the budgets and lifetimes of `settings`, and traffic until `duration`."""
+def resolve_plan(
+    plan: Plan, settings: Settings, duration: int | None = None, load: float = 1.0
+) -> Plan:
+    """Return `plan` with the budgets and lifetimes of `settings`.
+
+    Its traffic is multiplied by `load`, and ends at `duration`.
+    """
     validate_settings(settings, plan)
     traffic_end = plan.end if duration is None else min(duration, plan.end)
     nodes = []
     for node in plan.nodes:
-        storage = settings.nodes.get(node.name, NodeSettings()).storage
+        storage = get_node_settings(settings, node.name).storage
         nodes.append(structs.replace(node, storage_bytes=storage or node.storage_bytes))
     flows = []
     for flow in plan.flows:
-        lifetime = settings.flows.get(flow.name, FlowSettings()).lifetime or flow.lifetime
-        flows.append(structs.replace(flow, end=min(flow.end, traffic_end), lifetime=lifetime))
-    return replace(plan, nodes=nodes, flows=flows)
+        if lifetime := get_flow_settings(settings, flow).lifetime:
+            flow = flow.replace_lifetime(lifetime)
+        flows.append(flow.select_period(0, traffic_end))
+    return scale_traffic(replace(plan, nodes=nodes, flows=flows), load)
 
 
 def _resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
@@ -72,6 +80,7 @@ def build_run_config(
     duration: int | None = None,
     payload_mode: PayloadMode = "real",
     speed: float | None = None,
+    load: float = 1.0,
 ) -> RunConfig:
     """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds."""
     settings = settings or scenario.settings
@@ -81,7 +90,7 @@ def build_run_config(
     seed = int(seed)
     if not 0 <= seed <= MAX_SEED:
         raise InputError(f"seed {seed} is outside the range 0 to {MAX_SEED}")
-    plan = resolve_plan(scenario.plan, settings, duration)
+    plan = resolve_plan(scenario.plan, settings, duration, load)
     radio, actual = _resolve_contacts(scenario, seed)
     return RunConfig(
         name=scenario.name,
@@ -93,5 +102,6 @@ def build_run_config(
         seed=seed,
         payload_mode=payload_mode,
         speed=speed,
+        load=float(load),
         routing_tables=build_routing_tables(plan, settings),
     )

@@ -1,5 +1,6 @@
 """A `RunConfig` on disk: `replay.json` and one memory-mapped `.npy` file per array."""
 
+from functools import cache
 from pathlib import Path
 from typing import Any, Final
 
@@ -14,8 +15,10 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.run_config import Capture, Crash, PayloadMode, RunConfig, TcpclListener
 
-FORMAT_VERSION: Final = 1
+# Every field that version 1 lacks has a default, so one decoder reads both versions.
+FORMAT_VERSION: Final = 2
 _MANIFEST_NAME: Final = "replay.json"
+_PACKED_NAME: Final = "submissions"
 _TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
 _LINK_COLUMNS: Final = ("link_source", "link_destination", "link_type")
 
@@ -38,6 +41,7 @@ class _RunConfigFields(msgspec.Struct):
     speed: float | None
     capture: Capture | None
     tcpcl_listeners: list[TcpclListener] = []
+    load: float = 1.0
 
 
 class _Header(msgspec.Struct):
@@ -48,6 +52,22 @@ class _Manifest(_Header):
     plan: _PlanFields
     run_config: _RunConfigFields = msgspec.field(name="replay")
     routing_tables: list[str]
+
+
+class _ArrayPacker:
+    """Joins the arrays of all submission lists, so that they take one file and one mapping."""
+
+    def __init__(self) -> None:
+        self.parts: list[NDArray[np.uint8]] = []
+        self._size = 0
+
+    def add_array(self, array: NDArray[Any]) -> dict[str, object]:
+        """Append `array`, 8-byte aligned, and return the `np.ndarray` arguments that locate it."""
+        location = {"shape": array.shape, "dtype": array.dtype.str, "offset": self._size}
+        padding = np.zeros(-array.nbytes % 8, dtype=np.uint8)
+        self.parts += [array.ravel().view(np.uint8), padding]
+        self._size += array.nbytes + len(padding)
+        return location
 
 
 def _expand_defaults(value: object) -> object:
@@ -64,7 +84,7 @@ def _select_fields(source: object, struct_type: type[msgspec.Struct]) -> object:
 
 
 def save_run_config(run_config: RunConfig, directory: Path) -> None:
-    """Write `replay` as regular files directly in `directory`. The manifest is written last."""
+    """Write `run_config` as regular files directly in `directory`. The manifest is written last."""
     directory.mkdir(parents=True, exist_ok=True)
     tables = {
         "planned": run_config.plan.contacts,
@@ -76,21 +96,25 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
     for index, array in enumerate(run_config.routing_tables.values()):
         arrays[f"routing_{index}"] = array
-    for name, array in arrays.items():
-        np.save(directory / f"{name}.npy", array, allow_pickle=False)
     manifest = {
         "format_version": FORMAT_VERSION,
         "plan": _select_fields(run_config.plan, _PlanFields),
         "replay": _select_fields(run_config, _RunConfigFields),
         "routing_tables": list(run_config.routing_tables),
     }
+    packer = _ArrayPacker()
+    encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
+    if packer.parts:
+        arrays[_PACKED_NAME] = np.concatenate(packer.parts)
+    for name, array in arrays.items():
+        np.save(directory / f"{name}.npy", array, allow_pickle=False)
     # Clients read the manifest as soon as it exists.
     with replace_file(directory / _MANIFEST_NAME, sync=False) as temporary_path:
-        temporary_path.write_bytes(msgspec.json.encode(manifest))
+        temporary_path.write_bytes(encoded)
 
 
 def load_run_config(directory: Path) -> RunConfig:
-    """Load a saved replay. Its arrays are read-only mappings, shared between processes."""
+    """Load a saved `RunConfig`. Its arrays are read-only mappings, shared between processes."""
     try:
         return _map_run_config(directory)
     except (OSError, ValueError, EOFError, msgspec.DecodeError) as error:
@@ -98,17 +122,21 @@ def load_run_config(directory: Path) -> RunConfig:
 
 
 def _map_run_config(directory: Path) -> RunConfig:
+    @cache
     def map_array(name: str) -> NDArray[Any]:
         return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
 
     def map_table(prefix: str) -> ContactTable:
         return ContactTable(**{name: map_array(f"{prefix}_{name}") for name in _TABLE_COLUMNS})
 
+    def map_packed_array(_: type, location: dict[str, Any]) -> NDArray[Any]:
+        return np.ndarray(buffer=map_array(_PACKED_NAME).data, **location)
+
     encoded = (directory / _MANIFEST_NAME).read_bytes()
     version = msgspec.json.decode(encoded, type=_Header).format_version
-    if version != FORMAT_VERSION:
-        raise ValueError(f"format_version is {version}, expected {FORMAT_VERSION}")
-    manifest = msgspec.json.decode(encoded, type=_Manifest)
+    if not 1 <= version <= FORMAT_VERSION:
+        raise ValueError(f"format_version is {version}, expected 1 to {FORMAT_VERSION}")
+    manifest = msgspec.json.decode(encoded, type=_Manifest, dec_hook=map_packed_array)
     link_columns: dict[str, Any] = {name: map_array(name) for name in _LINK_COLUMNS}
     plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns
     return RunConfig(

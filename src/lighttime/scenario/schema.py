@@ -40,6 +40,8 @@ class NodeTable(msgspec.Struct):
     id: NodeReference | None = None
     storage: Size = UNLIMITED
     description: str | None = None
+    transit: bool = True
+    antennas: PositiveCount | None = None
 
 
 class FlowTable(msgspec.Struct, kw_only=True):
@@ -53,6 +55,7 @@ class FlowTable(msgspec.Struct, kw_only=True):
     start: PlanTime = 0
     end: Duration | None = None
     lifetime: PositiveDuration | None = None
+    deadline: PositiveDuration | None = None
     priority: Literal["bulk", "normal", "expedited"] = "normal"
     report_to: NodeReference | None = None
     green_size: Annotated[int, Meta(ge=0, extra={"unit": "size"})] = 0

@@ -3,17 +3,16 @@
 import itertools
 import re
 import unicodedata
-from typing import Any, Final
+from typing import Any
 
-from lighttime.plan.constants import ALL_LINK_TYPES, PRIORITY_NAMES, SECOND
+from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
+from lighttime.plan.submissions import MAX_FLOW_SUBMISSIONS
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.schema import Entry, FlowTable, PolicyTable
-
-MAX_FLOW_SUBMISSIONS: Final = 10**9
 
 
 def _find_endpoints(entry: Entry[Any], resolver: NodeResolver, *keys: str) -> list[Endpoint] | None:
@@ -79,6 +78,7 @@ def build_flows(entries: list[Entry[FlowTable]], plan: Plan) -> list[tuple[Flow,
             priority=PRIORITY_NAMES.index(table.priority),
             green_size=table.green_size,
             retry=table.retry,
+            deadline=table.deadline or table.lifetime or NEVER,
         )
         if flow.count_submissions(plan.end) > MAX_FLOW_SUBMISSIONS:
             entry.report_problem(

@@ -36,6 +36,7 @@ def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
         start=flow.start,
         end=max(flow.start, min(flow.end, plan.end)),
         lifetime=flow.lifetime,
+        deadline=None if flow.deadline in (NEVER, flow.lifetime) else flow.deadline,
         priority=PRIORITY_NAMES[flow.priority],
         report_to=format_endpoint(plan.nodes, flow.report_to) if has_report_to else None,
         green_size=flow.green_size,
@@ -100,7 +101,14 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     plan = scenario.plan
     actual = scenario.actual or sample_actual_contacts(plan, scenario.error_model, scenario.seed)
     nodes = [
-        schema.NodeTable(node.name, f"ipn:{node.number}.0", node.storage_bytes, node.name)
+        schema.NodeTable(
+            node.name,
+            f"ipn:{node.number}.0",
+            node.storage_bytes,
+            node.name,
+            node.transit,
+            node.antennas,
+        )
         for node in plan.nodes
     ]
     texts = {
