@@ -1,6 +1,6 @@
 """Protocol and model settings. `None` means that the value is derived from the plan."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
@@ -19,11 +19,11 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
 
 class RoutingSettings(Section, frozen=True):
-    algorithm: Literal["cgr", "sabr", "balanced"] = "balanced"
+    algorithm: Annotated[str, Meta(extra={"unit": "router"})] = "balanced"
 
 
 class TimerSettings(Section, frozen=True):
-    policy: Literal["plan", "fixed"] = "plan"
+    policy: Annotated[str, Meta(extra={"unit": "timer policy"})] = "plan"
     margin: PositiveDuration = 2 * SECOND  # added to each direction of a round trip
     round_trip: PositiveDuration = 10 * MINUTE  # `fixed` only
     custody_timeout: PositiveDuration | None = None  # `fixed` only
@@ -36,6 +36,13 @@ class LtpSettings(Section, frozen=True):
     checkpoint_interval: Count = 0  # segments between discretionary checkpoints; 0 disables them
     max_retries: Count = 10
     max_sessions: PositiveCount | None = None
+
+
+class CustodySettings(Section, frozen=True):
+    # Take custody of the intact bundles of a block that still needs a repair.
+    partial_blocks: bool = True
+    # After a handover, signal by the earliest route and resend only the missing bundles.
+    selective_resend: bool = True
 
 
 class HopSettings(Section, frozen=True):
@@ -62,9 +69,11 @@ class Settings(Section, frozen=True):
     processing_delay: PositiveDuration = SECOND
     custody_signal_delay: Duration = 2 * MINUTE
     max_bundle_size: Size = 1_000_000  # payload bytes per fragment
+    loss_model: Annotated[str, Meta(extra={"unit": "loss model"})] = "poisson"
     routing: RoutingSettings = RoutingSettings()
     timers: TimerSettings = TimerSettings()
     ltp: LtpSettings = LtpSettings()
+    custody: CustodySettings = CustodySettings()
     hops: dict[str, HopSettings] = {}  # keyed by "SOURCE->DESTINATION" node names
     flows: dict[str, FlowSettings] = {}  # keyed by flow name
     nodes: dict[str, NodeSettings] = {}  # keyed by node name
