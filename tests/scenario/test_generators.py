@@ -16,13 +16,8 @@ def stress():
 
 
 def select_fields(struct, last_field):
-    """Return the fields up to `last_field`, and the later ones that differ from their default."""
-    last_index = struct.__struct_fields__.index(last_field)
-    return {
-        field.name: getattr(struct, field.name)
-        for index, field in enumerate(msgspec.structs.fields(struct))
-        if index <= last_index or getattr(struct, field.name) != field.default
-    }
+    names = struct.__struct_fields__
+    return {name: getattr(struct, name) for name in names[: names.index(last_field) + 1]}
 
 
 def compute_checksum(scenario):

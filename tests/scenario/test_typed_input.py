@@ -111,3 +111,12 @@ def test_settings_path_may_be_a_directory(tmp_path):
 @pytest.mark.parametrize("text", ["86 h 40 min 11 s", "7 h 21 min", "90 min 27 s", "90 s"])
 def test_long_duration_is_split_into_units(text):
     assert format_duration(parse_duration(text)) == text
+
+
+@pytest.mark.parametrize("row", ["a,b,900,1500,8000,1", "b,a,900,1500,8000,1"])
+def test_actual_contact_outside_the_plan_causes_a_warning(load_text, tmp_path, row):
+    (tmp_path / "actual.csv").write_text(f"{HEADER}a,b,0,630,8000,1\n{row}")
+    scenario = load_text('files.actual_contacts = "actual.csv"\nend = 2000', "a,b,0,600,8000,1")
+    (warning,) = scenario.warnings
+    assert "from 15 min to 25 min lies outside the plan" in warning
+    assert "(1 such contact, 10 min unused)" in warning

@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 import msgspec
 import msgspec.inspect
 
-from lighttime.plan import units
+from lighttime.plan import plugins, units
 from lighttime.plan.errors import InputError
 
 KeyPath = tuple[str | int, ...]
@@ -21,7 +21,7 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 
 class Unit(NamedTuple):
-    parse: Callable[[str], float]
+    parse: Callable[[str], Any]
     format: Callable[[int], str]
 
 
@@ -30,6 +30,9 @@ UNITS: Final = {
     "size": Unit(units.parse_size, units.format_size),
     "rate": Unit(units.parse_rate, units.format_rate),
     "probability": Unit(units.parse_probability, str),
+    "router": Unit(plugins.ROUTERS.check_name, str),
+    "timer policy": Unit(plugins.TIMER_POLICIES.check_name, str),
+    "loss model": Unit(plugins.LOSS_MODELS.check_name, str),
 }
 
 

@@ -222,6 +222,7 @@ class Plan:
     policies: list[Policy]
     end: int
     epoch_ms: int = 946_771_200_000  # DTN time of plan time 0; the default is 2030-01-01 UTC
+    has_epoch: bool = False  # whether the scenario or its plan file states `epoch_ms`
 
     @cached_property
     def link_offsets(self) -> IntArray:

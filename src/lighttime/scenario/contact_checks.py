@@ -6,10 +6,11 @@ import numpy as np
 
 from lighttime.plan.constants import ALL_LINK_TYPES
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import Node
-from lighttime.plan.units import format_duration
-from lighttime.scenario.contact_list import ContactList
+from lighttime.plan.model import Node, Plan
+from lighttime.plan.units import describe_duration, format_count, format_duration
+from lighttime.scenario.contact_list import ContactList, build_plan, move_to_links
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
+from lighttime.scenario.intervals import clip_to_windows, find_passes
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.schema import MAX_RATE
 
@@ -84,6 +85,30 @@ def describe_omitted_contacts(contacts: ContactList, plan_end: int) -> list[str]
         f"({mask.sum():,} of {len(mask):,}); if the plan file has changed, update that key"
         for position, mask in omissions.items()
         if mask.any()
+    ]
+
+
+def describe_unplanned_contacts(actual: ContactList, plan: Plan) -> list[str]:
+    """Describe the `actual` passes that lie mostly outside the contacts of `plan`."""
+    actual_plan = build_plan(plan.nodes, actual, [], plan.end)
+    passes = find_passes(actual_plan.contacts)
+    planned = move_to_links(plan, actual_plan)
+    parts, part_passes = clip_to_windows(planned, passes.offsets, passes.start, passes.end)
+    durations = passes.end - passes.start
+    unplanned = durations - np.bincount(part_passes, parts.end - parts.start, len(durations))
+    rows = np.flatnonzero(2 * unplanned > durations)
+    if not len(rows):
+        return []
+    row = rows[unplanned[rows].argmax()]
+    link = passes.link[row]
+    hop = plan.format_hop(actual_plan.link_source[link], actual_plan.link_destination[link])
+    start, end = (format_duration(times.item(row)) for times in (passes.start, passes.end))
+    return [
+        f"{actual.path}: the actual contact {hop} from {start} to {end} lies "
+        f"{'' if unplanned[row] == durations[row] else 'mostly '}outside the plan, where nodes do "
+        f"not transmit ({format_count(len(rows), 'such contact')}, "
+        f"{describe_duration(unplanned[rows].sum())} unused); "
+        "to rehearse a new schedule, use [[plan_updates]]"
     ]
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lighttime.plan.model import ContactTable, FloatArray, Flow, IntArray, Node, Plan
+from lighttime.scenario.intervals import select_rows
 
 DEFAULT_LINK_TYPE: Final = "default"
 ROW_COLUMNS: Final = (
@@ -160,6 +161,19 @@ def build_actual_table(plan: Plan, contacts: ContactList) -> ContactTable:
     is_planned = np.append(link_keys, -1)[link_keys.searchsorted(keys)] == keys
     first = keys[is_planned].searchsorted(link_keys)
     return _build_table(contacts, rows[is_planned], first, plan.end)
+
+
+def move_to_links(plan: Plan, target: Plan) -> ContactTable:
+    """Return the contacts of `plan` on the links of `target`, dropping those of other links."""
+    type_indexes = {name: index for index, name in enumerate(target.link_types)}
+    type_map = np.array(
+        [type_indexes.get(name, len(type_indexes)) for name in plan.link_types], dtype=np.int64
+    )
+    keys = compute_link_keys(plan.link_source, plan.link_destination, type_map[plan.link_type])
+    target_keys = compute_link_keys(target.link_source, target.link_destination, target.link_type)
+    rows = np.flatnonzero(np.isin(keys, target_keys)[plan.contacts.link])
+    first = keys[plan.contacts.link[rows]].searchsorted(target_keys)
+    return replace(select_rows(plan.contacts, rows), offsets=np.append(first, len(rows)))
 
 
 def list_table_contacts(plan: Plan, table: ContactTable) -> ContactList:

@@ -6,7 +6,7 @@ from typing import Final
 
 from lighttime.plan.document import describe_unknown_name, raise_problems
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import Node, Plan
+from lighttime.plan.model import Node
 from lighttime.scenario.contact_checks import (
     check_not_empty,
     remove_invalid_contacts,
@@ -40,7 +40,7 @@ def load_planned_contacts(path: Path) -> tuple[ContactList, list[Node]]:
         return load_plan_file(path)
     scenario = load_scenario(path)
     plan = scenario.plan
-    epoch = None if plan.epoch_ms == Plan.epoch_ms else plan.start_unix_time
+    epoch = plan.start_unix_time if plan.has_epoch else None
     contacts = list_table_contacts(plan, plan.contacts)
     return replace(contacts, epoch=epoch, warnings=scenario.warnings), plan.nodes
 

@@ -22,6 +22,7 @@ from lighttime.scenario import schema
 from lighttime.scenario.contact_checks import (
     check_not_empty,
     describe_omitted_contacts,
+    describe_unplanned_contacts,
     find_first_rows,
     remove_invalid_contacts,
     resolve_node_labels,
@@ -251,18 +252,23 @@ class _ScenarioLoader:
 
         plan = build_plan(nodes, planned, [], self._find_plan_end(planned, flow_entries))
         if self.epoch is not None:
-            plan = replace(plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND)
+            plan = replace(
+                plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True
+            )
         flows = build_flows(flow_entries, plan)
         plan = replace(plan, flows=[flow for flow, _ in flows])
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan)
         settings = self._read_settings(plan)
+        actual_table = build_actual_table(plan, actual) if actual else None
+        if actual:
+            self.warnings += describe_unplanned_contacts(actual, plan)
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
         return Scenario(
             name=self.table.name or directory_name,
             plan=plan,
-            actual=build_actual_table(plan, actual) if actual else None,
+            actual=actual_table,
             faults=faults,
             crashes=crashes,
             error_model=error_model,

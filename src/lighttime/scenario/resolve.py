@@ -12,7 +12,12 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.damage import apply_fault, sample_actual_contacts
-from lighttime.scenario.intervals import clip_to_windows, overlay_contacts, select_rows
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    overlay_contacts,
+    remove_windows,
+    select_rows,
+)
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
 from lighttime.solvers.tables import build_routing_tables
@@ -59,6 +64,14 @@ def _resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Cont
     return radio, actual
 
 
+def _find_unplanned_time(scenario: Scenario) -> ContactTable | None:
+    if scenario.actual is None:
+        return None
+    planned = scenario.plan.contacts
+    unplanned = remove_windows(scenario.actual, planned.offsets, planned.start, planned.end)
+    return unplanned if len(unplanned.start) else None
+
+
 def _merge_crashes(crashes: list[Crash], plan_end: int) -> list[Crash]:
     """Sort `crashes` by time, and merge overlapping or adjacent downtimes of one node."""
     merged: list[Crash] = []
@@ -102,6 +115,7 @@ def build_run_config(
         seed=seed,
         payload_mode=payload_mode,
         speed=speed,
+        unplanned=_find_unplanned_time(scenario),
         load=float(load),
         routing_tables=build_routing_tables(plan, settings),
     )

@@ -60,4 +60,6 @@ class RunConfig:
     # Arrays that `solvers` computes from `plan` and `settings` for the routers.
     routing_tables: dict[str, IntArray] = field(default_factory=dict)
     tcpcl_listeners: list[TcpclListener] = field(default_factory=list)
+    # Recorded actual time outside the plan, which carries nothing. None if there is none.
+    unplanned: ContactTable | None = None
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic

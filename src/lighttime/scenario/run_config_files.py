@@ -30,6 +30,10 @@ class _PlanFields(msgspec.Struct):
     policies: list[Policy]
     end: int
     epoch_ms: int
+    has_epoch: bool = False
+
+    def __post_init__(self) -> None:
+        self.has_epoch |= self.epoch_ms != Plan.epoch_ms  # version 1 lacks the field
 
 
 class _RunConfigFields(msgspec.Struct):
@@ -52,6 +56,7 @@ class _Manifest(_Header):
     plan: _PlanFields
     run_config: _RunConfigFields = msgspec.field(name="replay")
     routing_tables: list[str]
+    has_unplanned: bool = False
 
 
 class _ArrayPacker:
@@ -91,6 +96,8 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         "radio": run_config.radio,
         "actual": run_config.actual,
     }
+    if run_config.unplanned:
+        tables["unplanned"] = run_config.unplanned
     arrays = {name: getattr(run_config.plan, name) for name in _LINK_COLUMNS}
     for prefix, table in tables.items():
         arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
@@ -101,6 +108,7 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         "plan": _select_fields(run_config.plan, _PlanFields),
         "replay": _select_fields(run_config, _RunConfigFields),
         "routing_tables": list(run_config.routing_tables),
+        "has_unplanned": "unplanned" in tables,
     }
     packer = _ArrayPacker()
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
@@ -143,6 +151,7 @@ def _map_run_config(directory: Path) -> RunConfig:
         plan=Plan(contacts=map_table("planned"), **plan_fields),
         radio=map_table("radio"),
         actual=map_table("actual"),
+        unplanned=map_table("unplanned") if manifest.has_unplanned else None,
         routing_tables={
             name: map_array(f"routing_{index}")
             for index, name in enumerate(manifest.routing_tables)

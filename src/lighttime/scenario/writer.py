@@ -25,6 +25,7 @@ from lighttime.scenario.nodes import format_endpoint
 
 def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
     hop = f"{plan.nodes[flow.source.node].name} -> {plan.nodes[flow.destination.node].name}"
+    has_default_lifetime = (flow.lifetime, flow.deadline) == (plan.end + SECOND, NEVER)
     has_report_to = flow.report_to != flow.source
     return schema.FlowTable(
         name=flow.name,
@@ -35,7 +36,7 @@ def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
         interval=flow.interval,
         start=flow.start,
         end=max(flow.start, min(flow.end, plan.end)),
-        lifetime=flow.lifetime,
+        lifetime=None if has_default_lifetime else flow.lifetime,
         deadline=None if flow.deadline in (NEVER, flow.lifetime) else flow.deadline,
         priority=PRIORITY_NAMES[flow.priority],
         report_to=format_endpoint(plan.nodes, flow.report_to) if has_report_to else None,

@@ -80,7 +80,17 @@ class _PlanBuilder:
         interval = end // count // MILLISECOND * MILLISECOND
         timing = (0, count * interval, interval)
         self._flows.append(
-            Flow(name, source, destination, source, *timing, size, lifetime, priority)
+            Flow(
+                name,
+                source,
+                destination,
+                source,
+                *timing,
+                size,
+                lifetime,
+                priority,
+                deadline=lifetime,
+            )
         )
 
     def build_plan(self, end: int) -> Plan:

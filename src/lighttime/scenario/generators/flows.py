@@ -42,5 +42,6 @@ class FlowBuilder:
             size=size,
             lifetime=lifetime,
             priority=priority,
+            deadline=lifetime,
         )
         self.flows.append(flow)
