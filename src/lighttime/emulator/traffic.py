@@ -15,11 +15,11 @@ import numpy as np
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
-from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import Flow, Plan
+from lighttime.protocol.admission import measure_charge
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
-from lighttime.protocol.bp.header import Header, fragment_header
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.custody.budget import get_traffic_class
 from lighttime.protocol.timers import Timer, round_up
 
@@ -81,15 +81,14 @@ class FlowSource(Timer):
             length=flow.size,
             green_length=flow.green_size,
         )
-        fragment_size = agent.custodian.choose_fragment_size(header)
-        self._fragments = fragment_header(header, fragment_size)
+        self._fragments = agent.admission.fragment_submission(header)
         self._traffic_class = get_traffic_class(header.destination, header.priority)
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
-        self.charge = compute_charge(flow.size, fragment_size)
+        self.charge = measure_charge(self._fragments)
         self._schedule_dispatch()
 
     def get_next_time(self) -> int:
@@ -111,9 +110,7 @@ class FlowSource(Timer):
     def submit_due(self, until: int, now: int) -> None:
         """Decide the submissions up to `until`; after one refusal, refuse those up to `now`."""
         due_count = self.count_due(until)
-        submittable_count = self._agent.custodian.budget.count_submittable(
-            self._flow.priority, self.charge, self._fragments[0].length
-        )
+        submittable_count = self._agent.admission.count_admissible(self._fragments)
         self.accept(min(due_count, submittable_count))
         if submittable_count < due_count:
             self.refuse_due(now, REFUSED_STORAGE)
@@ -144,14 +141,16 @@ class FlowSource(Timer):
             first = self._recorded_count
             self._recorded_count += count
             if outcome != _ACCEPTED:
-                agent.refuse_submissions(self._fragments[0], first, count, outcome)
+                agent.admission.refuse_submissions(self._fragments[0], first, count, outcome)
                 continue
             agent.custodian.budget.add_usage(self._traffic_class, -count * self.charge)
             if self._traffic.payloads.create_bundles(self._fragments, first, count, None):
-                for run in agent.accept_submissions(self._fragments, first, count):
+                for run in agent.admission.accept_submissions(self._fragments, first, count):
                     agent.dispatch_range(run, QUEUED_NEW)
             else:
-                agent.refuse_submissions(self._fragments[0], first, count, REFUSED_STORAGE)
+                agent.admission.refuse_submissions(
+                    self._fragments[0], first, count, REFUSED_STORAGE
+                )
         if self._decisions:
             self._decisions = []
             agent.journal.set_value(self._cursor_name, (self._recorded_count,))

@@ -4,14 +4,36 @@ import struct
 from io import BytesIO
 from typing import Final
 
-from lighttime.ledger.schema import ROW_WIDTH
+from lighttime.ledger.schema import (
+    ACCEPT,
+    CANCEL,
+    COMMIT,
+    CORRUPT,
+    CRASH,
+    DELIVER,
+    END,
+    FEEDBACK,
+    RECEIVE,
+    REFUSE,
+    REPORT,
+    RESERVE,
+    RESTART,
+    ROW_WIDTH,
+    SIGNAL,
+    TIMEOUT,
+    TRANSMIT,
+)
 
 _ROW: Final = struct.Struct(f"<{ROW_WIDTH}q")
 _pack_row: Final = _ROW.pack
 
 
 class LedgerWriter:
-    """Collects records until the driver commits them with the store's records."""
+    """Collects records until the driver commits them with the store's records.
+
+    The `record_*` methods take the fields that `schema` describes. Those about stored bundles are
+    methods of `protocol.custody.holdings.Holding`.
+    """
 
     def __init__(self) -> None:
         self.row_count = 0
@@ -49,3 +71,164 @@ class LedgerWriter:
         self.row_count -= row_count
         buffer.truncate(size)
         return buffer.getvalue()
+
+    def record_acceptance(
+        self,
+        time: int,
+        stream: int,
+        first: int,
+        count: int,
+        size: int,
+        destination: int,
+        priority: int,
+        created: int,
+        interval: int,
+        lifetime: int,
+        report_to: int,
+    ) -> None:
+        self.append(
+            time,
+            ACCEPT,
+            stream,
+            first,
+            count,
+            size,
+            destination,
+            priority,
+            created,
+            interval,
+            lifetime,
+            report_to,
+        )
+
+    def record_refusal(
+        self,
+        time: int,
+        stream: int,
+        first: int,
+        count: int,
+        size: int,
+        destination: int,
+        priority: int,
+        created: int,
+        interval: int,
+        reason: int,
+    ) -> None:
+        self.append(
+            time,
+            REFUSE,
+            stream,
+            first,
+            count,
+            size,
+            destination,
+            priority,
+            created,
+            interval,
+            reason,
+        )
+
+    def record_commit(self, time: int) -> None:
+        self.append(time, COMMIT)
+
+    def record_signal(
+        self, time: int, peer: int, custody_id: int, count: int, accepted: bool
+    ) -> None:
+        self.append(time, SIGNAL, peer, custody_id, count, int(accepted))
+
+    def record_delivery(
+        self, time: int, stream: int, first: int, count: int, size: int, missing_size: int
+    ) -> None:
+        self.append(time, DELIVER, stream, first, count, size, missing_size)
+
+    def record_report(
+        self,
+        time: int,
+        stream: int,
+        first: int,
+        count: int,
+        reporter: int,
+        report_stream: int,
+        report_sequence: int,
+    ) -> None:
+        self.append(time, REPORT, stream, first, count, reporter, report_stream, report_sequence)
+
+    def record_corruption(self, time: int, stream: int, first: int, count: int) -> None:
+        self.append(time, CORRUPT, stream, first, count)
+
+    def record_reservation(self, time: int, peer: int, session: int, size: int) -> None:
+        self.append(time, RESERVE, peer, session, size)
+
+    def record_transmission(
+        self,
+        time: int,
+        link: int,
+        start: int,
+        end: int,
+        last_start: int,
+        size: int,
+        data_size: int,
+        segment_count: int,
+        priority: int,
+        use: int,
+        session: int,
+    ) -> None:
+        self.append(
+            time,
+            TRANSMIT,
+            link,
+            start,
+            end,
+            last_start,
+            size,
+            data_size,
+            segment_count,
+            priority,
+            use,
+            session,
+        )
+
+    def record_reception(
+        self,
+        time: int,
+        link: int,
+        start: int,
+        first_start: int,
+        end: int,
+        arrival: int,
+        size: int,
+        redundant_size: int,
+        wall_delay: int,
+    ) -> None:
+        self.append(
+            time, RECEIVE, link, start, first_start, end, arrival, size, redundant_size, wall_delay
+        )
+
+    def record_feedback(
+        self,
+        time: int,
+        peer: int,
+        session: int,
+        round_trip: int,
+        expected: int,
+        scope_size: int,
+        missing_size: int,
+    ) -> None:
+        self.append(time, FEEDBACK, peer, session, round_trip, expected, scope_size, missing_size)
+
+    def record_timeout(self, time: int, peer: int, session: int, timer: int, resent: bool) -> None:
+        self.append(time, TIMEOUT, peer, session, timer, int(resent))
+
+    def record_cancellation(
+        self, time: int, peer: int, session: int, is_sender: bool, reason: int
+    ) -> None:
+        self.append(time, CANCEL, peer, session, int(is_sender), reason)
+
+    def record_crash(self, time: int) -> None:
+        self.append(time, CRASH)
+
+    def record_restart(self, time: int, incarnation: int, scripted: bool) -> None:
+        self.append(time, RESTART, incarnation, int(scripted))
+
+    def record_end(self, time: int, peak_storage: int) -> None:
+        self.append(time, END, peak_storage)

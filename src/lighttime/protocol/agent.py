@@ -4,11 +4,8 @@ from collections.abc import Callable
 from functools import partial
 
 from lighttime.ledger.schema import (
-    ACCEPT,
-    EXPIRE,
     QUEUED_NEW,
     QUEUED_RECOVERED,
-    REFUSE,
     RELEASED_EXPIRED,
     REPORT_STREAM,
     STATE_AT_DESTINATION,
@@ -17,7 +14,8 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.bp.header import Header, ReportSubject, make_stream, pack_header
+from lighttime.protocol.admission import Admission
+from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -33,6 +31,7 @@ from lighttime.protocol.custody.holdings import (
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Placement, SnapshotItem, Value
 from lighttime.protocol.custody.seniority import SeniorityOrder
+from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.messages import Batch
@@ -71,12 +70,14 @@ class Agent:
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.deadlock_detector: DeadlockDetector = DeadlockDetector(self)
         self.seniority_order = SeniorityOrder()
-        self.forwarder: Forwarder = Forwarder(self)
+        self.admission = Admission(self.custodian, journal)
         outbound, inbound = plan.group_links_by_neighbor(context.node)
         states = {peer: NeighborState() for peer in inbound}
         self.router: Router = create_router(
             plan, context.settings, routing_tables, context.node, states
         )
+        self.forwarder: Forwarder = Forwarder(context, self.router, self.delivery.receive_range)
+        self.signal_relay = SignalRelay(context, self.router, self.custodian.encoder)
         radios_by_link = {radio.link: radio for radio in radios}
         self.neighbors: dict[int, Neighbor] = {}
         for peer, links in outbound.items():
@@ -91,7 +92,9 @@ class Agent:
     ) -> None:
         ranges = [self.custodian.recover_range(hold) for hold in table.other_holds]
         placeholders = (
-            Backlog(self, table, restore_placement).recover_ranges() if len(table.rows) else []
+            Backlog(self.custodian, self.forwarder, table, restore_placement).recover_ranges()
+            if len(table.rows)
+            else []
         )
         for bundle_range in group_fragments(ranges):
             origin = bundle_range.holding.header.origin
@@ -123,18 +126,13 @@ class Agent:
     def accept_submissions(
         self, fragments: list[Header], first: int, count: int
     ) -> list[BundleRange]:
-        """Store submissions for which the budget has space; the caller dispatches the ranges."""
-        header = fragments[0]
-        self._record_offer(ACCEPT, header, first, count, header.lifetime, header.report_to)
-        ranges = [self._create_range(fragment, first, count) for fragment in fragments]
-        return group_fragments(ranges) if len(ranges) > 1 else ranges
-
-    def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
-        self._record_offer(REFUSE, header, first, count, reason, 0)
-        self.journal.needs_commit = True
+        return self.admission.accept_submissions(fragments, first, count)
 
     def allocate_sequence(self, stream: int) -> int:
-        return self.journal.increment_counter(f"sequence/{stream}")
+        return self.admission.allocate_sequence(stream)
+
+    def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
+        self.admission.refuse_submissions(header, first, count, reason)
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         if bundle_range.holding.destination == self.context.node:
@@ -173,10 +171,10 @@ class Agent:
         if used <= self._advertisement_threshold:
             self._advertisement_threshold = -1
             for neighbor in self.neighbors.values():
-                if used <= neighbor.signals.advertisement_threshold:
+                if used <= neighbor.advertiser.threshold:
                     neighbor.signals.request_signal(0)
                 else:
-                    self.watch_storage(neighbor.signals.advertisement_threshold)
+                    self.watch_storage(neighbor.advertiser.threshold)
 
     def stop_transmitters(self) -> None:
         for neighbor in self.neighbors.values():
@@ -194,38 +192,12 @@ class Agent:
         for bundle_range in deferred_ranges.list_ranges():
             self.dispatch_range(bundle_range, reason)
 
-    def _create_range(self, header: Header, first: int, count: int) -> BundleRange:
-        bundle_range = BundleRange(
-            self.custodian.get_holding(pack_header(header)), first, count, 0, -1
-        )
-        self.custodian.store_range(bundle_range, 0)
-        self.journal.request_sync()
-        return bundle_range
-
-    def _record_offer(
-        self, kind: int, header: Header, first: int, count: int, f8: int, f9: int
-    ) -> None:
-        self.context.ledger.append(
-            self.context.now,
-            kind,
-            header.stream,
-            first,
-            count,
-            header.total_length,
-            header.destination,
-            header.priority,
-            header.origin + first * header.interval,
-            header.interval,
-            f8,
-            f9,
-        )
-
     def _replace_with_report(self, ranges: list[BundleRange]) -> BundleRange:
         context = self.context
         holding = ranges[0].holding
         header = holding.header
         stream = make_stream(REPORT_STREAM, context.node, header.report_to)
-        sequence = self.allocate_sequence(stream)
+        sequence = self.admission.allocate_sequence(stream)
         for bundle_range in ranges:
             peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
             state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
@@ -233,8 +205,8 @@ class Agent:
                 self.delivery.discard_expired(bundle_range)
             self.forwarder.refund_range(bundle_range)
             self.custodian.release_range(bundle_range, RELEASED_EXPIRED)
-            holding.record(
-                EXPIRE, bundle_range.first, bundle_range.count, peer, state, stream, sequence
+            holding.record_expiry(
+                bundle_range.first, bundle_range.count, peer, state, stream, sequence
             )
         first = ranges[0].first
         subject = ReportSubject(
@@ -263,4 +235,4 @@ class Agent:
             length=0,
             subject=subject,
         )
-        return self._create_range(report, sequence, 1)
+        return self.admission.create_range(report, sequence, 1)

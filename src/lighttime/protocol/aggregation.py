@@ -23,6 +23,7 @@ MIN_SLACK_PERIODS: Final = 20
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
+NO_KEY: Final = 4 * NEVER
 
 
 class Aggregator:
@@ -72,6 +73,19 @@ class Aggregator:
             if queue.size and queue.link_mask & type_bit:
                 return True
         return False
+
+    def get_queue_key(self, priority: int, transmitter: Transmitter) -> int:
+        """Return the least key of the bundles that `select_block` would take now, or NO_KEY."""
+        key = NO_KEY
+        for queue in self.queues:
+            if (
+                queue.priority == priority
+                and queue.size
+                and queue.by_deadline
+                and self._get_flush_time(queue, transmitter) <= self._context.now
+            ):
+                key = min(key, queue.get_key(queue.get_first_range()))
+        return key
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
         """Remove and return the ranges of the next block, which now count as in flight."""

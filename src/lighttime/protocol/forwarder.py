@@ -1,39 +1,27 @@
 """Applies routing decisions to ranges."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
+from collections.abc import Callable
 
 from lighttime.ledger.schema import (
     HELD_DEFERRED,
     HELD_NEIGHBOR_FULL,
     HELD_NO_ROUTE,
-    QUEUE,
     QUEUED_OVERBOOKED,
     QUEUED_RETRY,
     STATE_NO_ROUTE,
     STATE_QUEUED,
 )
 from lighttime.plan.constants import NEVER
+from lighttime.protocol.context import Context
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
-from lighttime.protocol.routing.interface import Decision, Demand
+from lighttime.protocol.ports import NextHop
+from lighttime.protocol.routing.interface import Decision, Demand, Router
 from lighttime.protocol.timers import Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.agent import Agent
 
 
 def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: int) -> None:
-    holding = bundle_range.holding
-    holding.record(
-        QUEUE,
-        bundle_range.first,
-        bundle_range.count,
-        peer,
-        holding.priority,
-        holding.link_mask,
-        arrival,
-        reason,
+    bundle_range.holding.record_queueing(
+        bundle_range.first, bundle_range.count, peer, arrival, reason
     )
 
 
@@ -45,11 +33,19 @@ def _get_hold_reason(decision: Decision | None) -> int:
 
 
 class Forwarder(Timer):
-    """Routes ranges, and holds those without a route until its timer retries them."""
+    """Routes ranges, and holds those without a route until its timer retries them.
 
-    def __init__(self, agent: Agent) -> None:
+    `receive_local` takes a range that is addressed to this node.
+    """
+
+    def __init__(
+        self, context: Context, router: Router, receive_local: Callable[[BundleRange], None]
+    ) -> None:
         super().__init__()
-        self._agent = agent
+        self._context = context
+        self.router = router
+        self.next_hops: dict[int, NextHop] = {}  # by node index
+        self._receive_local = receive_local
         self._unrouted = RangeList(STATE_NO_ROUTE, -1)
         self._rank = 0
 
@@ -57,11 +53,10 @@ class Forwarder(Timer):
         self, bundle_range: BundleRange, reason: int, recorded_hold_reason: int = -1
     ) -> None:
         """Queue `bundle_range` for its next hops; `reason` is a QUEUED_* value."""
-        agent = self._agent
         self.withdraw_range(bundle_range)
-        if bundle_range.holding.destination == agent.context.node:  # its eviction has failed
+        if bundle_range.holding.destination == self._context.node:  # its eviction has failed
             record_queueing(bundle_range, -1, 0, HELD_NEIGHBOR_FULL)
-            agent.delivery.receive_range(bundle_range)
+            self._receive_local(bundle_range)
             return
         if not bundle_range.rank:
             self._rank += 1
@@ -76,15 +71,15 @@ class Forwarder(Timer):
             bundle_range.decision = decision
             bundle_range.holding.check_arrival(decision.arrival)
             if decision.next_hop >= 0:
-                agent.neighbors[decision.next_hop].forward_range(bundle_range, decision, reason)
+                self.next_hops[decision.next_hop].forward_range(bundle_range, decision, reason)
             else:
                 bundle_range.move_to(self._unrouted)
-                agent.context.advance_timer(self, decision.valid_until)
+                self._context.advance_timer(self, decision.valid_until)
                 hold_reason = _get_hold_reason(decision)
                 if hold_reason != recorded_hold_reason:
                     record_queueing(bundle_range, -1, 0, hold_reason)
-        for peer, size in agent.router.take_overbooked():
-            displaced = agent.neighbors[peer].select_displaced(size, bundle_range.holding.priority)
+        for peer, size in self.router.take_overbooked():
+            displaced = self.next_hops[peer].select_displaced(size, bundle_range.holding.priority)
             self.reroute_ranges(displaced, QUEUED_OVERBOOKED)
 
     def reroute_ranges(self, ranges: list[BundleRange], reason: int) -> None:
@@ -100,7 +95,7 @@ class Forwarder(Timer):
 
     def reroute_outdated(self, ranges: list[BundleRange], timer: Timer, reason: int) -> None:
         """Reroute the `ranges` whose decision has lapsed, and set `timer` for the others."""
-        context = self._agent.context
+        context = self._context
         outdated = []
         for bundle_range in ranges:
             if bundle_range.decision is None or bundle_range.decision.valid_until <= context.now:
@@ -124,7 +119,7 @@ class Forwarder(Timer):
             bundle_range.previous_hop,
             bundle_range.depth,
         )
-        return self._agent.router.route(self._agent.context.now, demand)
+        return self.router.route(self._context.now, demand)
 
     def withdraw_range(self, bundle_range: BundleRange) -> None:
         self.refund_range(bundle_range)
@@ -137,7 +132,7 @@ class Forwarder(Timer):
             return
         bundle_range.decision = None
         if decision.arrival < NEVER:
-            self._agent.router.refund(
+            self.router.refund(
                 decision,
                 bundle_range.holding.priority,
                 bundle_range.encoded_size,
@@ -145,11 +140,11 @@ class Forwarder(Timer):
             )
             # A transmitter may be idle because this range did not fit its contact.
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_QUEUED:
-                self._agent.neighbors[decision.next_hop].span.request_service()
+                self.next_hops[decision.next_hop].request_service()
 
     def list_deferred_ranges(self, peer: int, full_destinations: set[int]) -> list[BundleRange]:
         """Return the held ranges with a route through `peer`, or for which it has no space."""
-        context = self._agent.context
+        context = self._context
         offsets = context.plan.contacts.offsets
         links = context.plan.find_links(context.node, peer)
         rows = range(offsets.item(links[0]), offsets.item(links[-1] + 1)) if links else range(0)

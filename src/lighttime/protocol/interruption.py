@@ -1,17 +1,16 @@
 """Reacts to contacts that end, fall silent or are announced as lost while work is outstanding."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING, Final
+from collections.abc import Callable
+from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.cursor import find_next_window
 from lighttime.protocol.custody.holdings import BundleRange, Holding
-from lighttime.protocol.custody.transfers import Transfer
+from lighttime.protocol.custody.transfers import Transfer, TransferTable
+from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.timers import CallbackTimer, Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.neighbor import Neighbor
 
 # A silent neighbor is avoided until its window ends, but at most this long after a probe's reply
 # is due.
@@ -22,11 +21,21 @@ LIFETIME_RESERVE_DIVISOR: Final = 4
 class InterruptionMonitor(Timer):
     """Its timer fires when the radio's schedule for one neighbor next changes."""
 
-    def __init__(self, neighbor: Neighbor) -> None:
+    def __init__(
+        self,
+        span: Span,
+        state: NeighborState,
+        transfers: TransferTable,
+        forwarder: Forwarder,
+        reroute_queued: Callable[[], None],
+    ) -> None:
         super().__init__()
-        self._neighbor = neighbor
-        self._span = neighbor.span
-        self._context = neighbor.agent.context
+        self._span = span
+        self._context = span.context
+        self._state = state
+        self._transfers = transfers
+        self._forwarder = forwarder
+        self._reroute_queued = reroute_queued
         self._silence_start = NEVER
         self._review_timer = CallbackTimer(self._review_unanswered)
 
@@ -36,16 +45,15 @@ class InterruptionMonitor(Timer):
             now = self._context.now
             radio_start, radio_end = self._find_radio_window()
             planned_start, _ = self._span.round_trip.outbound.find_window(now)
-            if self._neighbor.state.unavailable_until >= radio_start:
+            if self._state.unavailable_until >= radio_start:
                 planned_start = radio_start
             deadline = planned_start if planned_start < radio_start else radio_end
             self._context.set_timer(self, deadline)
 
     def fire(self) -> None:
-        neighbor = self._neighbor
         now = self._context.now
         has_open_blocks = sum(self._span.session_counts[:-1]) > 0
-        if not has_open_blocks and not sum(neighbor.state.backlog):
+        if not has_open_blocks and not sum(self._state.backlog):
             return
         radio_start, _ = self._find_radio_window()
         if radio_start > now:
@@ -66,7 +74,7 @@ class InterruptionMonitor(Timer):
 
     def handle_silence(self) -> None:
         now = self._context.now
-        state = self._neighbor.state
+        state = self._state
         if state.unavailable_until > now:
             return
         round_trip = self._span.round_trip
@@ -83,9 +91,8 @@ class InterruptionMonitor(Timer):
         self._silence_start = NEVER
 
     def _avoid_neighbor(self, until: int) -> None:
-        neighbor = self._neighbor
-        neighbor.state.unavailable_until = until
-        neighbor.reroute_queued()
+        self._state.unavailable_until = until
+        self._reroute_queued()
 
     def _find_radio_window(self) -> tuple[int, int]:
         schedules = [transmitter.radio.schedule for transmitter in self._span.transmitters]
@@ -93,13 +100,13 @@ class InterruptionMonitor(Timer):
 
     def _reroute_blocks(self, resume_time: int, includes_unanswered: bool) -> None:
         """Cancel the open blocks that cannot wait until `resume_time` and have another route."""
-        router = self._neighbor.agent.router
+        router = self._forwarder.router
         if resume_time < NEVER and not router.reroutes_blocks:
             return
         arrivals: dict[int, int] = {}  # by destination
         urgent: list[tuple[Transfer, BundleRange]] = []
         latest_ranges: dict[Holding, BundleRange] = {}
-        for transfer in self._neighbor.transfers.transfers.copy():
+        for transfer in self._transfers.transfers.copy():
             export = transfer.export
             if export is None or not (includes_unanswered or export.pending):
                 continue
@@ -125,14 +132,14 @@ class InterruptionMonitor(Timer):
                 del latest_ranges[bundle_range.holding]
 
     def _find_resumed_arrival(self, destination: int, resume_time: int) -> int:
-        peer = self._neighbor.peer
+        peer = self._span.peer
         round_trip = self._span.round_trip
         # Resuming takes a probe and its report before the missing data can leave.
         repair_time = round_trip.find_reply_deadline(resume_time)
         arrival = round_trip.outbound.find_arrival(repair_time) + round_trip.turnaround
         if destination == peer or arrival >= NEVER:
             return arrival
-        return self._neighbor.agent.router.find_earliest_arrival(peer, destination, arrival)[0]
+        return self._forwarder.router.find_earliest_arrival(peer, destination, arrival)[0]
 
     def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
         # The resumed contact can fail too, so it must leave part of the remaining lifetime.
@@ -141,11 +148,9 @@ class InterruptionMonitor(Timer):
         return arrival < deadline and bundle_range.holding.priority < EXPEDITED
 
     def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
-        neighbor = self._neighbor
-        agent = neighbor.agent
-        decision = agent.forwarder.decide_route(bundle_range)
+        decision = self._forwarder.decide_route(bundle_range)
         if decision.arrival < NEVER:
-            agent.router.refund(
+            self._forwarder.router.refund(
                 decision, bundle_range.holding.priority, bundle_range.encoded_size, decision.count
             )
-        return decision.next_hop != neighbor.peer and decision.arrival < arrival
+        return decision.next_hop != self._span.peer and decision.arrival < arrival

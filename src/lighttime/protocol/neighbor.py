@@ -8,14 +8,14 @@ from lighttime.ledger.schema import (
     QUEUED_CONTACT_ENDED,
     QUEUED_EXCHANGE,
     QUEUED_NEIGHBOR_SILENT,
-    RESERVE,
 )
-from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
+from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.exchange import Exchange
+from lighttime.protocol.custody.exchange_queue import ProbeDecision
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception
 from lighttime.protocol.custody.signal_codec import (
@@ -24,22 +24,76 @@ from lighttime.protocol.custody.signal_codec import (
     STATUS_SETTLED,
     decode_signal_record,
     decode_status,
+    encode_status,
 )
-from lighttime.protocol.custody.signaling import SignalAggregator, relay_signal
+from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.forwarder import record_queueing
 from lighttime.protocol.interruption import InterruptionMonitor
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span, SpanClient
 from lighttime.protocol.ltp.transmitter import Transmitter
+from lighttime.protocol.ports import NextHop, StatusSource, TransferClient
 from lighttime.protocol.routing.interface import Decision, NeighborState
 from lighttime.protocol.timers import CallbackTimer
 
 if TYPE_CHECKING:
     from lighttime.protocol.agent import Agent
 
-QUERY_BACKOFF_STEP: Final = MINUTE
-MAX_QUERY_BACKOFF_EXPONENT: Final = 6
+# A node that advertised scarce storage advertises again after freeing 1/n of its capacity.
+ADVERTISEMENT_DIVISOR: Final = 50
+
+
+class NeighborHop(NextHop):
+    def __init__(self, neighbor: Neighbor) -> None:
+        self._neighbor = neighbor
+
+    def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
+        self._neighbor.forward_range(bundle_range, decision, reason)
+
+    def select_displaced(self, size: int, priority: int) -> list[BundleRange]:
+        return self._neighbor.select_displaced(size, priority)
+
+    def request_service(self) -> None:
+        self._neighbor.span.request_service()
+
+
+class NeighborTransferClient(TransferClient):
+    def __init__(self, neighbor: Neighbor) -> None:
+        self._neighbor = neighbor
+
+    def hold_range(self, bundle_range: BundleRange) -> None:
+        self._neighbor.back_pressure.hold_range(bundle_range)
+
+    def end_flight(self, traffic_class: int, charge: int) -> None:
+        self._neighbor.credit.add_in_flight(traffic_class, -charge)
+
+
+class Advertiser(StatusSource):
+    def __init__(self, agent: Agent, peer: int) -> None:
+        self._agent = agent
+        self._peer = peer
+        self._peer_capacity: int = agent.context.plan.nodes[peer].storage_bytes
+        self.reserved_size = 0  # for the peer's partial blocks, which it counts as in flight
+        self.threshold = -1  # advertise again once storage use falls to this
+
+    def build_status(self, flags: int) -> bytes:
+        agent = self._agent
+        budget = agent.custodian.budget
+        congested_classes: list[int] = []
+        self.threshold = -1
+        if flags & STATUS_SCARCE or budget.is_scarce():
+            flags |= STATUS_SCARCE
+            congested_classes = budget.list_congested_classes()
+            self.threshold = max(0, budget.used - budget.capacity // ADVERTISEMENT_DIVISOR - 1)
+            agent.watch_storage(self.threshold)
+        stall = agent.neighbors[self._peer].exchange.report_stall()
+        return encode_status(flags, budget.used - self.reserved_size, congested_classes, stall)
+
+    def get_signal_limit(self) -> int:
+        # The sender must free its copies, or learn that this node is filling up.
+        budget = self._agent.custodian.budget
+        return min(self._peer_capacity // 8, (budget.shared_limit - budget.used) // 4)
 
 
 class Neighbor(SpanClient):
@@ -59,15 +113,23 @@ class Neighbor(SpanClient):
         self._context = agent.context
         self.span = Span(agent.context, peer, radios, inbound_links, self, agent.service_queue)
         self.credit = StorageCredit(agent.custodian, peer)
-        self.signals = SignalAggregator(agent, self.span)
-        self.transfers = TransferTable(self)
+        self.advertiser = Advertiser(agent, peer)
+        self.signals = SignalAggregator(
+            self.span, agent.journal, agent.commit_now, agent.signal_relay, self.advertiser
+        )
+        self.transfers = TransferTable(
+            self.span, agent.custodian, agent.forwarder, self.signals, NeighborTransferClient(self)
+        )
         self.exchange = Exchange(self)
         self.aggregator = Aggregator(self)
-        self._interruptions = InterruptionMonitor(self)
+        self._interruptions = InterruptionMonitor(
+            self.span, state, self.transfers, agent.forwarder, self.reroute_queued
+        )
         self.back_pressure = BackPressure(self, self.credit)
+        self._reserved_sessions: set[int] = set()
         self._reroute_timer = CallbackTimer(self._reroute_outdated)
-        self._query_deadline = 0
-        self._query_count = 0
+        agent.forwarder.next_hops[peer] = NeighborHop(self)
+        agent.signal_relay.spans[peer] = self.span
 
     def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
         """Queue `bundle_range`, or hold it if the neighbor has no storage for its destination."""
@@ -117,22 +179,6 @@ class Neighbor(SpanClient):
     def reroute_queued(self) -> None:
         self.agent.forwarder.reroute_ranges(self.aggregator.list_ranges(), QUEUED_NEIGHBOR_SILENT)
 
-    def send_query(self) -> int:
-        """Ask for a signal, unless a query is outstanding. Return when its answer is overdue."""
-        context = self._context
-        if context.now >= self._query_deadline:
-            arrival = self.span.round_trip.outbound.find_arrival(context.now)
-            if arrival >= NEVER:
-                router = self.agent.router
-                arrival, _ = router.find_earliest_arrival(context.node, self.peer, context.now)
-            deadline = self.transfers.find_signal_deadline(arrival)
-            backoff = QUERY_BACKOFF_STEP << min(self._query_count, MAX_QUERY_BACKOFF_EXPONENT)
-            self._query_count += 1
-            self._query_deadline = (deadline if deadline < NEVER else context.now) + backoff
-            if deadline < NEVER:
-                self.signals.request_signal(STATUS_QUERY)
-        return self._query_deadline
-
     def receive_signal(self, signal: SignalBundle) -> None:
         """Process a signal from this neighbor, whichever route it took."""
         has_accepted = False
@@ -147,7 +193,7 @@ class Neighbor(SpanClient):
             self.agent.journal.request_sync()
         self.credit.is_stalled = stall is not None
         self.exchange.receive_stall(stall)
-        self._query_count = 0
+        self.signals.query_count = 0
         if flags & STATUS_QUERY:
             self.signals.request_signal(0)
         if flags & STATUS_SETTLED:
@@ -165,7 +211,7 @@ class Neighbor(SpanClient):
             return False
         ranges = self.aggregator.select_block(priority, transmitter)
         if ranges:
-            self.transfers.start_transfer(ranges)
+            self.transfers.start_transfer(ranges, not isinstance(ranges[0].decision, ProbeDecision))
         return len(ranges) > 0
 
     def reserve_block(self, session: int, priority: int, charge: int) -> bool:
@@ -178,27 +224,50 @@ class Neighbor(SpanClient):
             self.signals.request_signal(STATUS_SCARCE)
             return False
         self._change_reservation(session, charge)
+        self._reserved_sessions.add(session)
         self._context.payloads.open_import(self.peer, session)
         return True
 
-    def close_block(
-        self, session: int, charge: int, block: Block | None, received: list[int]
-    ) -> None:
-        agent = self.agent
+    def receive_bundles(
+        self, session: int, charge: int, block: Block, received: list[int], indexes: list[int]
+    ) -> int:
+        is_stored = charge > 0 and self._context.payloads.is_import_stored(self.peer, session)
+        reception = BlockReception(
+            self.agent, self.signals, self.peer, session, block, received, is_stored
+        )
+        parts = reception.list_parts(indexes)
+        charge = min(charge, reception.measure_charge(parts))
         if charge:
             self._change_reservation(session, -charge)
-        if block is not None and block.entries:
-            is_stored = charge > 0 and self._context.payloads.is_import_stored(self.peer, session)
-            BlockReception(
-                agent, self.signals, self.peer, session, block, received, is_stored
-            ).process_block(charge)
+        reception.process_parts(parts, charge)
+        return charge
+
+    def close_block(
+        self,
+        session: int,
+        charge: int,
+        block: Block | None = None,
+        received: list[int] | None = None,
+    ) -> None:
+        if block is not None and block.signal is not None:
+            self.receive_signal_block(block.signal)
+        elif block is not None:
+            indexes = [0, sum(entry.count for entry in block.entries)]
+            charge -= self.receive_bundles(session, charge, block, received or [], indexes)
         if charge:
+            self._change_reservation(session, -charge)
+        if session in self._reserved_sessions:
+            self._reserved_sessions.remove(session)
             self._context.payloads.close_import(self.peer, session)
-        elif block is not None and block.signal is not None:
-            if block.signal.destination == self._context.node:
-                agent.neighbors[block.signal.source].receive_signal(block.signal)
-            else:
-                relay_signal(agent, block.signal)
+
+    def receive_signal_block(self, signal: SignalBundle) -> None:
+        if signal.destination == self._context.node:
+            self.agent.neighbors[signal.source].receive_signal(signal)
+        else:
+            self.agent.signal_relay.relay_signal(signal)
+
+    def get_queue_key(self, priority: int, transmitter: Transmitter) -> int:
+        return self.aggregator.get_queue_key(priority, transmitter)
 
     def handle_silence(self) -> None:
         self._interruptions.handle_silence()
@@ -210,9 +279,9 @@ class Neighbor(SpanClient):
         self.agent.forwarder.retry_unrouted()
 
     def _change_reservation(self, session: int, size: int) -> None:
-        self.signals.reserved_size += size
+        self.advertiser.reserved_size += size
         self.agent.custodian.budget.add_reservation(size)
-        self._context.ledger.append(self._context.now, RESERVE, self.peer, session, size)
+        self._context.ledger.record_reservation(self._context.now, self.peer, session, size)
 
     def _reroute_outdated(self) -> None:
         ranges = self.aggregator.list_ranges() + self.back_pressure.held.list_ranges()

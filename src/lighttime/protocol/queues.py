@@ -76,7 +76,7 @@ class OutboundQueue(RangeQueue):
         self.link_mask = link_mask
         self.flush_time = NEVER  # when aggregation ends
         self._backlog = state.backlog
-        self._by_deadline = by_deadline
+        self.by_deadline = by_deadline
 
     def add_range(self, bundle_range: BundleRange, flush_time: int) -> None:
         bundle_range.move_to(self)
@@ -85,7 +85,7 @@ class OutboundQueue(RangeQueue):
     def get_key(self, bundle_range: BundleRange) -> int:
         key = (
             bundle_range.get_expiry() - bundle_range.holding.expiry_spread
-            if self._by_deadline
+            if self.by_deadline
             else bundle_range.rank
         )
         return key if bundle_range.decision is None else bundle_range.decision.adjust_queue_key(key)

@@ -130,7 +130,9 @@ class BackPressure:
             and any(other.back_pressure._has_waiting_ranges() for other in neighbors)
         )
         if self.is_overdue:
-            deadline = max(self._neighbor.send_query(), self._context.now + ADVERTISEMENT_TIMEOUT)
+            deadline = max(
+                self._neighbor.signals.send_query(), self._context.now + ADVERTISEMENT_TIMEOUT
+            )
             self._context.set_timer(self._advertisement_timer, deadline)
         elif self._is_refusing:
             self._await_advertisement()

@@ -8,21 +8,20 @@ from __future__ import annotations
 
 from bisect import bisect_left
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
-from lighttime.ledger.schema import QUEUED_RECOVERED, RECOVER, ROW_WIDTH
+from lighttime.ledger.schema import QUEUED_RECOVERED, ROW_WIDTH
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.bp.header import unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
+from lighttime.protocol.custody.custodian import Custodian, LazyBundles
 from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
 from lighttime.protocol.custody.records import Hold, Placement, SnapshotItem
-
-if TYPE_CHECKING:
-    from lighttime.protocol.agent import Agent
+from lighttime.protocol.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
 _BUNDLE_COLUMNS: Final = [3, 5, 6]
@@ -36,15 +35,16 @@ class BacklogSlice(Holding):
     them has. Its ranges are routed, split and queued like others, but never sent or released.
     """
 
-    def __init__(self, agent: Agent, table: BacklogTable, rows: IntArray) -> None:
+    def __init__(self, backlog: Backlog, table: BacklogTable, rows: IntArray) -> None:
+        custodian = backlog.custodian
         expiries = table.expiries.take(rows)
         lengths = table.headers["length"].take(rows)
         smallest = table.index.decode_holds(rows[[table.sizes.take(rows).argmin()]])[0]
         latest_expiry = int(expiries.max())
         header = replace(unpack_header(smallest.packed_header), origin=0, lifetime=latest_expiry)
-        encoded_size = agent.custodian.encoder.measure_bundle(header, ())
-        super().__init__(agent.context, header, b"", encoded_size, agent.expire_bundles)
-        self._agent = agent
+        encoded_size = custodian.encoder.measure_bundle(header, ())
+        super().__init__(custodian.context, header, b"", encoded_size, custodian.on_expiry)
+        self._backlog = backlog
         self._columns: IntArray = np.array(
             [table.index.sequences.take(rows), table.headers["offset"].take(rows), lengths]
         )
@@ -62,10 +62,10 @@ class BacklogSlice(Holding):
         bundle_range = BundleRange(self, 0, len(self.rows), self._depth, -1)
         bundle_range.rank = get_recovery_rank(self._first_origin)
         self.insert_range(bundle_range)
-        self._agent.custodian.budget.add_usage(self.traffic_class, self.stored_size)
-        self._agent.custodian.budget.grow_slot(self._max_charge)
+        self._backlog.custodian.budget.add_usage(self.traffic_class, self.stored_size)
+        self._backlog.custodian.budget.grow_slot(self._max_charge)
         self._context.advance_timer(self, self.first_expiry - self.expiry_spread)
-        self.record(RECOVER, 0, bundle_range.count, -1, bundle_range.depth)
+        self.record_recovery(0, bundle_range.count, bundle_range.depth)
         return bundle_range
 
     def expand_ranges(self) -> bool:
@@ -90,7 +90,7 @@ class BacklogSlice(Holding):
             and bundle_range.get_expiry() < bundle_range.decision.arrival < NEVER
         ]
         self._expanded_ranges = []
-        self._agent.forwarder.reroute_ranges(late_ranges, QUEUED_RECOVERED)
+        self._backlog.forwarder.reroute_ranges(late_ranges, QUEUED_RECOVERED)
 
     def record(
         self,
@@ -109,9 +109,8 @@ class BacklogSlice(Holding):
         self._context.ledger.append_rows(rows.astype("<i8", copy=False).tobytes())
 
     def _replace_placeholders(self) -> list[BundleRange]:
-        custodian = self._agent.custodian
-        assert custodian.backlog is not None
-        holds = custodian.backlog.take_holds(self.rows)
+        custodian = self._backlog.custodian
+        holds = self._backlog.take_holds(self.rows)
         custodian.budget.add_usage(self.traffic_class, -self.stored_size)
         expanded: list[BundleRange] = []
         placeholders, self.ranges = self.ranges, []
@@ -127,21 +126,26 @@ class BacklogSlice(Holding):
         return expanded
 
 
-class Backlog:
+class Backlog(LazyBundles):
     """The slices of a non-empty `table`. It is the custodian's `backlog` until all are expanded.
 
     `restore_placement` is called for each expanded bundle that has a payload.
     """
 
     def __init__(
-        self, agent: Agent, table: BacklogTable, restore_placement: Callable[[Placement], None]
+        self,
+        custodian: Custodian,
+        forwarder: Forwarder,
+        table: BacklogTable,
+        restore_placement: Callable[[Placement], None],
     ) -> None:
-        self._custodian = agent.custodian
+        self.custodian = custodian
+        self.forwarder = forwarder
         self._index = table.index
         self._restore_placement = restore_placement
         self._remaining_count = len(table.rows)
-        partition = table.partition_rows(agent.router.orders_by_deadline)
-        self.slices = [BacklogSlice(agent, table, rows) for rows in partition]
+        partition = table.partition_rows(forwarder.router.orders_by_deadline)
+        self.slices = [BacklogSlice(self, table, rows) for rows in partition]
         slice_indexes = np.empty_like(table.index.sequences)
         for index, rows in enumerate(partition):
             slice_indexes[rows] = index
@@ -152,7 +156,7 @@ class Backlog:
 
     def recover_ranges(self) -> list[BundleRange]:
         """Take the bundles into custody, and return the slices' ranges, most urgent first."""
-        self._custodian.backlog = self
+        self.custodian.backlog = self
         ranges = [backlog_slice.recover_range() for backlog_slice in self.slices]
         ranges.sort(key=lambda bundle_range: (-bundle_range.holding.priority, bundle_range.rank))
         return ranges
@@ -167,13 +171,16 @@ class Backlog:
                 backlog_slice.expand_ranges()
             index += 1
 
+    def list_placeholders(self) -> list[Holding]:
+        return list(self.slices)
+
     def take_holds(self, rows: IntArray) -> list[Hold]:
         """Restore the placements of a slice's `rows`, and return their `Hold` records."""
         for placement in self._index.decode_placements(rows):
             self._restore_placement(placement)
         self._remaining_count -= len(rows)
         if not self._remaining_count:
-            self._custodian.backlog = None
+            self.custodian.backlog = None
         return self._index.decode_holds(rows)
 
     def build_snapshot(self) -> list[SnapshotItem]:

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
-from lighttime.ledger.schema import HELD, MERGE, RECOVER, RELEASE, STATE_NO_ROUTE, STORE
+from lighttime.ledger.schema import MERGE, STATE_NO_ROUTE, STORE
 from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.bp.block import Entry
@@ -18,9 +18,6 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Drop, Hold, SnapshotItem
 from lighttime.protocol.link_policy import LinkPolicy
 from lighttime.protocol.timers import round_up
-
-if TYPE_CHECKING:
-    from lighttime.protocol.custody.backlog import Backlog
 
 # Expired bundles are collected periodically, so that their reports aggregate.
 MAX_EXPIRY_PERIOD: Final = MINUTE
@@ -37,30 +34,44 @@ def _make_hold(bundle_range: BundleRange) -> Hold:
     )
 
 
+class LazyBundles:
+    """Recovered bundles that have no holding yet."""
+
+    def expand_bundles(self, stream: int, first: int, end: int) -> None:
+        """Create the holdings for sequence numbers `first:end` of `stream`."""
+        raise NotImplementedError
+
+    def list_placeholders(self) -> list[Holding]:
+        raise NotImplementedError
+
+    def build_snapshot(self) -> list[SnapshotItem]:
+        raise NotImplementedError
+
+
 class Custodian:
     """Keeps the holdings, the storage budget, the journal and the ledger consistent."""
 
     def __init__(
         self, context: Context, journal: Journal, on_expiry: Callable[[Holding], None]
     ) -> None:
-        self._context = context
+        self.context = context
         self._journal = journal
-        self._on_expiry = on_expiry
+        self.on_expiry = on_expiry
         self._link_policy = LinkPolicy(context.plan, context.node)
         self._largest_charges = find_largest_charges(context.plan, context.settings.max_bundle_size)
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
-        self.backlog: Backlog | None = None  # the recovered bundles that have no holding yet
+        self.backlog: LazyBundles | None = None
         self.budget = self.create_budget(context.node)
 
     def create_budget(self, node: int) -> StorageBudget:
         """Return an empty budget with the planned limits of `node`."""
-        capacity = self._context.plan.nodes[node].storage_bytes
+        capacity = self.context.plan.nodes[node].storage_bytes
         return StorageBudget(node, capacity, self._largest_charges)
 
     def choose_fragment_size(self, header: Header) -> int:
-        plan = self._context.plan
-        max_bundle_size = self._context.settings.max_bundle_size
+        plan = self.context.plan
+        max_bundle_size = self.context.settings.max_bundle_size
         return choose_fragment_size(
             plan, max_bundle_size, header.source, header.destination, header.total_length
         )
@@ -78,7 +89,7 @@ class Custodian:
         if holding is None:
             header = unpack_header(packed_header)
             encoded_size = self.encoder.measure_bundle(header, ())
-            holding = Holding(self._context, header, packed_header, encoded_size, self._on_expiry)
+            holding = Holding(self.context, header, packed_header, encoded_size, self.on_expiry)
             holding.link_mask = self._link_policy.get_link_mask(header)
         return holding
 
@@ -93,7 +104,7 @@ class Custodian:
         """Take a new range, for which the budget has space, into custody."""
         self._add_range(bundle_range)
         self._journal.records.append(_make_hold(bundle_range))
-        bundle_range.holding.record(
+        bundle_range.holding.record_transfer(
             STORE,
             bundle_range.first,
             bundle_range.count,
@@ -104,8 +115,8 @@ class Custodian:
 
     def recover_range(self, hold: Hold) -> BundleRange:
         bundle_range = self.restore_range(hold)
-        bundle_range.holding.record(
-            RECOVER, bundle_range.first, bundle_range.count, -1, bundle_range.depth
+        bundle_range.holding.record_recovery(
+            bundle_range.first, bundle_range.count, bundle_range.depth
         )
         return bundle_range
 
@@ -122,7 +133,7 @@ class Custodian:
         self, bundle_range: BundleRange, peer: int, depth: int, custody_id: int
     ) -> bool:
         """Merge a transfer of `depth` into a stored range; return whether its depth increased."""
-        bundle_range.holding.record(
+        bundle_range.holding.record_transfer(
             MERGE, bundle_range.first, bundle_range.count, peer, depth, custody_id
         )
         if depth <= bundle_range.depth:
@@ -144,15 +155,15 @@ class Custodian:
         bundle_range.move_to(None)
         holding.remove_range(bundle_range)
         self.budget.add_usage(holding.traffic_class, -size)
-        self._context.payloads.release_bundles(
+        self.context.payloads.release_bundles(
             holding.header, bundle_range.first, bundle_range.count
         )
         self._journal.records.append(
             Drop(holding.packed_header, bundle_range.first, bundle_range.count)
         )
-        self._journal.count_release(self._context.now, size)
-        holding.record(
-            RELEASE, bundle_range.first, bundle_range.count, peer, depth, custody_id, reason
+        self._journal.count_release(self.context.now, size)
+        holding.record_release(
+            bundle_range.first, bundle_range.count, peer, depth, custody_id, reason
         )
         if not holding.ranges:
             holding.cancel()
@@ -165,8 +176,8 @@ class Custodian:
         holding = bundle_range.holding
         if expiry < holding.deadline and expiry < NEVER:
             period = min(MAX_EXPIRY_PERIOD, max(MIN_EXPIRY_PERIOD, holding.header.lifetime // 10))
-            deadline = max(expiry + 1, min(round_up(expiry + 1, period), self._context.plan.end))
-            self._context.advance_timer(holding, deadline)
+            deadline = max(expiry + 1, min(round_up(expiry + 1, period), self.context.plan.end))
+            self.context.advance_timer(holding, deadline)
 
     def build_snapshot(self) -> list[SnapshotItem]:
         records: list[SnapshotItem] = [
@@ -179,12 +190,12 @@ class Custodian:
         return records
 
     def record_held(self) -> None:
-        slices = [] if self.backlog is None else self.backlog.slices
+        slices = [] if self.backlog is None else self.backlog.list_placeholders()
         for holding in [*self.holdings.values(), *slices]:
             for bundle_range in holding.ranges:
                 peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
                 state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
-                holding.record(HELD, bundle_range.first, bundle_range.count, peer, state)
+                holding.record_held(bundle_range.first, bundle_range.count, peer, state)
 
     def _add_range(self, bundle_range: BundleRange) -> None:
         holding = bundle_range.holding

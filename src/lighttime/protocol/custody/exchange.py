@@ -116,7 +116,7 @@ class Exchange(Timer):
             stall = neighbor.exchange.peer_stall
             assert stall is not None
             # The neighbor's own blocks are already using the space that it has demanded.
-            size = free_size + neighbor.signals.reserved_size
+            size = free_size + neighbor.advertiser.reserved_size
             if neighbor.exchange._is_yielding() and size < stall.bundle_charge:
                 demands.append(SpaceDemand(0, stall.seniority, stall.size - size))
             elif stall.eviction_depth < DEADLOCK_DISTANCE and size < stall.eviction_charge:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 
+from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
@@ -182,6 +183,49 @@ class Holding(Timer):
         if not self.interval:
             return NEVER
         return (now - self.first_expiry + self.interval - 1) // self.interval
+
+    def record_transfer(
+        self, kind: int, first: int, count: int, peer: int, depth: int, custody_id: int
+    ) -> None:
+        """Record the outcome of a transfer: `kind` is STORE, MERGE, DUPLICATE or DECLINE."""
+        self.record(kind, first, count, peer, depth, custody_id)
+
+    def record_queueing(self, first: int, count: int, peer: int, arrival: int, reason: int) -> None:
+        self.record(QUEUE, first, count, peer, self.priority, self.link_mask, arrival, reason)
+
+    def record_forwarding(
+        self,
+        first: int,
+        count: int,
+        peer: int,
+        depth: int,
+        custody_id: int,
+        session: int,
+        attempt: int,
+    ) -> None:
+        self.record(FORWARD, first, count, peer, depth, custody_id, session, attempt)
+
+    def record_release(
+        self, first: int, count: int, peer: int, depth: int, custody_id: int, reason: int
+    ) -> None:
+        self.record(RELEASE, first, count, peer, depth, custody_id, reason)
+
+    def record_expiry(
+        self,
+        first: int,
+        count: int,
+        peer: int,
+        state: int,
+        report_stream: int,
+        report_sequence: int,
+    ) -> None:
+        self.record(EXPIRE, first, count, peer, state, report_stream, report_sequence)
+
+    def record_recovery(self, first: int, count: int, depth: int) -> None:
+        self.record(RECOVER, first, count, -1, depth)
+
+    def record_held(self, first: int, count: int, peer: int, state: int) -> None:
+        self.record(HELD, first, count, peer, state)
 
     def record(
         self,

@@ -10,10 +10,13 @@ from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
-from lighttime.protocol.ranges import add_range, find_missing
+from lighttime.protocol.ranges import add_range, find_missing, find_present
 
 if TYPE_CHECKING:
     from lighttime.protocol.agent import Agent
+
+# Entry index, first and end sequence numbers, and custody identifier less sequence number.
+BlockPart = tuple[int, int, int, int]
 
 
 class BlockReception:
@@ -41,18 +44,36 @@ class BlockReception:
         self._depth = 0
         self._custody_offset = 0  # custody identifier less sequence number, in the current entry
 
-    def process_block(self, charge: int) -> None:
+    def list_parts(self, indexes: list[int]) -> list[BlockPart]:
+        """Return the bundles at the positions `indexes` of the block."""
+        parts: list[BlockPart] = []
+        position = 0
+        for entry_index, entry in enumerate(self._block.entries):
+            present = find_present(indexes, position, position + entry.count)
+            offset = entry.first - position
+            for bound in range(0, len(present), 2):
+                first, end = present[bound] + offset, present[bound + 1] + offset
+                parts.append((entry_index, first, end, self._block.custody_id - offset))
+            position += entry.count
+        return parts
+
+    def measure_charge(self, parts: list[BlockPart]) -> int:
+        entries = self._block.entries
+        get_holding = self._agent.custodian.get_holding
+        return sum(
+            (end - first) * get_holding(entries[index].packed_header).charge
+            for index, first, end, _ in parts
+        )
+
+    def process_parts(self, parts: list[BlockPart], charge: int) -> None:
         agent = self._agent
-        custody_id: int = self._block.custody_id
         expiry = NEVER
-        for index, entry in enumerate(self._block.entries):
+        for index, first, end, custody_offset in parts:
+            entry = self._block.entries[index]
             holding = agent.custodian.get_entry_holding(entry)
-            first: int = entry.first
-            end: int = first + entry.count
             self._entry_index = index
             self._depth = entry.depth
-            self._custody_offset = custody_id - first
-            custody_id += end - first
+            self._custody_offset = custody_offset
             expiry = min(expiry, holding.first_expiry + first * holding.interval)
             if holding.destination == agent.context.node:
                 delivered = agent.delivery.find_delivered(holding.stream, first, end)
@@ -137,7 +158,7 @@ class BlockReception:
 
     def _skip_bundles(self, kind: int, holding: Holding, first: int, end: int) -> None:
         custody_id = self._custody_offset + first
-        holding.record(kind, first, end - first, self._peer, self._depth, custody_id)
+        holding.record_transfer(kind, first, end - first, self._peer, self._depth, custody_id)
         self._signals.add_disposition(custody_id, end - first, kind == DUPLICATE)
 
     def _find_gaps(self, holding: Holding, entry: Entry) -> tuple[int, ...]:

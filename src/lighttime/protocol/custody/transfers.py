@@ -3,17 +3,15 @@
 from __future__ import annotations
 
 from bisect import bisect_left, bisect_right
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from lighttime.ledger.schema import (
-    FORWARD,
     QUEUED_CUSTODY_TIMEOUT,
     QUEUED_SESSION_CANCELLED,
     RELEASED_CUSTODY,
     STATE_AT_DESTINATION,
     STATE_HANDED_OVER,
     STATE_UNCONFIRMED,
-    TIMEOUT,
     TIMER_CUSTODY,
     USE_CUSTODY_RESEND,
     USE_FIRST,
@@ -21,15 +19,15 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import DAY, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
-from lighttime.protocol.custody.exchange_queue import ProbeDecision
+from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
-from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT
+from lighttime.protocol.custody.signaling import SignalAggregator
+from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
+from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.ports import TransferClient
 from lighttime.protocol.timers import Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.neighbor import Neighbor
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
 MAX_QUERIES: Final = 4
@@ -52,7 +50,7 @@ class Transfer(ExportObserver):
         self._table = table
         self.custody_id = custody_id
         self.session = table.context.allocate_session()
-        self.ranges = RangeList(STATE_UNCONFIRMED, table.neighbor.peer)
+        self.ranges = RangeList(STATE_UNCONFIRMED, table.peer)
         self.export: ExportSession | None = None
         self._charges: list[tuple[int, int]] = []  # (traffic class, bytes) while in flight
         self._timer = CustodyTimer(table, custody_id)
@@ -62,9 +60,9 @@ class Transfer(ExportObserver):
         self._query_count = 0
         self._is_abandoned = False
 
-    def start(self, ranges: list[BundleRange]) -> None:
+    def start(self, ranges: list[BundleRange], needs_storage: bool) -> None:
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
-        neighbor = self._table.neighbor
+        table = self._table
         length = charge = 0
         index = 0
         while index < len(ranges):
@@ -76,9 +74,9 @@ class Transfer(ExportObserver):
                 index += 1
             depth = head.depth + 1
             custody_id = self.custody_id + self._unsignalled_count
-            peer = neighbor.peer
-            holding.record(
-                FORWARD, head.first, count, peer, depth, custody_id, self.session, head.attempt
+            peer = table.peer
+            holding.record_forwarding(
+                head.first, count, peer, depth, custody_id, self.session, head.attempt
             )
             self._entries.append(
                 Entry(holding.packed_header, head.first, count, depth, head.encoded_size, head.gaps)
@@ -89,7 +87,7 @@ class Transfer(ExportObserver):
             charge += count * holding.charge
         holding = ranges[0].holding
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
-        if isinstance(ranges[0].decision, ProbeDecision):
+        if not needs_storage:
             charge = 0
         for bundle_range in ranges:
             bundle_range.attempt += 1
@@ -100,12 +98,12 @@ class Transfer(ExportObserver):
             red_length -= holding.green_length + get_trailer_size(holding.header)
         block = Block(length, red_length, self.custody_id, self._entries)
         self.export = ExportSession(
-            neighbor.span, self.session, block, holding.priority, charge, holding.link_mask, self
+            table.span, self.session, block, holding.priority, charge, holding.link_mask, self
         )
         self.export.start(use)
 
     def handle_radiated(self, departure: int) -> None:
-        parameters = self._table.neighbor.span.parameters
+        parameters = self._table.span.parameters
         if parameters.has_fixed_timers:
             self._table.context.set_timer(self._timer, departure + parameters.fixed_custody_timeout)
 
@@ -113,7 +111,7 @@ class Transfer(ExportObserver):
         table = self._table
         self.export = None
         self._arrival = arrival
-        if not table.neighbor.span.parameters.has_fixed_timers:
+        if not table.span.parameters.has_fixed_timers:
             # A lower bound of the deadline: most signals arrive before it needs computing.
             table.context.set_timer(self._timer, table.context.now + table.signal_delay + MINUTE)
 
@@ -121,7 +119,7 @@ class Transfer(ExportObserver):
         self.export = None
         if reason == REASON_SYSTEM:
             for bundle_range in self.ranges.list_ranges():
-                self._table.neighbor.back_pressure.hold_range(bundle_range)
+                self._table.client.hold_range(bundle_range)
             self._close()
         else:
             self._abandon(QUEUED_SESSION_CANCELLED)
@@ -137,27 +135,24 @@ class Transfer(ExportObserver):
     def handle_timeout(self) -> None:
         table = self._table
         context = table.context
-        neighbor = table.neighbor
         if self._is_abandoned or not self.ranges.size:
             self.cancel_export()
             self._close()
             return
         is_lost = True
-        if not neighbor.span.parameters.has_fixed_timers:
-            deadline = table.find_signal_deadline(self._arrival + table.signal_delay)
+        if not table.span.parameters.has_fixed_timers:
+            deadline = table.signals.find_signal_deadline(self._arrival + table.signal_delay)
             is_lost = self.is_disproved() or self._query_count >= MAX_QUERIES
             if deadline > context.now and not is_lost:
                 context.set_timer(self._timer, deadline)
                 table.add_overdue(self)
                 return
-        context.ledger.append(
-            context.now, TIMEOUT, neighbor.peer, self.session, TIMER_CUSTODY, int(is_lost)
-        )
+        context.ledger.record_timeout(context.now, table.peer, self.session, TIMER_CUSTODY, is_lost)
         if is_lost:
             self._abandon(QUEUED_CUSTODY_TIMEOUT)
         else:
             self._query_count += 1
-            context.set_timer(self._timer, neighbor.send_query())
+            context.set_timer(self._timer, table.signals.send_query())
             table.add_overdue(self)
 
     def is_disproved(self) -> bool:
@@ -166,8 +161,7 @@ class Transfer(ExportObserver):
 
     def apply_disposition(self, first_id: int, end_id: int, is_accepted: bool) -> None:
         """Apply a signal for custody identifiers `first_id:end_id`."""
-        neighbor = self._table.neighbor
-        agent = neighbor.agent
+        table = self._table
         custody_id = self.custody_id
         for entry in self._entries:
             offset: int = custody_id - entry.first
@@ -177,21 +171,21 @@ class Transfer(ExportObserver):
             if first >= end:
                 continue
             self._unsignalled_count -= end - first
-            holding = agent.custodian.holdings.get(entry.packed_header)
+            holding = table.custodian.holdings.get(entry.packed_header)
             if holding is None:
                 continue
             for bundle_range in holding.select_ranges(first, end):
                 if not is_accepted:
                     # After a timeout, the range is queued or in a later transfer.
-                    if bundle_range.owner is not None and bundle_range.owner.peer == neighbor.peer:
-                        agent.forwarder.refund_range(bundle_range)
-                        neighbor.back_pressure.hold_range(bundle_range)
+                    if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
+                        table.forwarder.refund_range(bundle_range)
+                        table.client.hold_range(bundle_range)
                 elif entry.depth > bundle_range.depth and not _is_assembled(bundle_range):
-                    agent.forwarder.refund_range(bundle_range)
-                    agent.custodian.release_range(
+                    table.forwarder.refund_range(bundle_range)
+                    table.custodian.release_range(
                         bundle_range,
                         RELEASED_CUSTODY,
-                        neighbor.peer,
+                        table.peer,
                         entry.depth,
                         bundle_range.first + offset,
                     )
@@ -207,12 +201,12 @@ class Transfer(ExportObserver):
         self._end_flight()
         table.context.set_timer(self._timer, table.context.now + DAY)
         for bundle_range in self.ranges.list_ranges():
-            table.neighbor.agent.forwarder.route_range(bundle_range, reason)
+            table.forwarder.route_range(bundle_range, reason)
 
     def _end_flight(self) -> None:
         self._table.overdue.pop(self.custody_id, None)
         for traffic_class, size in self._charges:
-            self._table.neighbor.credit.add_in_flight(traffic_class, -size)
+            self._table.client.end_flight(traffic_class, size)
         self._charges = []
 
     def _close(self) -> None:
@@ -242,24 +236,37 @@ def _continues_range(head: BundleRange, count: int, bundle_range: BundleRange) -
 class TransferTable:
     """The unsignalled transfers to one neighbor, ordered by custody identifier."""
 
-    def __init__(self, neighbor: Neighbor) -> None:
-        self.neighbor = neighbor
-        self.context = neighbor.agent.context
+    def __init__(
+        self,
+        span: Span,
+        custodian: Custodian,
+        forwarder: Forwarder,
+        signals: SignalAggregator,
+        client: TransferClient,
+    ) -> None:
+        self.span = span
+        self.peer = span.peer
+        self.context = span.context
+        self.custodian = custodian
+        self.forwarder = forwarder
+        self.signals = signals
+        self.client = client
         self.signal_delay: int = self.context.settings.custody_signal_delay
-        self.settling_time = neighbor.span.round_trip.turnaround
+        self.settling_time = span.round_trip.turnaround
         self.settled_time = 0  # creation time of the latest signal with STATUS_SETTLED
         self.transfers: list[Transfer] = []
         self.overdue: dict[int, Transfer] = {}
         self._custody_ids: list[int] = []
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
 
-    def start_transfer(self, ranges: list[BundleRange]) -> None:
+    def start_transfer(self, ranges: list[BundleRange], needs_storage: bool) -> None:
+        """Send `ranges`. Unless `needs_storage`, the peer accepts only duplicates among them."""
         transfer = Transfer(self, self._next_custody_id)
         self.transfers.append(transfer)
         self._custody_ids.append(transfer.custody_id)
         for bundle_range in ranges:
             self._next_custody_id += bundle_range.count
-        transfer.start(ranges)
+        transfer.start(ranges, needs_storage)
 
     def get_transfer(self, custody_id: int) -> Transfer:
         return self.transfers[bisect_left(self._custody_ids, custody_id)]
@@ -285,18 +292,3 @@ class TransferTable:
             for transfer in list(self.overdue.values()):
                 if transfer.is_disproved():
                     transfer.handle_timeout()
-
-    def find_signal_deadline(self, signal_time: int) -> int:
-        """Return when a signal that the peer issues at `signal_time` is overdue, or NEVER."""
-        neighbor = self.neighbor
-        round_trip = neighbor.span.round_trip
-        time = signal_time + round_trip.turnaround
-        if time >= NEVER:
-            return NEVER
-        if round_trip.inbound.find_window(time)[0] <= time + MAX_DIRECT_WAIT:
-            deadline = round_trip.inbound.find_arrival(time)
-            retry_deadline = round_trip.find_reply_deadline(deadline)
-            return (retry_deadline if retry_deadline < NEVER else deadline) + MINUTE
-        router = neighbor.agent.router
-        arrival, _ = router.find_earliest_arrival(neighbor.peer, self.context.node, time)
-        return min(NEVER, arrival + MINUTE)

@@ -1,0 +1,77 @@
+"""Admission of submissions at their source: the one path for flows and clients."""
+
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.protocol.bp.header import Header, fragment_header, pack_header
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import BundleRange, group_fragments
+from lighttime.protocol.custody.journal import Journal
+
+
+def measure_charge(fragments: list[Header]) -> int:
+    """Return the storage that all `fragments` of one submission take."""
+    return fragments[0].total_length + len(fragments) * BUNDLE_STORAGE_OVERHEAD
+
+
+class Admission:
+    """An application fragments a submission, asks whether it fits, and accepts or refuses it."""
+
+    def __init__(self, custodian: Custodian, journal: Journal) -> None:
+        self._context = custodian.context
+        self._custodian = custodian
+        self._journal = journal
+
+    def allocate_sequence(self, stream: int) -> int:
+        return self._journal.increment_counter(f"sequence/{stream}")
+
+    def fragment_submission(self, header: Header) -> list[Header]:
+        return fragment_header(header, self._custodian.choose_fragment_size(header))
+
+    def count_admissible(self, fragments: list[Header]) -> int:
+        """Return how many submissions with these `fragments` the budget has space for."""
+        return self._custodian.budget.count_submittable(
+            fragments[0].priority, measure_charge(fragments), fragments[0].length
+        )
+
+    def accept_submissions(
+        self, fragments: list[Header], first: int, count: int
+    ) -> list[BundleRange]:
+        """Store admissible submissions whose payloads exist. The caller dispatches the ranges."""
+        header = fragments[0]
+        self._context.ledger.record_acceptance(
+            self._context.now,
+            header.stream,
+            first,
+            count,
+            header.total_length,
+            header.destination,
+            header.priority,
+            header.origin + first * header.interval,
+            header.interval,
+            header.lifetime,
+            header.report_to,
+        )
+        ranges = [self.create_range(fragment, first, count) for fragment in fragments]
+        return group_fragments(ranges) if len(ranges) > 1 else ranges
+
+    def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
+        self._context.ledger.record_refusal(
+            self._context.now,
+            header.stream,
+            first,
+            count,
+            header.total_length,
+            header.destination,
+            header.priority,
+            header.origin + first * header.interval,
+            header.interval,
+            reason,
+        )
+        self._journal.needs_commit = True
+
+    def create_range(self, header: Header, first: int, count: int) -> BundleRange:
+        """Take bundles that originate at this node into custody."""
+        holding = self._custodian.get_holding(pack_header(header))
+        bundle_range = BundleRange(holding, first, count, 0, -1)
+        self._custodian.store_range(bundle_range, 0)
+        self._journal.request_sync()
+        return bundle_range
