@@ -1,6 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings, load_settings
 from lighttime.solvers.derived import derive_settings
@@ -72,3 +75,12 @@ def test_workbook_window_covers_one_round_trip():
     hop = derive_workbook_settings(plan, Settings(), "fixed").hops["a->b"]
     assert (hop.block_size, hop.max_retries) == (64_000, 6)
     assert hop.max_sessions == pytest.approx(2 * 1320 * 250_000 * 0.99 / 64_000, rel=1e-3)
+
+
+def test_forecast_intersects_repeated_link_policies():
+    contacts = [("a", "b", 0, 100, 1e6, 1, 0, "early"), ("a", "b", 5000, 5100, 1e6, 1, 0, "late")]
+    plan = make_scenario(contacts, [make_flow("a", "b")]).plan
+    endpoints = plan.flows[0].source, plan.flows[0].destination
+    masks = 1 << plan.link_types.index("late"), 0b11
+    plan = replace(plan, policies=[Policy(0, *endpoints, mask) for mask in masks])
+    assert forecast_traffic(plan, Settings()).latency[0] > 5000 * SECOND

@@ -5,7 +5,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.learning import MeasuredRun, learn_from_runs
+from lighttime.tuner.learning import MeasuredRun, _differs_significantly, learn_from_runs
 from lighttime.tuner.outcome import create_row_reader, measure_outcome
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from tests.support.tuning import make_relay_scenario, make_sample_model, replay_scenario
@@ -99,3 +99,23 @@ def test_run_of_another_network_is_refused():
     run = measure_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
     with pytest.raises(ValueError, match="shares no link"):
         learn_from_runs(make_sample_model(make_relay_scenario()), [run])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_few_losses_or_a_short_outage_do_not_change_the_loss_rate(seed):
+    faults = [make_fault("a", "b", delay=1350), make_fault("b", "a", delay=1350)]
+    scenario = make_scenario(
+        both_ways("a", "b", 0, 20_000, 2e6, 300, 1e-4),
+        [make_flow("a", "b", count=50, size=1_000_000)],
+        faults=[*faults, make_fault("a", "b", 100, 101)],
+        seed=seed,
+    )
+    model, findings = learn_from_scenario(scenario)
+    assert not [text for text in findings.contradictions if "loss" in text]
+    _, start, end = model.measured_outages[0]
+    assert (end - start).sum() / SECOND == pytest.approx(1, abs=0.1)
+
+
+def test_one_lost_report_is_no_evidence_of_a_higher_loss_rate():
+    assert not _differs_significantly(1, 780 * 1e-4)
+    assert _differs_significantly(10, 7800 * 1e-4)

@@ -16,7 +16,7 @@ from lighttime.tuner.diagnosis import diagnose_shortfall
 from lighttime.tuner.learning import Findings
 from lighttime.tuner.plan_change import apply_change
 from lighttime.tuner.report import list_verdicts, pair_outcomes
-from lighttime.tuner.result import Confirmation, TuningOptions, TuningResult
+from lighttime.tuner.result import Confirmation, TuningOptions, TuningResult, Validation
 from lighttime.tuner.runner import Observer, TrialRunner
 from lighttime.tuner.samples import Sample
 from lighttime.tuner.space import SearchSpace
@@ -196,3 +196,8 @@ def test_result_delivers_no_less_than_the_starting_settings(tmp_path):
     assert result.settings.flows["beacon"].lifetime == 300 * SECOND
     before, after = (sum(item.delivered_bytes for item in side) for side in pair_outcomes(result))
     assert after >= before > 0
+
+
+def test_validation_with_unfinished_samples_has_not_passed():
+    outcomes = [SimpleNamespace(is_complete=True), *[None] * 29]
+    assert not Validation([Sample(seed) for seed in range(30)], outcomes).has_passed

@@ -80,11 +80,12 @@ def derive_global_settings(base: Settings) -> Derivation:
     settings = Settings(
         processing_delay=base.processing_delay,
         max_bundle_size=base.max_bundle_size,
+        loss_model=base.loss_model,
         routing=RoutingSettings(algorithm="balanced"),
         ltp=structs.replace(Settings().ltp, segment_size=base.ltp.segment_size),
     )
     reasons = dict.fromkeys(
-        ("processing_delay", "max_bundle_size", "ltp.segment_size"),
+        ("processing_delay", "max_bundle_size", "loss_model", "ltp.segment_size"),
         "A property of the nodes and links; not tuned.",
     )
     reasons |= {
@@ -94,6 +95,8 @@ def derive_global_settings(base: Settings) -> Derivation:
         "timers.margin": "Allows for queueing in each direction of a round trip.",
         "ltp.aggregation_time": "Lets small bundles share a block; urgent ones do not wait.",
     }
+    for key in ("custody.partial_blocks", "custody.selective_resend"):
+        reasons[key] = "Intact bundles do not wait for the repair of their block."
     for key in ("timers.round_trip", "ltp.checkpoint_interval", "ltp.max_retries"):
         reasons[key] = "Overridden for every hop."
     return Derivation(settings, reasons)

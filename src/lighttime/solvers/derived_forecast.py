@@ -176,7 +176,7 @@ def forecast_traffic(plan: Plan, settings: Settings) -> Forecast:
     for policy in plan.policies:
         for index, flow in enumerate(plan.flows):
             if (flow.source, flow.destination) == (policy.source, policy.destination):
-                link_masks[index, policy.node] = policy.link_mask
+                link_masks[index, policy.node] &= policy.link_mask
     flows = [(flow.source.node, flow.destination.node, flow.priority) for flow in plan.flows]
     link_gaps = np.zeros(len(hops), dtype=np.int64)
     gaps = (table.start[1:] - table.end[:-1]) * (table.link[1:] == table.link[:-1])

@@ -25,7 +25,9 @@ from lighttime.tuner.outcome import RecordReader, measure_outcome
 from lighttime.tuner.samples import Outages, SampleModel
 
 TOLERANCE: Final = 0.01  # of a delay or a rate
-COUNT_TOLERANCE: Final = 0.2  # of an expected count, on top of three standard deviations
+COUNT_TOLERANCE: Final = 0.2  # of an expected count
+MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
+MIN_LOSS_EVENT_COUNT: Final = 10  # fewer are reported as a count, not as a rate
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,13 @@ def list_link_names(plan: Plan) -> list[str]:
 
 
 def _differs_significantly(count: float, expected: float) -> bool:
-    return abs(count - expected) > 3 * math.sqrt(expected) + COUNT_TOLERANCE * expected
+    """Test a Poisson count by its deviance: the normal approximation fails for a few events."""
+    if abs(count - expected) <= COUNT_TOLERANCE * expected:
+        return False
+    if not expected:
+        return True
+    log_ratio = math.log(count / expected) if count else 0
+    return 2 * (count * log_ratio - count + expected) > MIN_DEVIANCE
 
 
 def _estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
@@ -70,18 +78,20 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
     table = plan.contacts
     delay, rate, loss = table.delay.copy(), table.rate.copy(), table.loss.copy()
     merged = links.group_by("link").agg(
-        pl.col("excess_delay", "planned_loss").max(),
+        pl.col("excess_delay", "planned_loss", "burst").max(),
         pl.col("rate_ratio").min(),
         pl.col("lost_segments", "segments").sum(),
     )
     names = list_link_names(plan)
     report_rows: list[tuple[str, ...]] = []
-    for link, excess, planned_loss, rate_ratio, lost, sent in merged.sort("link").iter_rows():
+    for link, excess, planned_loss, burst, rate_ratio, lost, sent in sorted(merged.iter_rows()):
         rows = slice(table.offsets[link], table.offsets[link + 1])
         planned_delay = int(delay[rows].max(initial=0))
         measured_loss = round(min(1, lost / max(sent, 1)), 9)
         delays = describe_duration(planned_delay), describe_duration(planned_delay + excess)
         losses = f"{planned_loss:.3%}", f"{measured_loss:.3%}"
+        if lost < MIN_LOSS_EVENT_COUNT * burst:
+            losses = losses[0], f"{lost:.0f} of {sent:,.0f} segments"
         report_rows.append((names[link], *delays, *losses))
         differences = []
         if abs(excess) > TOLERANCE * planned_delay:
@@ -90,7 +100,7 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
         if abs(rate_ratio - 1) > TOLERANCE:
             rate[rows] = np.ceil(rate[rows] * rate_ratio)
             differences.append(f"the rate is {rate_ratio:.0%} of the planned rate")
-        if _differs_significantly(lost, planned_loss * sent):
+        if _differs_significantly(lost / burst, planned_loss * sent / burst):
             loss[rows] = measured_loss
             differences.append(f"the segment loss is {losses[1]}, planned {losses[0]}")
         findings.contradictions += [f"{names[link]}: {text}" for text in differences]

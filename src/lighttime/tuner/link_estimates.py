@@ -1,5 +1,6 @@
 """Link behavior estimated from one run's TRANSMIT and RECEIVE records."""
 
+import math
 from dataclasses import dataclass
 from typing import Final
 
@@ -19,7 +20,7 @@ MIN_ASSUMED_LOSS: Final = 1e-3
 
 @dataclass(frozen=True)
 class LinkEstimates:
-    # link, excess_delay, rate_ratio, planned_loss, lost_segments, segments
+    # link, excess_delay, rate_ratio, planned_loss, burst, lost_segments, segments
     links: pl.DataFrame
     # link, start, end, pass_start, pass_end; an outage extends to the nearest receptions
     outages: pl.DataFrame
@@ -70,18 +71,34 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
         )
     )
     # The bursts next to an outage are partly inside it.
-    is_clear = ~(
+    is_near_outage = (
         is_outage | is_outage.shift(1, fill_value=False) | is_outage.shift(-1, fill_value=False)
     )
+    # A shorter outage silences no whole burst. This is the Chernoff bound of its Poisson count.
+    lost_share, events = 1 - received / size, pl.col("segment_count") / pl.col("burst")
+    deviance = events * (lost_share * ((lost_share / random_loss).log() - 1) + random_loss)
+    is_cut = (lost_share > random_loss) & (deviance > -math.log(OUTAGE_SIGNIFICANCE))
+    is_clear = ~(is_near_outage | pl.col("is_cut"))
+    bursts = bursts.with_columns(is_cut=is_cut & ~is_near_outage).with_columns(is_clear=is_clear)
+    is_clear = pl.col("is_clear")
     measured_rate = size * (8.0 * SECOND) / (pl.col("end") - pl.col("start"))
     links = bursts.group_by("link").agg(
         excess_delay=pl.col("excess_delay").first(),
         rate_ratio=(measured_rate / pl.col("rate")).median(),
         planned_loss=(pl.col("loss") * size).sum() / size.sum(),
-        lost_segments=(pl.col("segment_count") * (1 - received / size) * is_clear).sum(),
+        burst=pl.col("burst").max(),
+        lost_segments=(pl.col("segment_count") * lost_share * is_clear).sum(),
         segments=(size * is_clear).sum() / LOSS_UNIT,
     )
     outages = bursts.filter(is_outage).select(*pass_key, "pass_end", start="previous", end="next")
+    start, end = pl.col("start"), pl.col("end")
+    length = (lost_share * (end - start)).cast(pl.Int64)
+    is_head_lost = pl.col("first_start") - start > end - pl.col("last_end")
+    cut_start = pl.when(is_head_lost).then(start).otherwise(end - length)
+    cuts = bursts.filter("is_cut").select(
+        *pass_key, "pass_end", start=cut_start, end=cut_start + length
+    )
+    outages = pl.concat([outages, cuts])
     used_passes = bursts.filter(pl.col("pass_end") - pl.col("pass_start") < plan.permanent_duration)
     pass_count = used_passes.select(pass_key).unique().height
     return LinkEstimates(links, outages.unique().sort("link", "start"), pass_count)

@@ -43,16 +43,18 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, str]:
 
 def list_verdicts(result: TuningResult) -> list[str]:
     lines = []
-    if result.validation and not result.validation.finished_count:
-        lines.append("NOT validated: the budget ended first. Repeat the command to continue.")
-    elif validation := result.validation:
-        unfinished_count = len(validation.samples) - validation.finished_count
+    validation = result.validation
+    if validation and validation.finished_count < len(validation.samples):
+        lines.append(
+            f"NOT validated: the budget ended after {validation.finished_count} of "
+            f"{len(validation.samples)} samples. Repeat the command to continue."
+        )
+    elif validation:
         refusing_count = validation.lossless_count - validation.complete_count
         lines.append(
             f"Validation: {validation.complete_count} of {validation.finished_count} unseen "
             "samples delivered every byte."
             + f" {refusing_count} more delivered every accepted byte." * (refusing_count > 0)
-            + f" {unfinished_count} more did not finish." * (unfinished_count > 0)
             + " Without loss or an error model, all samples equal the one that the search used."
             * (len(validation.samples) == 1)
         )
@@ -83,6 +85,8 @@ def pair_outcomes(result: TuningResult) -> tuple[list[Outcome], list[Outcome]]:
     """Return the outcomes before and after tuning, on the samples that both settings finished."""
     if not (result.before and result.validation):
         return [], []
+    if result.validation.finished_count < len(result.validation.samples):
+        return [], []  # the samples that finish first are the easy ones
     pairs = zip(result.before.outcomes, result.validation.outcomes, strict=True)
     finished = [(before, after) for before, after in pairs if before and after]
     return [before for before, _ in finished], [after for _, after in finished]

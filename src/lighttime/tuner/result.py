@@ -65,9 +65,9 @@ class Validation:
 
     @property
     def has_passed(self) -> bool:
-        """Whether at most one in `VALIDATION_SAMPLE_COUNT` finished replays left bytes behind."""
-        failure_count = self.finished_count - self.complete_count
-        return failure_count * VALIDATION_SAMPLE_COUNT <= self.finished_count
+        """Whether at most one in `VALIDATION_SAMPLE_COUNT` samples failed or did not finish."""
+        failure_count = len(self.samples) - self.complete_count
+        return failure_count * VALIDATION_SAMPLE_COUNT <= len(self.samples)
 
 
 @dataclass(frozen=True)
@@ -99,6 +99,9 @@ class TuningResult:
         status = self.confirmation.summary.get_exit_status(True) if self.confirmation else 0
         if self.is_incomplete or status == EXIT_AUDIT_FAILED:
             return EXIT_AUDIT_FAILED
-        if self.diagnosis or (self.validation and not self.validation.has_passed):
+        if self.diagnosis:
             return EXIT_UNDELIVERED
+        if (validation := self.validation) and not validation.has_passed:
+            has_failure = validation.complete_count < validation.finished_count
+            return EXIT_UNDELIVERED if has_failure else EXIT_AUDIT_FAILED
         return status

@@ -16,6 +16,7 @@ from lighttime.tuner.diagnosis import diagnose_shortfall
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.margins import MARGIN_TRIAL_COUNT, widen_wasteful_limits
 from lighttime.tuner.ranges import find_safe_ranges
+from lighttime.tuner.report import pair_outcomes
 from lighttime.tuner.result import (
     VALIDATION_SAMPLE_COUNT,
     Confirmation,
@@ -127,12 +128,27 @@ class TuningSession:
         result.before = self._validate_settings(starting_settings, validation.samples)
         if not result.before.finished_count:
             result.notes.append("The budget ended before a replay of the starting settings did.")
-        if lossless:
+        if self._space.target == "lighttime" and self._is_worse_than_start():
+            result.settings, result.reasons, result.safe_ranges = starting_settings, {}, {}
+            result.validation = result.before
+            result.confirmation = self._confirm(starting_settings)
+            result.notes.append("Keep your settings: the search's result delivered less, or later.")
+        elif lossless:
             result.safe_ranges |= find_safe_ranges(
                 self._space, runner, self._candidate, self._limits, sizing.hardest_sample
             )
         is_verified = validation.finished_count and result.confirmation
         result.is_incomplete = bool(runner.error_count) or not is_verified
+
+    def _is_worse_than_start(self) -> bool:
+        before, after = (
+            (
+                sum(item.undelivered_bytes for item in outcomes),
+                sum(item.p99_latency for item in outcomes) * tolerance,
+            )
+            for outcomes, tolerance in zip(pair_outcomes(self._result), (1.02, 1), strict=True)
+        )
+        return after > before
 
     def _diagnose_sample(self, sample: Sample, references: Outcomes) -> None:
         runner = self._runner
