@@ -17,7 +17,7 @@ from tests.support.audit_cases import EARTH, RELAY, ROVER, LedgerEditor, assert_
 
 @cache
 def run_case(name):
-    run_config = getattr(audit_cases, f"make_{name}_replay")()
+    run_config = getattr(audit_cases, f"make_{name}_run_config")()
     ledgers = run_in_process(run_config)
     assert audit_ledgers(run_config, ledgers).violations == []
     return run_config, ledgers

@@ -25,6 +25,10 @@ def make_crash_run_config():
     return make_relay_run_config(crashes=[("relay", 500, 10), ("earth", 1500, 10)])
 
 
+def make_source_crash_run_config():
+    return make_relay_run_config(crashes=[("rover", 70, 1)])
+
+
 def make_fragment_run_config():
     return make_relay_run_config(settings=["max_bundle_size=8 kB"])
 

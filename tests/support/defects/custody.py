@@ -1,0 +1,165 @@
+"""Defects of admission, custody and storage."""
+
+import msgspec
+
+from lighttime.emulator import traffic
+from lighttime.emulator.node import EmulatedNode
+from lighttime.ledger import schema
+from lighttime.ledger.writer import LedgerWriter
+from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol import neighbor
+from lighttime.protocol.agent import Agent
+from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import Holding
+from tests.support import audit_cases
+from tests.support.audit_cases import EARTH, RELAY
+from tests.support.defects.registry import register_defect
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def make_lost_signal_run_config():
+    """The rover retransmits bundles that the relay still holds."""
+    return audit_cases.make_relay_run_config(
+        faults=[make_fault("relay", "rover", 0, 400)],
+        settings=["timers.policy=fixed", "timers.round_trip=5s", "timers.custody_timeout=60s"],
+        payload_mode="virtual",
+    )
+
+
+def make_short_lifetime_run_config():
+    """The link is slower than planned, so the bundle arrives after its lifetime."""
+    flow = make_flow("rover", "relay", lifetime=20)
+    fault = make_fault("rover", "relay", delay=30)
+    return make_run_config(both_ways("rover", "relay", 0, 900), [flow], faults=[fault])
+
+
+@register_defect(audit_cases.make_full_run_config, "delivery.undecided")
+def refuse_silently(patcher):
+    patcher.replace_attribute(Agent, "refuse_submissions", lambda *_: None)
+
+
+@register_defect(audit_cases.make_source_crash_run_config, "delivery.decided_twice")
+def restart_flow_after_crash(patcher):
+    def reset_cursor(source, *_):
+        source._recorded_count = source._decided_count = 0
+
+    patcher.call_after(traffic.FlowSource, "__init__", reset_cursor)
+
+
+@register_defect(audit_cases.make_relay_run_config, "delivery.unplanned", "storage.accounting")
+def truncate_submissions(patcher):
+    def truncate_header(call, header, size):
+        return call(msgspec.structs.replace(header, total_length=100, length=100), size)
+
+    patcher.wrap_function(traffic, "fragment_header", truncate_header)
+
+
+@register_defect(audit_cases.make_relay_run_config, "delivery.unaccepted")
+def store_without_accepting(patcher):
+    patcher.replace_attribute(Agent, "_record_offer", lambda *_: None)
+
+
+@register_defect(audit_cases.make_relay_run_config, "delivery.wrong_node")
+def deliver_at_relay(patcher):
+    def dispatch_range(call, agent, run, reason):
+        if agent.context.node == RELAY:
+            return agent.delivery.receive_range(run)
+        return call(agent, run, reason)
+
+    patcher.wrap_function(Agent, "dispatch_range", dispatch_range)
+
+
+@register_defect(make_short_lifetime_run_config, "delivery.outside_lifetime")
+def ignore_lifetimes(patcher):
+    patcher.call_after(Holding, "__init__", lambda self, *_: setattr(self, "first_expiry", NEVER))
+
+
+@register_defect(audit_cases.make_expiry_run_config, "delivery.early_expiry")
+def expire_early(patcher):
+    def shorten_lifetime(holding, *_):
+        holding.first_expiry -= 100 * SECOND
+
+    patcher.call_after(Holding, "__init__", shorten_lifetime)
+
+
+@register_defect(audit_cases.make_expiry_run_config, "delivery.overdue")
+def disable_expiry(patcher):
+    patcher.replace_attribute(Custodian, "schedule_expiry", lambda *_: None)
+
+
+@register_defect(audit_cases.make_expiry_run_config, "custody.unreported", "delivery.lost")
+def expire_without_report(patcher):
+    def release_expired(agent, holding):
+        for run in holding.select_ranges(0, holding.find_first_alive(agent.context.now)):
+            agent.custodian.release_range(run, schema.RELEASED_EXPIRED)
+
+    patcher.replace_attribute(Agent, "expire_bundles", release_expired)
+
+
+@register_defect(audit_cases.make_relay_run_config, "custody.unheld_copy")
+def forward_without_storing(patcher):
+    patcher.replace_attribute(Custodian, "store_range", lambda self, run, _: self._add_range(run))
+
+
+@register_defect(make_lost_signal_run_config, "custody.stored_twice")
+def store_instead_of_merging(patcher):
+    def record_merge_as_store(call, holding, kind, *fields):
+        call(holding, schema.STORE if kind == schema.MERGE else kind, *fields)
+
+    patcher.wrap_function(Holding, "record", record_merge_as_store)
+
+
+@register_defect(audit_cases.make_relay_run_config, "custody.transfer_depth", "custody.depth_rule")
+def forget_depth(patcher):
+    patcher.call_after(Custodian, "store_range", lambda _, run, __: setattr(run, "depth", 0))
+
+
+@register_defect(audit_cases.make_relay_run_config, "custody.premature_signal")
+def signal_before_commit(patcher):
+    patcher.replace_attribute(EmulatedNode, "_commit_now", lambda _: None)
+
+
+@register_defect(audit_cases.make_crash_run_config, "custody.not_recovered", "delivery.lost")
+def recover_nothing(patcher):
+    patcher.replace_attribute(Agent, "recover_bundles", lambda *_: None)
+
+
+@register_defect(audit_cases.make_full_run_config, "storage.over_budget")
+def ignore_budget(patcher):
+    patcher.wrap_function(
+        StorageBudget, "__init__", lambda call, self, node, _, *rest: call(self, node, 10**9, *rest)
+    )
+
+
+@register_defect(audit_cases.make_relay_run_config, "storage.dropped", "delivery.lost")
+def evict_received_copies(patcher):
+    def evict_run(call, agent, run, reason):
+        if agent.context.node == EARTH:
+            return agent.custodian.release_range(run, schema.RELEASED_EXPIRED + 1)
+        return call(agent, run, reason)
+
+    patcher.wrap_function(Agent, "dispatch_range", evict_run)
+
+
+@register_defect(audit_cases.make_priority_run_config, "priority.unqueued")
+def omit_queue_records(patcher):
+    patcher.replace_attribute(neighbor, "record_queueing", lambda *_: None)
+
+
+@register_defect(audit_cases.make_relay_run_config, "link.wrong_node", "link.untransmitted")
+def record_the_reverse_link(patcher):
+    def append_record(call, ledger, time, kind, *fields):
+        if kind == schema.TRANSMIT and fields[0] == 0:
+            fields = (1, *fields[1:])
+        call(ledger, time, kind, *fields)
+
+    patcher.wrap_function(LedgerWriter, "append", append_record)
+
+
+@register_defect(audit_cases.make_relay_run_config, "link.delay")
+def shorten_delay_by_two_percent(patcher):
+    def advance_arrival(_, __, frame):
+        frame.arrival -= SECOND // 50
+
+    patcher.call_after(EmulatedNode, "emit_frame", advance_arrival)

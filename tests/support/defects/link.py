@@ -1,0 +1,85 @@
+"""Defects of LTP, custody transfers and channels."""
+
+from lighttime.emulator.channel import Channel
+from lighttime.plan.constants import BULK, EXPEDITED, NEVER, NORMAL, SECOND
+from lighttime.plan.cursor import ContactCursor
+from lighttime.protocol.custody.transfers import Transfer, TransferTable
+from lighttime.protocol.ltp.export_session import ExportSession
+from lighttime.protocol.ltp.layout import Burst
+from lighttime.protocol.ltp.span import Span
+from tests.support import audit_cases
+from tests.support.audit_cases import ROVER
+from tests.support.defects.registry import register_defect
+from tests.support.scenarios import make_fault
+
+
+def make_announced_outage_run_config():
+    return audit_cases.make_relay_run_config(
+        faults=[make_fault("rover", "relay", 50, 100, announced=True)]
+    )
+
+
+@register_defect(audit_cases.make_source_crash_run_config, "custody.reused_id")
+def reuse_custody_ids(patcher):
+    patcher.call_after(
+        TransferTable, "__init__", lambda self, *_: setattr(self, "_next_custody_id", 1 << 32)
+    )
+
+
+@register_defect(audit_cases.make_relay_run_config, "custody.unconfirmed")
+def release_on_ltp_report(patcher):
+    patcher.call_after(
+        Transfer, "handle_completed", lambda self, _: self.apply_disposition(0, NEVER, True)
+    )
+
+
+@register_defect(audit_cases.make_priority_run_config, "priority.bulk_first")
+def disable_preemption(patcher):
+    patcher.replace_attribute(Span, "has_urgent_work", lambda *_: False)
+
+
+@register_defect(audit_cases.make_priority_run_config, "priority.interleaved")
+def resume_bulk_at_contact_start(patcher):
+    def prefer_bulk(call, span, priority, type_bit):
+        is_contact_start = span.context.now == 21 * SECOND and priority == EXPEDITED
+        return call(span, BULK if is_contact_start else priority, type_bit)
+
+    patcher.wrap_function(Span, "find_export", prefer_bulk)
+
+
+@register_defect(audit_cases.make_priority_run_config, "priority.mislabeled")
+def promote_bulk_blocks(patcher):
+    def promote_block(export, _):
+        export.pending[0].priority = max(export.priority, NORMAL)
+
+    patcher.call_after(ExportSession, "start", promote_block)
+
+
+@register_defect(make_announced_outage_run_config, "link.outside_plan")
+def radiate_during_announced_outage(patcher):
+    def use_planned_contacts(channel, _, run_config, link, *__):
+        channel.schedule = ContactCursor(run_config.plan.contacts, link)
+
+    patcher.call_after(Channel, "__init__", use_planned_contacts)
+
+
+@register_defect(audit_cases.make_relay_run_config, "link.rate")
+def exceed_rate(patcher):
+    patcher.call_after(Burst, "__init__", lambda self, *_: setattr(self, "rate", self.rate + 1))
+
+
+@register_defect(audit_cases.make_priority_run_config, "link.overlap")
+def preempt_within_segment(patcher):
+    def clear_busy_time(channel, _):
+        if channel._context.node == ROVER:
+            channel.busy_until = channel._context.now
+
+    patcher.call_after(Channel, "finish_burst", clear_busy_time)
+
+
+@register_defect(audit_cases.make_expiry_run_config, "link.outside_contact")
+def carry_segments_during_outage(patcher):
+    def use_planned_contacts(channel, _, run_config, link, *__):
+        channel._actual = ContactCursor(run_config.plan.contacts, link)
+
+    patcher.call_after(Channel, "__init__", use_planned_contacts)
