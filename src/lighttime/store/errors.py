@@ -9,6 +9,10 @@ class CorruptStoreError(StoreError):
     """Committed data is missing or fails its checksum."""
 
 
+class DiskFullError(StoreError):
+    """A host's disk has stayed full. The message names it."""
+
+
 class StoreLockedError(StoreError):
     """Another process has the store open."""
 

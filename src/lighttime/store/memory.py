@@ -74,6 +74,12 @@ class MemoryStore:
         """Return the ledger rows of all durable commits."""
         return b"".join(self._ledger_rows)
 
+    def take_ledger_rows(self) -> bytes:
+        """Return and forget the ledger rows of all durable commits."""
+        rows = self.get_ledger_rows()
+        self._ledger_rows.clear()
+        return rows
+
     def get_durable_ticket(self) -> int:
         return self._durable_ticket
 

@@ -15,6 +15,19 @@ class PayloadPort:
         """Return False if a full disk prevents custody of the inbound block."""
         raise NotImplementedError
 
+    def verify_import(
+        self,
+        peer: int,
+        session: int,
+        block: Block,
+        entry_index: int,
+        first: int,
+        count: int,
+        gaps: tuple[int, ...],
+    ) -> bool:
+        """Return whether bundles of `block.entries[entry_index]` are intact outside `gaps`."""
+        return True
+
     def adopt_bundles(
         self, peer: int, session: int, block: Block, entry_index: int, first: int, count: int
     ) -> None:
