@@ -11,7 +11,7 @@ from lighttime.plan.constants import ALL_LINK_TYPES, DAY, EXPEDITED, NEVER, SECO
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import RoutingSettings, Settings
 from lighttime.protocol.routing.factory import create_router, warm_up
-from lighttime.protocol.routing.interface import Demand, NeighborState
+from lighttime.protocol.routing.interface import NeighborState, RouteRequest
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.scenario.generators.halcyon import generate_halcyon
 from lighttime.scenario.generators.stress import generate_stress
@@ -58,8 +58,10 @@ def measure_plan(plan: Plan) -> None:
         "router construction", create_router, [(plan, SETTINGS, tables, node, neighbors)] * 100
     )
     router = create_router(plan, SETTINGS, tables, node, neighbors)
-    demand = Demand(0, destination, 0, flow.size, flow.size, 1, NEVER, 0, ALL_LINK_TYPES, -1, 2)
-    time_calls("cached ground decision", router.route, [(SECOND, demand)] * CALL_COUNT)
+    request = RouteRequest(
+        0, destination, 0, flow.size, flow.size, 1, NEVER, 0, ALL_LINK_TYPES, -1, 2
+    )
+    time_calls("cached ground decision", router.route, [(SECOND, request)] * CALL_COUNT)
 
 
 if __name__ == "__main__":

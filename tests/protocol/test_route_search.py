@@ -8,6 +8,8 @@ import pytest
 
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.protocol.routing import graph
+from lighttime.protocol.routing.cost_kernel import estimate_cost
+from lighttime.protocol.routing.cost_tables import CostTables
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
 from lighttime.scenario.generators.stress import generate_stress
@@ -69,27 +71,53 @@ def test_search_finds_the_earliest_arrival_with_the_fewest_hops(seed):
             assert not costs or (destination, arrival, rows) in routes
 
 
-@pytest.mark.parametrize("uses_forecast", [False, True])
-def test_hop_limit_changes_no_route(uses_forecast):
+def add_cost_tables(tables, hop_cost, epoch_duration, sources):
+    """Give every destination cost tables that are exact for `sources`."""
+    nodes = range(tables["nodes"].shape[1] - 1)
+    targets = [(node, hop_cost, epoch_duration, 0, len(sources)) for node in nodes]
+    return tables | {
+        "targets": np.array(targets).T.copy(),
+        "target_offsets": np.arange(len(nodes) + 1),
+        "target_sources": np.array(sources),
+    }
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_cost_tables_and_search_give_the_least_cost(seed):
+    random = Random(seed)
+    for _ in range(30):
+        plan = draw_plan(random)
+        hop_cost, time = random.choice((1, 20 * SECOND)), random.randrange(100) * SECOND
+        tables = graph.build_graph_tables(plan, plan.contacts.rate)
+        tables = add_cost_tables(tables, hop_cost, random.choice((5, 60)) * SECOND, [0])
+        search, cost_tables = RouteSearch(tables, SECOND), CostTables(tables, SECOND)
+        routes = list(enumerate_routes(plan, [0], [], time, 0, {}))
+        for destination in range(1, len(NODE_NAMES)):
+            costs = [
+                end + hop_cost * len(rows) for node, end, rows in routes if node == destination
+            ]
+            table, _ = cost_tables.get_table(destination, hop_cost, time)
+            assert estimate_cost(table, 0, time, hop_cost) == min(costs, default=NEVER)
+            arrival, rows = search.find_route(0, destination, time, hop_cost=hop_cost)
+            assert arrival + hop_cost * len(rows) == min(costs, default=NEVER)
+
+
+def test_cost_tables_change_no_earliest_arrival_or_hop_count():
     random = Random(0)
     plans = [generate_stress(0, nodes=30, days=0.1).plan, *(draw_plan(random) for _ in range(40))]
     for plan in plans:
         tables = graph.build_graph_tables(plan, plan.contacts.rate)
         ends = tables["windows"][graph.END]
-        tables["forecast"] = np.array(
-            [
-                random.choices((0, 10**9, 10**9), k=len(ends)),
-                [random.choice((end, NEVER)) for end in ends],
-            ]
-        )
-        limited = RouteSearch(tables, SECOND, uses_forecast, min_limited_link_count=0)
-        unlimited = RouteSearch(tables, SECOND, uses_forecast, min_limited_link_count=NEVER)
+        guided = RouteSearch(add_cost_tables(tables, 1, ends.max() // 9, [0, 1]), SECOND)
+        unguided = RouteSearch(tables, SECOND)
         for node_pair in itertools.product(range(len(plan.nodes)), repeat=2):
             time, size = random.randrange(ends.max() // 2), random.choice((0, 1000))
             keys = random.sample(range(-2 * len(plan.nodes), len(ends)), random.choice((0, 8)))
             ready_times = {key: random.randrange(ends.max()) for key in keys}
             arguments = (*node_pair, time, size, 0, random.choice((1, 3)), ready_times)
-            assert limited.find_route(*arguments) == unlimited.find_route(*arguments)
+            arrival, rows = guided.find_route(*arguments)
+            expected_arrival, expected_rows = unguided.find_route(*arguments)
+            assert (arrival, len(rows)) == (expected_arrival, len(expected_rows))
 
 
 def test_ties_prefer_the_latest_termination_then_the_lowest_next_hop():

@@ -8,7 +8,7 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import ALL_LINK_TYPES, BULK, EXPEDITED, NEVER, SECOND
 from lighttime.protocol.routing.factory import create_router
-from lighttime.protocol.routing.interface import Demand, NeighborState
+from lighttime.protocol.routing.interface import NeighborState, RouteRequest
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import VolumeModel
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -39,15 +39,17 @@ class RouterHarness:
         self.router = create_router(plan, run_config.settings, tables, SOURCE, self.neighbors)
 
     def route_bundles(self, count=1, now=0, **fields):
-        demand = Demand(0, SINK, BULK, 10_000, 10_000, count, NEVER - 1, 0, ALL_LINK_TYPES, -1, 0)
+        request = RouteRequest(
+            0, SINK, BULK, 10_000, 10_000, count, NEVER - 1, 0, ALL_LINK_TYPES, -1, 0
+        )
         for name, value in fields.items():
-            setattr(demand, name, value)
-        decision = self.router.route(now, demand)
+            setattr(request, name, value)
+        decision = self.router.route(now, request)
         assert 1 <= decision.count <= count
         assert decision.valid_until > now
         if decision.next_hop >= 0:
             backlog = self.neighbors[decision.next_hop].backlog
-            backlog[demand.priority] += decision.count * demand.size
+            backlog[request.priority] += decision.count * request.size
         return decision
 
 
@@ -151,11 +153,11 @@ def test_balanced_does_not_divert_to_nodes_that_would_route_back():
 def test_detour_around_a_queue_ends_when_the_queue_has_drained(algorithm):
     hops = [("source", "sink"), ("source", "fast"), ("fast", "sink")]
     harness = RouterHarness(algorithm, [(*ends, 0, 9000, 10**8, 0.1) for ends in hops])
-    assert harness.route_bundles(20_000).next_hop == SINK
+    assert harness.route_bundles(200_000).next_hop == SINK
     assert harness.route_bundles().next_hop == FAST
     for state in harness.neighbors.values():
         state.backlog[BULK] = 0
-    assert harness.route_bundles(now=30 * SECOND).next_hop == SINK
+    assert harness.route_bundles(now=170 * SECOND).next_hop == SINK
 
 
 @pytest.mark.parametrize("algorithm", ["sabr", "balanced"])

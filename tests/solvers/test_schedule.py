@@ -9,7 +9,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, NORMAL, SECOND
 from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.graph import FIRST_ROW
-from lighttime.protocol.routing.interface import Demand, NeighborState
+from lighttime.protocol.routing.interface import NeighborState, RouteRequest
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers import quotas
 from lighttime.solvers.assignments import merge_assignments, reassign_late_submissions
@@ -60,8 +60,8 @@ def route_bundle(run_config, node, now, expiry, expiry_step, depth, stream=1):
     neighbors = {peer: NeighborState() for peer in plan.get_neighbors(index)}
     router = create_router(plan, run_config.settings, run_config.routing_tables, index, neighbors)
     bundle = (stream, flow.destination.node, NORMAL, flow.size, flow.size)
-    demand = Demand(*bundle, 1, expiry, expiry_step, ALL_LINK_TYPES, -1, depth)
-    return router.route(now * SECOND, demand)
+    request = RouteRequest(*bundle, 1, expiry, expiry_step, ALL_LINK_TYPES, -1, depth)
+    return router.route(now * SECOND, request)
 
 
 def test_short_lived_bundles_get_the_early_contact():

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from lighttime.plan.constants import EXPEDITED, MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT
 from lighttime.protocol.routing.graph import (
@@ -171,8 +172,8 @@ def _choose_block_limits(
     block_sizes, expiries = np.zeros_like(volumes), np.full_like(volumes, NEVER)
     has_next = np.diff(windows[LINK], append=-1) == 0
     for window in np.flatnonzero((loss > 0) & (windows[DELAY] > MAX_SHORT_DELAY)):
-        hop = settings.hops.get(plan.format_hop(senders[window], receivers[window]))
-        if settings.ltp.block_size or (hop and hop.block_size):
+        hop = get_hop_settings(settings, plan.format_hop(senders[window], receivers[window]))
+        if settings.ltp.block_size or hop.block_size:
             continue
         size = _REPAIRED_BLOCK_SHARE / loss[window] * settings.ltp.segment_size
         block_sizes[window] = size.clip(volumes[window] // _MAX_BLOCKS_PER_WINDOW, volumes[window])
@@ -188,7 +189,7 @@ def _build_table(
     flows: list[Flow],
     assignments: list[Assignment],
 ) -> IntArray:
-    """Return one column per hop of `assignments`, with the fields that `ScheduleRouter` lists."""
+    """Return one column per hop of `assignments`, with the fields of `ScheduleAllocator`."""
     block_sizes, expiries = _choose_block_limits(plan, settings, windows)
     senders = plan.link_source[windows[LINK]]
     streams = {flow.name: stream for stream, flow in enumerate(plan.flows)}

@@ -8,16 +8,28 @@ from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
 from lighttime.protocol.routing.graph import build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.quotas import build_quota_tables
+from lighttime.solvers.route_samples import (
+    choose_hop_costs,
+    choose_targets,
+    estimate_transit_load,
+    estimate_typical_latency,
+)
 
 
 def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     """Return the tables of `settings.routing.algorithm` by name."""
-    if settings.routing.algorithm != "balanced":
-        return build_graph_tables(plan, plan.contacts.rate)
-    tables = build_graph_tables(plan, _compute_goodput(plan, settings))
-    return tables | build_quota_tables(
-        plan, settings, RouteSearch(tables, settings.processing_delay)
-    )
+    algorithm, delay = settings.routing.algorithm, settings.processing_delay
+    rates = plan.contacts.rate if algorithm in ("cgr", "sabr") else _compute_goodput(plan, settings)
+    tables = build_graph_tables(plan, rates)
+    latency = estimate_typical_latency(plan, RouteSearch(tables, delay))
+    hop_costs = choose_hop_costs(settings, latency)
+    tables["hop_costs"] = np.array(hop_costs, dtype=np.int64)
+    tables |= choose_targets(plan, tables["windows"].shape[1], hop_costs, latency)
+    search = RouteSearch(tables, delay)
+    tables |= estimate_transit_load(plan, search, hop_costs)
+    if algorithm == "balanced":
+        tables |= build_quota_tables(plan, settings, search)
+    return tables
 
 
 def _compute_goodput(plan: Plan, settings: Settings) -> IntArray:

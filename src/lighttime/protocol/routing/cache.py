@@ -3,8 +3,9 @@
 from typing import Final
 
 from lighttime.plan.constants import MINUTE, NEVER, SECOND, UNLIMITED
-from lighttime.protocol.routing.interface import Demand
-from lighttime.protocol.routing.search import RouteSearch, get_node_key
+from lighttime.protocol.routing.graph import MIN_HOP_COST
+from lighttime.protocol.routing.interface import BASIS_UNKNOWN, RouteRequest
+from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import VolumeModel, Window
 
 # Shorter queueing delays are passed to the search only if they make a route miss a window.
@@ -12,21 +13,26 @@ _MIN_QUEUE_DELAY: Final = SECOND
 _NO_ROUTE_LIFETIME: Final = MINUTE
 _TOLERANCE: Final = 5 * SECOND
 _MAX_ROUTE_AGE: Final = 15 * MINUTE
-# Nearly optimal routes of several nodes can form a loop, so deeper bundles get a new search.
+# Without a hop cost, nearly optimal routes of several nodes can form a loop, so deeper bundles get
+# a new search.
 _MAX_CACHED_DEPTH: Final = 12
+_MIN_PRUNE_COUNT: Final = 64
 
 
 class Route:
     """A search result, with no windows if there is no route, and its latest projection."""
 
-    def __init__(self, windows: list[Window], arrival: int, size: int) -> None:
+    def __init__(self, windows: list[Window], arrival: int, size: int, hop_cost: int) -> None:
         self.windows = windows
         self.contacts = [window.first_row for window in windows]
         self.next_hop = windows[0].receiver if windows else -1
         self.restrictions: dict[int, int] | None = None
+        self.hop_cost = hop_cost
+        self.detour_basis = BASIS_UNKNOWN  # set by `DetourRule`
         self.search_time = 0
+        self.search_deadline = NEVER
         self.expiry = NEVER  # of the cache entry
-        self.is_loop_free: bool | None = None  # set by `RouteCache.is_loop_free`
+        self.is_loop_free: bool | None = None  # set by `DetourRule`
         self.searched_size = size
         self.min_storage: int = min([window.storage for window in windows], default=UNLIMITED)
         self.searched_arrival = arrival  # a lower bound for later searches
@@ -34,12 +40,35 @@ class Route:
         self.arrival_step = 0  # between consecutive bundles
         self.capacity = 0  # in bundles
 
+    def find_departure_limit(self, airtime: int) -> int:
+        """Return from when a bundle with `airtime` on each hop misses one of the windows."""
+        time: int = NEVER
+        for window in reversed(self.windows):
+            time = min(time - window.latency, window.end) - airtime
+        return time
+
+    def visits_node(self, node: int) -> bool:
+        return any(window.receiver == node for window in self.windows)
+
+    def is_timely(self, request: RouteRequest) -> bool:
+        """Return whether the first bundle of `request` arrives within its lifetime."""
+        return self.arrival <= request.expiry and self.arrival < NEVER
+
+    def count_timely_bundles(self, request: RouteRequest) -> int:
+        """Return how many leading bundles a timely route carries within their lifetimes."""
+        count = min(request.count, self.capacity)
+        lag = self.arrival_step - request.expiry_step
+        if lag > 0:
+            return min(count, (request.expiry - self.arrival) // lag + 1)
+        return count
+
 
 class RouteCache:
     """The best routes of `node` under `model`.
 
     A route is reused while its arrival slips by at most `_TOLERANCE`. A timely route is also
-    reused for `_MAX_ROUTE_AGE` while its latency does not grow, as when all its windows are open.
+    reused while its latency does not grow, as when all its windows are open: for half its hop cost,
+    so that the cost still falls at each hop, or without one for `_MAX_ROUTE_AGE`.
     """
 
     def __init__(
@@ -53,36 +82,59 @@ class RouteCache:
         self.model = model
         self._node = node
         self._checks_storage = checks_storage
-        self._routes: dict[tuple[int, int, int, int, int], Route] = {}
+        self._routes: dict[tuple[int, int, int, int, int, int], Route] = {}
+        self._prune_count = _MIN_PRUNE_COUNT
         self._limiting: list[Window] = []
 
     def find_route(
-        self, now: int, demand: Demand, priority: int, restrictions: dict[int, int] | None = None
+        self,
+        now: int,
+        request: RouteRequest,
+        priority: int,
+        hop_cost: int,
+        deadline: int,
+        restrictions: dict[int, int] | None,
     ) -> Route:
-        """Return a projected route; `restrictions` maps node keys to earliest departures."""
-        size = self.model.compute_consumption(demand.size)
+        """Return a projected route; one that arrives after `deadline` may be omitted.
+
+        `restrictions` are `ready_times` of the search.
+        """
+        size = self.model.compute_consumption(request.size)
         variant = sum(restrictions) if restrictions else 0
-        key = (demand.destination, priority, demand.link_mask, size.bit_length(), variant)
+        key = (
+            request.destination,
+            priority,
+            hop_cost,
+            request.link_mask,
+            size.bit_length(),
+            variant,
+        )
         route = self._routes.get(key)
+        has_hop_cost = hop_cost > MIN_HOP_COST
         if (
             route is not None
             and now < route.expiry
             and route.restrictions == restrictions
-            and (demand.depth < _MAX_CACHED_DEPTH or now == route.search_time)
+            and (has_hop_cost or request.depth < _MAX_CACHED_DEPTH or now == route.search_time)
         ):
             if route.next_hop < 0:
-                if size >= route.searched_size:
+                if size >= route.searched_size and deadline <= route.search_deadline:
                     return route
-            elif demand.charge <= route.min_storage or not self._checks_storage:
+            elif request.charge <= route.min_storage or not self._checks_storage:
                 self._project_route(route, now, priority, size)
                 best_arrival = route.searched_arrival
-                if route.arrival <= demand.expiry:
-                    best_arrival += min(now - route.search_time, _MAX_ROUTE_AGE)
+                if route.arrival <= request.expiry:
+                    max_age = hop_cost // 2 if has_hop_cost else _MAX_ROUTE_AGE
+                    best_arrival += min(now - route.search_time, max_age)
                 elif size < route.searched_size:
                     best_arrival = 0
                 if route.arrival <= max(best_arrival, now) + _TOLERANCE:
                     return route
-        route = self._routes[key] = self._search_route(now, demand, priority, size, restrictions)
+        if len(self._routes) >= self._prune_count:
+            self._prune_routes(now - _MAX_ROUTE_AGE)
+        deadline = min(NEVER, deadline + _NO_ROUTE_LIFETIME)
+        route = self._search_route(now, request, priority, hop_cost, deadline, restrictions)
+        self._routes[key] = route
         return route
 
     def refund_volume(self, route: Route, priority: int, size: int) -> None:
@@ -91,43 +143,30 @@ class RouteCache:
             if window.is_limiting:
                 self._routes.clear()
 
-    def is_loop_free(self, route: Route, destination: int) -> bool:
-        """Return whether a bundle reaches `destination` hop by hop after the first hop of `route`.
-
-        Later nodes know only the plan and their previous hop, not this node's restrictions.
-        """
-        if route.is_loop_free is None:
-            window, time = route.windows[0], route.search_time
-            path = [self._node]
-            while window.receiver != destination and window.receiver not in path:
-                time = max(time, window.start) + window.latency
-                excluded = {get_node_key(path[-1]): NEVER}
-                path.append(window.receiver)
-                _, indexes = self.search.find_route(
-                    path[-1], destination, time, ready_times=excluded
-                )
-                if indexes:
-                    window = Window(self.search, indexes[0])
-            route.is_loop_free = window.receiver == destination
-        return route.is_loop_free
-
     def has_limiting_windows(self) -> bool:
         """Return whether bookings or backlog, and not the plan alone, constrain the search."""
         return len(self._limiting) > 0
 
+    def _prune_routes(self, min_search_time: int) -> None:
+        routes = self._routes.items()
+        self._routes = {key: route for key, route in routes if route.search_time >= min_search_time}
+        self._prune_count = max(_MIN_PRUNE_COUNT, 2 * len(self._routes))
+
     def _search_route(
         self,
         now: int,
-        demand: Demand,
+        request: RouteRequest,
         priority: int,
-        size: int,
+        hop_cost: int,
+        deadline: int,
         restrictions: dict[int, int] | None,
     ) -> Route:
         """Search until the result has no limiting window that the search did not know."""
         model = self.model
+        size = model.compute_consumption(request.size)
         self._limiting = [window for window in self._limiting if window.end > now]
         ready_times = dict(restrictions) if restrictions else {}
-        storage_size = demand.charge if self._checks_storage else 0
+        storage_size = request.charge if self._checks_storage else 0
         known_count = 0
         while True:
             for window in self._limiting[known_count:]:
@@ -135,14 +174,18 @@ class RouteCache:
             known_count = len(self._limiting)
             arrival, indexes = self.search.find_route(
                 self._node,
-                demand.destination,
+                request.destination,
                 now,
                 size,
                 storage_size,
-                demand.link_mask,
+                request.link_mask,
                 ready_times,
+                hop_cost,
+                deadline,
             )
-            route = Route([model.get_window(index, now) for index in indexes], arrival, size)
+            windows = [model.get_window(index, now) for index in indexes]
+            route = Route(windows, arrival, size, hop_cost)
+            route.search_deadline = deadline
             route.restrictions = restrictions
             route.search_time = now
             if indexes:

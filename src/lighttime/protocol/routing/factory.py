@@ -1,18 +1,21 @@
-"""Assembles a router from a search, a volume model and a route cache."""
+"""Assembles a router from a search, a volume model, a route cache and rules."""
 
 import numpy as np
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.plugins import ROUTERS
 from lighttime.plan.settings import Settings
+from lighttime.protocol.routing.allocation import Allocator, CheapestAllocator
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.cache import RouteCache
 from lighttime.protocol.routing.cgr import ContactGraphRouter
-from lighttime.protocol.routing.graph import IS_INTERMITTENT
-from lighttime.protocol.routing.interface import NeighborState, Router
-from lighttime.protocol.routing.quotas import QuotaRouter
-from lighttime.protocol.routing.sabr import SabrRouter
-from lighttime.protocol.routing.schedule import ScheduleRouter
+from lighttime.protocol.routing.detours import DetourRule, SabrDetourRule
+from lighttime.protocol.routing.graph import MIN_HOP_COST, TAIL, index_windows
+from lighttime.protocol.routing.holds import HoldRule
+from lighttime.protocol.routing.interface import NeighborState, Router, RouterContext
+from lighttime.protocol.routing.quotas import QuotaAllocator
+from lighttime.protocol.routing.schedule import ScheduleAllocator
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import BacklogModel, BookingModel, SabrModel, VolumeModel
 
@@ -25,26 +28,50 @@ def create_router(
     neighbors: dict[int, NeighborState],
 ) -> Router:
     """Return the router of `node`; `tables` is the result of `build_routing_tables`."""
+    if "outbound" not in tables:  # from a run directory of format version 1
+        tables.update(index_windows(plan, tables["windows"]))
+    name = settings.routing.algorithm
+    factories = {"balanced": create_balanced, "cgr": create_cgr, "sabr": create_sabr}
+    factory = factories.get(name) or ROUTERS.load_factory(name)
+    return factory(RouterContext(plan, settings, tables, node, neighbors))
+
+
+def create_cgr(context: RouterContext) -> Router:
+    search = RouteSearch(context.tables, context.settings.processing_delay)
+    cache = RouteCache(search, VolumeModel(search), context.node)
+    return ContactGraphRouter(cache, DetourRule(), HoldRule(context.plan, cache))
+
+
+def create_sabr(context: RouterContext) -> Router:
+    plan, settings, tables, node, neighbors = context
     search = RouteSearch(tables, settings.processing_delay)
-    if settings.routing.algorithm == "cgr":
-        cache = RouteCache(search, VolumeModel(search), node)
-        return ContactGraphRouter(cache, neighbors, plan.end)
-    if settings.routing.algorithm == "sabr":
-        cache = RouteCache(search, SabrModel(search, node, neighbors), node)
-        return SabrRouter(cache, neighbors, plan.end)
+    cache = RouteCache(search, SabrModel(search, node, neighbors), node)
+    return ContactGraphRouter(cache, SabrDetourRule(neighbors), HoldRule(plan, cache))
+
+
+def create_balanced(context: RouterContext) -> Router:
+    _, settings, tables, node, neighbors = context
+    search = RouteSearch(tables, settings.processing_delay)
     cache = RouteCache(search, BacklogModel(search, node, neighbors), node, True)
-    if "flow_schedule" not in tables and "quotas" not in tables:
-        return BalancedRouter(cache, neighbors, plan.end)
-    search = RouteSearch(tables, settings.processing_delay, uses_forecast=True)
-    spare = RouteCache(search, BookingModel(search, node, neighbors), node, True)
-    if "flow_schedule" in tables:
-        schedule = tables["flow_schedule"]
-        return ScheduleRouter(cache, spare, neighbors, plan.end, schedule[:, schedule[0] == node])
-    quotas = tables["quotas"]
-    return QuotaRouter(cache, spare, neighbors, plan.end, quotas[:, quotas[0] == node])
+    hop_costs = tables["hop_costs"].tolist() if "hop_costs" in tables else [MIN_HOP_COST] * 2
+    cheapest = CheapestAllocator(context, cache, hop_costs)
+    allocator: Allocator = cheapest
+    if "forecast" in tables:
+        search = RouteSearch(tables, settings.processing_delay, uses_forecast=True)
+        spare = RouteCache(search, BookingModel(search, node, neighbors), node, True)
+        if "flow_schedule" in tables:
+            table = tables["flow_schedule"]
+            allocator = ScheduleAllocator(cheapest, spare, neighbors, table[:, table[0] == node])
+        else:
+            table = tables["quotas"]
+            allocator = QuotaAllocator(cheapest, spare, neighbors, table[:, table[0] == node])
+    return BalancedRouter(allocator, cache, hop_costs[-1])
 
 
 def warm_up() -> None:
     """Load or compile the search kernels, so that forked processes share them."""
-    table = np.zeros((IS_INTERMITTENT + 1, 2), dtype=np.int64)
-    RouteSearch({"windows": table, "links": table, "nodes": table}, SECOND).load_kernels()
+    names = ("windows", "links", "nodes", "outbound", "inbound")
+    tables: dict[str, IntArray] = dict.fromkeys(names, np.zeros((TAIL + 1, 2), dtype=np.int64))
+    tables["targets"] = np.array([[0], [MIN_HOP_COST], [SECOND], [0], [0]])
+    tables["target_offsets"] = tables["target_sources"] = np.arange(2)
+    RouteSearch(tables, SECOND).find_route(0, 0, 0)

@@ -1,9 +1,39 @@
 """The contract between the bundle agent and a routing algorithm."""
 
-from lighttime.plan.constants import NEVER
+from typing import Final, NamedTuple
+
+from mypy_extensions import mypyc_attr
+
+from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.settings import Settings
+
+# Why a router chose a route.
+BASIS_UNKNOWN: Final = 0
+BASIS_EARLIEST: Final = 1
+BASIS_CHEAPEST: Final = 2
+BASIS_DEADLINE: Final = 3
+BASIS_QUOTA: Final = 4
+BASIS_SCHEDULE: Final = 5
+BASIS_SPARE: Final = 6
+BASIS_VISITED: Final = 7
+BASIS_NEIGHBOR_FULL: Final = 8
+BASIS_NEIGHBOR_SILENT: Final = 9
+BASIS_DESCRIPTIONS: Final = (
+    "the router gave no reason",
+    "it had the earliest projected arrival",
+    "given this node's backlog, no other route was earlier by the cost of its extra hops",
+    "the lifetime left too little time to prefer fewer hops",
+    "the forecast's quota for this node and destination was on that contact",
+    "the forecast's schedule assigned that contact to the bundle",
+    "it was the best route on capacity that the forecast leaves spare",
+    "a better route led back through a node that the bundle had visited",
+    "the next hop of a better route had no free storage",
+    "the next hop of a better route was silent or had an announced outage",
+)
 
 
-class Demand:
+class RouteRequest:
     """`count` equal bundles to route. Bundle `k` expires at `expiry + k * expiry_step`."""
 
     def __init__(
@@ -19,6 +49,10 @@ class Demand:
         link_mask: int,
         previous_hop: int,
         depth: int,
+        source: int = -1,
+        source_service: int = 0,
+        destination_service: int = 0,
+        traffic_class: int = -1,
     ) -> None:
         self.stream = stream
         self.destination = destination
@@ -31,10 +65,20 @@ class Demand:
         self.link_mask = link_mask  # link types permitted on the first hop
         self.previous_hop = previous_hop  # -1 at the source
         self.depth = depth  # custody transfers so far
+        self.source = source
+        self.source_service = source_service
+        self.destination_service = destination_service
+        self.traffic_class = traffic_class  # the storage class
+
+    def get_last_expiry(self) -> int:
+        return min(NEVER, self.expiry + (self.count - 1) * self.expiry_step)
+
+
+Demand = RouteRequest
 
 
 class Decision:
-    """The next hop for the first `count` (at least 1) bundles of a demand.
+    """The next hop for the first `count` (at least 1) bundles of a request.
 
     With `next_hop` -1 the agent holds them: they have no route or, if `has_route`, they wait to
     use their route. It refunds and reroutes those still held or queued at `valid_until`, which is
@@ -46,6 +90,9 @@ class Decision:
     due_time: int = NEVER
     # Unless 0, a block ends at most this many bytes after the start of one of the bundles.
     max_block_size: int = 0
+    # Waiting for aggregation beyond this time would endanger a contact of the route.
+    flush_deadline: int = NEVER
+    basis: int = BASIS_UNKNOWN
 
     def __init__(
         self, next_hop: int, count: int, valid_until: int, arrival: int, contacts: list[int]
@@ -71,22 +118,48 @@ class NeighborState:
         # Contacts to the neighbor are presumed unusable before this time: it stopped answering,
         # or an outage was announced.
         self.unavailable_until = 0
-        # Destinations for which the neighbor has no room for bulk or normal bundles. The agent
+        # Destinations for which the neighbor has no storage for bulk or normal bundles. The agent
         # holds bundles that are routed to it regardless, until it advertises room.
         self.full_destinations: set[int] = set()
+        self.full_classes: set[int] = set()
+
+    def is_full(self, request: RouteRequest) -> bool:
+        if request.traffic_class in self.full_classes:
+            return True
+        return request.destination in self.full_destinations and request.priority < EXPEDITED
 
 
+class RouterContext(NamedTuple):
+    """The argument of a router's factory."""
+
+    plan: Plan
+    settings: Settings
+    tables: dict[str, IntArray]  # from `build_routing_tables`
+    node: int
+    neighbors: dict[int, NeighborState]
+
+
+@mypyc_attr(allow_interpreted_subclasses=True)
 class Router:
     """Chooses next hops for one node. Results depend only on the sequence of calls."""
 
-    # Queues are served by earliest expiry instead of first in, first out.
-    orders_by_deadline: bool = False
-    # The agent cancels and reroutes an interrupted block that would otherwise miss its deadline.
-    reroutes_blocks: bool = False
+    def __init__(self, orders_by_deadline: bool = False, reroutes_blocks: bool = False) -> None:
+        # Queues are served by earliest expiry instead of first in, first out.
+        self.orders_by_deadline = orders_by_deadline
+        # The agent reroutes the bundles of an interrupted block.
+        self.reroutes_blocks = reroutes_blocks
 
-    def route(self, now: int, demand: Demand) -> Decision:
-        """Choose a route for a prefix of `demand` and book its volume."""
+    def route(self, now: int, request: RouteRequest) -> Decision:
+        """Choose a route for a prefix of `request` and book its volume."""
         raise NotImplementedError
+
+    def estimate_route(self, now: int, request: RouteRequest) -> Decision:
+        """Return the decision of `route`, and leave nothing booked."""
+        decision = self.route(now, request)
+        if decision.arrival < NEVER:
+            self.refund(decision, request.priority, request.size, decision.count)
+        self.take_overbooked()
+        return decision
 
     def refund(self, decision: Decision, priority: int, size: int, count: int) -> None:
         """Report that `count` bundles of `size` bytes left the queue of `decision` unsent."""

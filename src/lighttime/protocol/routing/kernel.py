@@ -1,60 +1,72 @@
 """The route search, compiled with Numba."""
 
-from heapq import heappop, heappush
 from typing import Final
 
 import numpy as np
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.numba_kernels import compile_inline_kernel, compile_kernel
+from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.protocol.routing.cost_kernel import estimate_cost
 from lighttime.protocol.routing.graph import (
     BYTE_TIME,
     DELAY,
     END,
     FULL_TIME,
-    INBOUND_LINK,
-    INBOUND_OFFSET,
-    INBOUND_SENDER,
-    LINK_OFFSET,
+    IS_TRANSIT,
+    LINK,
+    MIN_HOP_COST,
     NUMBER_RANK,
+    OUTBOUND_OFFSET,
+    PEER,
     RATE,
-    RECEIVER,
+    SKIP,
     SPARE_VOLUME,
     START,
     STORAGE,
     TAIL,
     TYPE_BIT,
-    WINDOW_OFFSET,
+    WINDOW,
+)
+from lighttime.protocol.routing.primitives import (
+    HEAP,
+    WORKSPACE_FULL,
+    find_first_above,
+    is_before,
+    pop_label,
+    push_label,
 )
 
-_MAX_LOOKAHEAD_LINKS: Final = 8
-# In place of the window on which a label arrived.
-_AT_SOURCE: Final = -1
-_ANY_WINDOW: Final = -2
+# Hops already taken are discounted by this fraction of their cost, so that the search follows one
+# of many nearly equal routes to its end.
+_DISCOUNT_DIVISOR: Final = 16
+
+# Columns of a label. The first four are its order.
+_COST: Final = 0  # a lower bound for the routes that continue it from _READY_TIME on
+_READY_TIME: Final = 1
+_NEGATED_TERMINATION: Final = 2
+_NEXT_HOP_RANK: Final = 3
+_NODE: Final = 4
+_ARRIVAL: Final = 5
+_PENALTY: Final = 6  # the cost of its hops and airtime
+_INBOUND: Final = 7  # the window of its last hop
+_PARENT: Final = 8
+_CURSOR: Final = 9  # the next row of "outbound" to scan; -1 until the label is settled
+_NEXT_SETTLED: Final = 10  # of the same node
 
 
-@compile_inline_kernel
-def find_first_above(table: IntArray, field: int, low: int, high: int, value: int) -> int:
-    while low < high:
-        middle = (low + high) >> 1
-        if table[field, middle] > value:
-            high = middle
-        else:
-            low = middle + 1
-    return low
+@compile_kernel
+def _get_ready_time(ready_times: IntArray, key: int) -> int:
+    index = find_first_above(ready_times, np.int64(0), len(ready_times), key) - 1  # type: ignore[arg-type]
+    return int(ready_times[index, 1]) if index >= 0 and ready_times[index, 0] == key else 0
 
 
-@compile_inline_kernel
-def get_ready_time(ready_times: IntArray, key: int) -> int:
-    index = find_first_above(ready_times, 0, 0, ready_times.shape[1], key) - 1
-    return int(ready_times[1, index]) if index >= 0 and ready_times[0, index] == key else 0
-
-
-@compile_inline_kernel
-def compute_airtime(size: int, byte_time: float) -> int:
-    """Return at most NEVER, because a gigabyte at a goodput of 1 bit/s overflows 64 bits."""
-    return int(min(size * byte_time, float(NEVER)))
+@compile_kernel
+def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> bool:
+    """Return whether the list from `label` on has one with at most `arrival` and `penalty`."""
+    while label >= 0 and (labels[label, _ARRIVAL] > arrival or labels[label, _PENALTY] > penalty):
+        label = labels[label, _NEXT_SETTLED]
+    return label >= 0
 
 
 @compile_kernel
@@ -62,121 +74,154 @@ def search_route(
     windows: IntArray,
     links: IntArray,
     nodes: IntArray,
+    outbound: IntArray,
     forecast: IntArray,
     ready_times: IntArray,
-    min_hops: IntArray,
-    route: IntArray,
+    cost_table: IntArray,
+    labels: IntArray,
+    node_labels: IntArray,
     source: int,
     destination: int,
     start_time: int,
+    deadline: int,
     size: int,
     storage_size: int,
     link_mask: int,
     processing_delay: int,
-    max_hops: int,
+    hop_cost: int,
 ) -> tuple[int, int]:
-    """Write the best route's windows to `route`; return (arrival, hop count) or (NEVER, 0).
+    """Return (arrival, hop count) of the cheapest route, (NEVER, 0), or (0, WORKSPACE_FULL).
 
-    The search is Dijkstra's over labels that are not dominated in (arrival, hop count), so it is
-    exact in both. Labels that tie in both prefer the latest termination, then the lowest next hop.
+    The search is A* over labels that are not dominated in (arrival, penalty), guided by
+    `cost_table`. A label scans its node's windows in time order, and returns to the heap whenever
+    waiting longer costs more than another label. Ties prefer the earliest arrival at each node,
+    then the latest termination, then the lowest next hop.
 
-    `ready_times` has ascending keys in row 0 and earliest departures in row 1. Key `w` restricts
-    window `w`, key `-1 - 2 * n` every link into node `n`, and key `-2 - 2 * n` the links from
-    `source` to node `n`. A non-empty `forecast` limits the route to spare volume and storage.
-    A non-zero `max_hops` limits its hop count, given each node's `min_hops` to `destination`.
+    The rows of `ready_times` are (key, earliest departure), by ascending key; `search.py` defines
+    the keys. A non-empty `forecast` limits the route to spare volume and storage. `node_labels`
+    has two elements per node, and receives the route's windows.
     """
-    node_count = nodes.shape[1] - 1
-    state = np.full((node_count, 3), NEVER)
-    settled_hops, best_arrival, best_hops = state[:, 0], state[:, 1], state[:, 2]
+    is_restricted = len(ready_times) > 0
     has_forecast = forecast.shape[1] > 0
-    is_restricted = ready_times.shape[1] > 0
+    discount = hop_cost // _DISCOUNT_DIVISOR
+    goal = NEVER - 1  # the least cost of a label at the destination
+    # Element 2 * node is the node's last settled label, and the next one its cheapest label.
+    for index in range(len(node_labels)):
+        node_labels[index] = -1
+    for column in range(HEAP + 1):
+        labels[0, column] = -1 if _INBOUND <= column < HEAP else 0
+    labels[0, _NEGATED_TERMINATION] = -NEVER
+    labels[0, _NODE] = source
+    labels[0, _ARRIVAL] = start_time
+    label_count = heap_size = len(labels[:1])
 
-    def scan_link(link: int, time: int, inbound: int, bound: int) -> tuple[int, int]:
-        """Return the earliest (arrival, window) of `link` below `bound`, or (`bound`, -1)."""
-        ready = time
-        if is_restricted:
-            node_key = -1 - 2 * links[RECEIVER, link]
-            ready = max(ready, get_ready_time(ready_times, node_key))
-            if inbound == _AT_SOURCE:
-                ready = max(ready, get_ready_time(ready_times, node_key - 1))
-        departure_limit = forecast[FULL_TIME, inbound] if has_forecast and inbound >= 0 else NEVER
-        chosen = -1
-        last = links[WINDOW_OFFSET, link + 1]
-        first = find_first_above(windows, END, links[WINDOW_OFFSET, link], last, ready)
-        for window in range(first, last):
-            departure = max(ready, windows[START, window])
-            if departure >= bound or (departure > time and departure >= departure_limit):
-                break
+    while heap_size:
+        heap_size -= 1
+        label = pop_label(labels, heap_size)
+        node, time, penalty = labels[label, _NODE], labels[label, _ARRIVAL], labels[label, _PENALTY]
+        if node == destination:
+            hop_count, ancestor = 0, label
+            while ancestor:
+                hop_count, ancestor = hop_count + 1, labels[ancestor, _PARENT]
+            for index in range(hop_count - 1, -1, -1):
+                node_labels[index], label = labels[label, _INBOUND], labels[label, _PARENT]
+            return time, hop_count
+        first_row, end_row = nodes[OUTBOUND_OFFSET, node], nodes[OUTBOUND_OFFSET, node + 1]
+        cursor, open_row = labels[label, _CURSOR], -1
+        if cursor < 0:
+            if _is_dominated(labels, node_labels[2 * node], time, penalty + discount):
+                continue
+            labels[label, _NEXT_SETTLED] = node_labels[2 * node]
+            node_labels[2 * node] = label
+            cursor = find_first_above(outbound, first_row, end_row, time)
+            open_row = cursor - 1
+        elif _is_dominated(labels, node_labels[2 * node], labels[label, _READY_TIME], penalty - 1):
+            continue
+        last_departure = deadline
+        if has_forecast and label:
+            full_time = forecast[FULL_TIME, labels[label, _INBOUND]]
+            last_departure = min(deadline, max(time, full_time - 1))
+
+        while True:
+            while open_row >= first_row and outbound[open_row, END] <= time:
+                open_row = outbound[open_row, SKIP]
+            if open_row >= first_row:
+                row, departure = open_row, time
+                open_row -= 1
+            else:
+                if cursor == end_row or outbound[cursor, START] > last_departure:
+                    break
+                row, departure = cursor, outbound[cursor, START]
+                cost = estimate_cost(cost_table, node, departure, hop_cost)
+                if cost >= NEVER or cost + penalty - discount > goal:
+                    break
+                labels[label, _COST] = cost + penalty - discount
+                labels[label, _READY_TIME] = departure
+                if heap_size and is_before(labels, labels[0, HEAP], label):
+                    labels[label, _CURSOR] = cursor
+                    push_label(labels, heap_size, label)
+                    heap_size += 1
+                    break
+                cursor += 1
+
+            receiver, window = outbound[row, PEER], outbound[row, WINDOW]
+            latency = outbound[row, DELAY] + processing_delay
+            settled = node_labels[2 * receiver]
+            if _is_dominated(labels, settled, departure + latency, penalty + hop_cost):
+                continue
+            if receiver != destination and not nodes[IS_TRANSIT, receiver]:
+                continue
+            if nodes[STORAGE, receiver] < storage_size:
+                continue
+            if not label and not links[TYPE_BIT, windows[LINK, window]] & link_mask:
+                continue
             if has_forecast and forecast[SPARE_VOLUME, window] < size:
                 continue
             if is_restricted:
-                departure = max(departure, get_ready_time(ready_times, window))
-            duration = windows[END, window] - departure
+                node_key, link_key = -1 - 2 * receiver, windows.shape[1] + windows[LINK, window]
+                for key in (window, node_key, node_key - (label == 0), link_key):
+                    departure = max(departure, _get_ready_time(ready_times, key))
+            duration = outbound[row, END] - departure
             byte_time = BYTE_TIME / windows[RATE, window]
-            if duration > 0 and duration / byte_time + windows[TAIL, window] >= size:
-                latency = (
-                    compute_airtime(size, byte_time) + windows[DELAY, window] + processing_delay
-                )
-                if departure + latency < bound:
-                    bound = departure + latency
-                    chosen = window
-        return bound, chosen
-
-    # The wait for the last hop often decides the arrival. With few last hops, looking one hop
-    # ahead gives an early upper bound `goal`, and a lower bound that prunes most other labels.
-    low, high = nodes[INBOUND_OFFSET, destination], nodes[INBOUND_OFFSET, destination + 1]
-    last_links, last_senders = links[INBOUND_LINK, low:high], links[INBOUND_SENDER, low:high]
-    last_count = 0 if has_forecast or len(last_links) > _MAX_LOOKAHEAD_LINKS else len(last_links)
-    goal = (NEVER, 0)  # (arrival, hop count)
-
-    settled = [(-1, -1)]  # (window, index of the previous label)
-    # (arrival, hop count, -termination, rank of the next hop, node, window, previous label)
-    heap = [(start_time, 0, -NEVER, 0, source, _AT_SOURCE, -1)]
-    while heap:
-        time, hops, termination, rank, node, inbound, previous = heappop(heap)
-        if hops >= settled_hops[node]:
-            continue
-        settled_hops[node] = hops
-        label = len(settled)
-        settled.append((inbound, previous))
-        if node == destination:
-            for index in range(hops - 1, -1, -1):
-                route[index], label = settled[label]
-            return int(time), hops
-        if goal[0] < NEVER:
-            lower_bound = (NEVER, 0)
-            for index in range(last_count):
-                arrival, _ = scan_link(last_links[index], time, _ANY_WINDOW, goal[0] + 1)
-                last_hops = 1 if last_senders[index] == node else 2
-                if (arrival, hops + last_hops) < lower_bound:
-                    lower_bound = (arrival, hops + last_hops)
-            if lower_bound > goal:
+            # A gigabyte at a goodput of 1 bit/s overflows 64 bits.
+            airtime = int(min(size * byte_time, float(NEVER)))
+            if duration <= 0 or (
+                airtime > duration and duration / byte_time + windows[TAIL, window] < size
+            ):
                 continue
-        for link in range(nodes[LINK_OFFSET, node], nodes[LINK_OFFSET, node + 1]):
-            receiver = links[RECEIVER, link]
-            if max_hops and min_hops[receiver] >= max_hops - hops:
+            cost = arrival = departure + airtime + latency
+            next_penalty = penalty + hop_cost - discount + airtime * (hop_cost > MIN_HOP_COST)
+            if receiver != destination:
+                cost = estimate_cost(cost_table, receiver, arrival, hop_cost)
+            cost += next_penalty
+            cheapest = node_labels[2 * receiver + 1]
+            if cost > goal or arrival > deadline:
                 continue
-            if settled_hops[receiver] <= hops + 1 or nodes[STORAGE, receiver] < storage_size:
+            if _is_dominated(labels, cheapest, arrival - 1, next_penalty):
                 continue
-            if not hops and not links[TYPE_BIT, link] & link_mask:
-                continue
-            bound = min(goal[0], best_arrival[destination])
-            if best_hops[receiver] <= hops + 1:
-                bound = min(bound, best_arrival[receiver])
-            arrival, chosen = scan_link(link, time, inbound, bound + 1)
-            if chosen < 0:
-                continue
-            for index in range(last_count):
-                if last_senders[index] == receiver:
-                    last_arrival, _ = scan_link(last_links[index], arrival, chosen, goal[0] + 1)
-                    if (last_arrival, hops + 2) < goal:
-                        goal = (last_arrival, hops + 2)
-            if arrival < best_arrival[receiver]:
-                best_arrival[receiver] = arrival
-                best_hops[receiver] = hops + 1
-            next_termination = max(termination, -windows[END, chosen])
-            next_rank = rank if hops else nodes[NUMBER_RANK, receiver]
-            heappush(
-                heap, (arrival, hops + 1, next_termination, next_rank, receiver, chosen, label)
+            if label_count == len(labels):
+                return 0, WORKSPACE_FULL
+            if receiver == destination:
+                goal = cost
+            child = label_count
+            if cheapest < 0 or (
+                arrival + next_penalty < labels[cheapest, _ARRIVAL] + labels[cheapest, _PENALTY]
+            ):
+                node_labels[2 * receiver + 1] = child
+            labels[child, _COST] = cost
+            labels[child, _READY_TIME] = labels[child, _ARRIVAL] = arrival
+            labels[child, _NEGATED_TERMINATION] = max(
+                labels[label, _NEGATED_TERMINATION], -outbound[row, END]
             )
+            labels[child, _NEXT_HOP_RANK] = (
+                labels[label, _NEXT_HOP_RANK] if label else nodes[NUMBER_RANK, receiver]
+            )
+            labels[child, _NODE] = receiver
+            labels[child, _PENALTY] = next_penalty
+            labels[child, _INBOUND] = window
+            labels[child, _PARENT] = label
+            labels[child, _CURSOR] = labels[child, _NEXT_SETTLED] = -1
+            push_label(labels, heap_size, child)
+            label_count += 1
+            heap_size += 1
     return NEVER, 0

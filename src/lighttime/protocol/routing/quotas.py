@@ -4,12 +4,11 @@ from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.allocation import Allocator, BookedDecision, CheapestAllocator
 from lighttime.protocol.routing.cache import Route, RouteCache
-from lighttime.protocol.routing.cgr import is_timely
 from lighttime.protocol.routing.graph import TYPE_BIT
-from lighttime.protocol.routing.interface import Decision, Demand, NeighborState
-from lighttime.protocol.routing.volume import Window
+from lighttime.protocol.routing.interface import BASIS_QUOTA, Decision, NeighborState, RouteRequest
+from lighttime.protocol.routing.volume import VolumeModel, Window
 
 # Spare capacity, which other nodes may claim too, must beat a quota's arrival by this much.
 _MIN_SPARE_GAIN: Final = 30 * MINUTE
@@ -28,24 +27,36 @@ class Quota:
         self.residual = [size] * 3  # by priority, which ignores the bookings of lower ones
 
 
-class QuotaDecision(Decision):
-    """A decision that is booked on `quota`. It holds the bundles until the release time."""
+class QuotaDecision(BookedDecision):
+    """A decision that uses `quota`. It holds the bundles until the release time."""
 
-    def __init__(self, quota: Quota, now: int, count: int, level: int) -> None:
+    def __init__(
+        self, model: VolumeModel, quota: Quota, now: int, count: int, level: int, arrival: int
+    ) -> None:
         window = quota.window
         is_released = quota.release_time <= now
         super().__init__(
             window.receiver if is_released else -1,
             count,
             window.end if is_released else quota.release_time,
-            quota.arrival,
+            arrival,
             [window.first_row],
         )
+        self.basis = BASIS_QUOTA
+        self._model = model
         self.quota = quota
-        self.level = level
+        self._level = level
+
+    def book_volume(self, now: int, size: int) -> None:
+        self._model.book_volume([self.quota.window], now, self._level, size)
+        for priority in range(self._level + 1):
+            self.quota.residual[priority] -= size
+
+    def refund_volume(self, size: int) -> None:
+        self.book_volume(0, -size)
 
 
-class QuotaRouter(BalancedRouter):
+class QuotaAllocator(Allocator):
     """Uses quotas first, then capacity that the forecast leaves spare, then any capacity.
 
     Expedited bundles never wait for a quota; the quotas leave room for them.
@@ -55,81 +66,81 @@ class QuotaRouter(BalancedRouter):
 
     def __init__(
         self,
-        cache: RouteCache,
+        cheapest: CheapestAllocator,
         spare_cache: RouteCache,
         neighbors: dict[int, NeighborState],
-        plan_end: int,
         table: IntArray,
     ) -> None:
-        super().__init__(cache, neighbors, plan_end)
+        self._cheapest = cheapest
+        self._cache = cheapest.cache
+        self._neighbors = neighbors
         self._spare_cache = spare_cache
         self._quotas: dict[int, list[Quota]] = {}  # by destination, latest first
         rows: list[list[int]] = table.T.tolist()
         for _, destination, end, arrival, index, release_time, size in reversed(rows):
-            quota = Quota(end, arrival, cache.model.get_window(index, 0), release_time, size)
+            quota = Quota(end, arrival, self._cache.model.get_window(index, 0), release_time, size)
             self._quotas.setdefault(destination, []).append(quota)
 
-    def route(self, now: int, demand: Demand) -> Decision:
-        level = demand.priority
+    def allocate_route(self, now: int, request: RouteRequest) -> Decision:
+        level = request.priority
         if level == EXPEDITED:
-            return super().route(now, demand)
-        quota, count = self._find_quota(now, demand, level)
-        spare = self._select_route(self._spare_cache, now, demand, level)
-        if is_timely(spare, demand) and self._prefers_spare(now, demand, spare, quota):
-            return self._book_level(self._spare_cache, now, demand, spare, level)
-        if quota is None and self._can_overtake(now, demand):
+            return self._cheapest.allocate_route(now, request)
+        decision = self._find_quota(now, request, level)
+        spare = self._cheapest.select_route(self._spare_cache, now, request, level)
+        if spare.is_timely(request) and self._prefers_spare(now, request, spare, decision):
+            return self._cheapest.book_route(self._spare_cache, now, request, spare, level)
+        if decision is None and self._cheapest.can_overtake(now, request):
             level += 1
-            quota, count = self._find_quota(now, demand, level)
-        if quota is not None:
-            self._book_quota(quota, now, level, count * demand.size)
-            self._record_expiry(demand)
-            return QuotaDecision(quota, now, count, level)
+            decision = self._find_quota(now, request, level)
+        if decision is not None:
+            decision.book_volume(now, decision.count * request.size)
+            self._cheapest.record_expiry(request)
+            return decision
         # Excess traffic takes only the volume that is still free when a contact opens.
-        route = self._select_route(self._cache, now, demand, level)
-        if is_timely(route, demand) and route.windows[0].start > now:
-            return Decision(-1, demand.count, route.windows[0].start, NEVER, route.contacts)
-        return super().route(now, demand)
+        route = self._cheapest.select_route(self._cache, now, request, level)
+        if route.is_timely(request) and route.windows[0].start > now:
+            return Decision(-1, request.count, route.windows[0].start, NEVER, route.contacts)
+        return self._cheapest.allocate_route(now, request)
 
-    def refund(self, decision: Decision, priority: int, size: int, count: int) -> None:
-        if isinstance(decision, QuotaDecision):
-            self._book_quota(decision.quota, 0, decision.level, -size * count)
-        else:
-            super().refund(decision, priority, size, count)
-
-    def _prefers_spare(self, now: int, demand: Demand, spare: Route, quota: Quota | None) -> bool:
-        if self._is_restricted(now, demand, spare):
+    def _prefers_spare(
+        self, now: int, request: RouteRequest, spare: Route, decision: QuotaDecision | None
+    ) -> bool:
+        if self._cheapest.is_restricted(now, request, spare):
             return False
-        if quota is None:
+        if decision is None:
             return True
+        quota = decision.quota
         if quota.window.index == spare.windows[0].index:
             return spare.arrival < quota.arrival
         return spare.arrival + _MIN_SPARE_GAIN < quota.arrival
 
-    def _find_quota(self, now: int, demand: Demand, level: int) -> tuple[Quota | None, int]:
-        """Return the usable quota that ends first, and how many bundles of `demand` it takes."""
-        quotas = self._quotas.get(demand.destination)
-        if quotas is None or demand.depth >= self._loop_depth:
-            return None, 0
+    def _find_quota(self, now: int, request: RouteRequest, level: int) -> QuotaDecision | None:
+        """Return an unbooked decision for the usable quota that ends first."""
+        quotas = self._quotas.get(request.destination)
+        if quotas is None or request.depth >= self._cheapest.holds.loop_depth:
+            return None
         while quotas and quotas[-1].end <= now:
             quotas.pop()
         for quota in reversed(quotas):
-            if quota.residual[level] <= 0 or quota.arrival > demand.expiry:
+            if quota.residual[level] <= 0 or quota.arrival > request.expiry:
                 continue
             window = quota.window
             if (
-                not self._cache.search.links.item(TYPE_BIT, window.link) & demand.link_mask
+                not self._cache.search.links.item(TYPE_BIT, window.link) & request.link_mask
                 or self._neighbors[window.receiver].unavailable_until >= quota.end
             ):
                 continue
-            ready_time = self._cache.model.find_ready_time(window, now, level, demand.size)
-            room = int((window.end - max(now, ready_time)) / window.byte_time)
-            if room > 0 and room + window.tail >= demand.size:
+            ready_time = self._cache.model.find_ready_time(window, now, level, request.size)
+            departure = max(now, ready_time)
+            volume = int((window.end - departure) / window.byte_time)
+            if volume <= 0 or volume + window.tail < request.size:
+                continue
+            departure = max(departure, quota.release_time)
+            arrival = self._cheapest.find_onward_arrival(request, window, departure)
+            if arrival < NEVER:
                 # Rounding up keeps a bottleneck downstream busy.
-                count = min(-(-quota.residual[level] // demand.size), max(1, room // demand.size))
-                return quota, min(count, demand.count)
-        return None, 0
-
-    def _book_quota(self, quota: Quota, now: int, level: int, size: int) -> None:
-        self._cache.model.book_volume([quota.window], now, level, size)
-        for priority in range(level + 1):
-            quota.residual[priority] -= size
+                count = -(-quota.residual[level] // request.size)
+                count = min(count, max(1, volume // request.size), request.count)
+                arrival = max(arrival, quota.arrival)
+                return QuotaDecision(self._cache.model, quota, now, count, level, arrival)
+        return None

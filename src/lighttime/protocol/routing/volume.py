@@ -46,6 +46,7 @@ class VolumeModel:
         self._search = search
         self._windows: dict[int, Window] = {}
         self._prune_count = _MIN_PRUNE_COUNT
+        self._overbooked: list[tuple[int, int]] = []
 
     def get_window(self, index: int, now: int) -> Window:
         """Return the window `index`. Windows that ended before `now` are dropped in batches."""
@@ -70,6 +71,17 @@ class VolumeModel:
 
     def book_volume(self, windows: list[Window], now: int, priority: int, size: int) -> None:
         """Book `size` bytes on the route `windows`; a negative `size` is a refund."""
+
+    def detect_overbooking(self, window: Window, priority: int, size: int) -> None:
+        """Record the bytes below `priority` that a booking of `size` bytes displaced."""
+        excess = window.booked[BULK] - window.volume
+        if excess > 0 and window.booked[BULK] > window.booked[priority]:
+            self._overbooked.append((window.receiver, min(excess, size)))
+
+    def take_overbooked(self) -> list[tuple[int, int]]:
+        overbooked = self._overbooked
+        self._overbooked = []
+        return overbooked
 
 
 class BookingModel(VolumeModel):
@@ -148,7 +160,7 @@ class SabrModel(BookingModel):
 class BacklogModel(BookingModel):
     """Trusts the backlog over the bookings on the first hop.
 
-    The agent sends on the first contact with room, so bundles may leave before their booked window.
+    The agent sends on the first usable contact, so bundles may leave before their booked window.
     """
 
     def get_residual_volume(self, window: Window, priority: int) -> int:

@@ -1,0 +1,152 @@
+"""How `balanced` allocates routes and their volume."""
+
+from typing import Final
+
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.detours import BalancedDetourRule
+from lighttime.protocol.routing.graph import IS_TRANSIT, MIN_HOP_COST
+from lighttime.protocol.routing.holds import HoldRule
+from lighttime.protocol.routing.interface import (
+    BASIS_CHEAPEST,
+    BASIS_DEADLINE,
+    BASIS_SPARE,
+    Decision,
+    RouterContext,
+    RouteRequest,
+)
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.volume import Window
+
+# A hop cost applies only if the route arrives this many hop costs before the expiry.
+_MIN_SLACK_HOPS: Final = 2
+# Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
+_CONNECTION_MARGIN: Final = 30 * SECOND
+
+
+class BookedDecision(Decision):
+    def refund_volume(self, size: int) -> None:
+        raise NotImplementedError
+
+
+class RouteDecision(BookedDecision):
+    """A decision whose volume is booked in `cache` at the priority `level`."""
+
+    def __init__(self, cache: RouteCache, route: Route, count: int, level: int) -> None:
+        self.next_hop = route.next_hop
+        self.count = count
+        self.valid_until = route.find_departure_limit(0)
+        airtime = route.arrival_step * count * len(route.windows)
+        self.flush_deadline = self.valid_until - airtime - _CONNECTION_MARGIN
+        self.arrival = route.arrival
+        self.contacts = route.contacts
+        self._cache = cache
+        self._route = route
+        self._level = level
+
+    def refund_volume(self, size: int) -> None:
+        self._cache.refund_volume(self._route, self._level, size)
+
+
+class Allocator:
+    def allocate_route(self, now: int, request: RouteRequest) -> Decision:
+        """Choose a route for a prefix of `request` and book its volume."""
+        raise NotImplementedError
+
+
+class CheapestAllocator(Allocator):
+    """Takes the cheapest route, given this node's own bookings.
+
+    `hop_costs` has the cost of a hop for bulk and normal bundles, then for expedited ones.
+    """
+
+    def __init__(self, context: RouterContext, cache: RouteCache, hop_costs: list[int]) -> None:
+        self.cache = cache
+        self.holds = HoldRule(context.plan, cache)
+        self.hop_costs = [*hop_costs, MIN_HOP_COST]
+        self._policies = PolicyRestrictions(context.plan, cache.search)
+        self._detours = BalancedDetourRule(cache.search, self._policies, context)
+        self._plan_end: int = context.plan.end
+        self._latest_expiry = [0, 0, 0]  # of the booked bundles, by priority
+
+    def allocate_route(self, now: int, request: RouteRequest) -> Decision:
+        cache = self.cache
+        level = request.priority
+        route = self.select_route(cache, now, request, level)
+        if not route.is_timely(request):
+            if self.can_overtake(now, request):
+                level += 1
+                route = self.select_route(cache, now, request, level)
+            if not route.is_timely(request):
+                return self.holds.hold_late_bundles(now, request, route.arrival)
+        return self.book_route(cache, now, request, route, level)
+
+    def select_route(self, cache: RouteCache, now: int, request: RouteRequest, level: int) -> Route:
+        """Lower the hop cost until the route arrives well before the expiry."""
+        restrictions = self._policies.get_restrictions(request)
+        deadline = min(request.expiry, self._plan_end)
+        index = 1 if request.priority == EXPEDITED else 0
+        while True:
+            hop_cost = self.hop_costs[index]
+            index += 1
+            latest_arrival = (
+                NEVER if hop_cost == MIN_HOP_COST else deadline - _MIN_SLACK_HOPS * hop_cost
+            )
+            if now <= latest_arrival:
+                route = self._detours.select_route(
+                    cache, now, request, level, hop_cost, restrictions
+                )
+                if route.arrival <= latest_arrival or route.next_hop < 0:
+                    return route
+
+    def book_route(
+        self, cache: RouteCache, now: int, request: RouteRequest, route: Route, level: int
+    ) -> Decision:
+        hold = self.holds.damp_loop(now, request, route)
+        if hold is not None:
+            return hold
+        count = route.count_timely_bundles(request)
+        cache.model.book_volume(route.windows, now, level, count * request.size)
+        self.record_expiry(request)
+        self.cache.model.detect_overbooking(
+            route.windows[0], request.priority, count * request.size
+        )
+        decision = RouteDecision(cache, route, count, level)
+        decision.basis = route.detour_basis or self._get_basis(cache, request, route)
+        return decision
+
+    def _get_basis(self, cache: RouteCache, request: RouteRequest, route: Route) -> int:
+        if cache is not self.cache:
+            return BASIS_SPARE
+        usual_cost = self.hop_costs[1 if request.priority == EXPEDITED else 0]
+        return BASIS_CHEAPEST if route.hop_cost == usual_cost else BASIS_DEADLINE
+
+    def record_expiry(self, request: RouteRequest) -> None:
+        if request.expiry > self._latest_expiry[request.priority]:
+            self._latest_expiry[request.priority] = request.expiry
+
+    def can_overtake(self, now: int, request: RouteRequest) -> bool:
+        """Return whether deadline order puts `request` ahead of most backlog of its priority."""
+        latest_expiry = self._latest_expiry[request.priority]
+        return request.priority < EXPEDITED and 2 * (request.expiry - now) < latest_expiry - now
+
+    def is_restricted(self, now: int, request: RouteRequest, route: Route) -> bool:
+        return self._detours.find_restriction(now, request, route) is not None
+
+    def find_onward_arrival(self, request: RouteRequest, window: Window, departure: int) -> int:
+        """Return the earliest timely arrival of a bundle that leaves on `window`, or NEVER."""
+        search, receiver = self.cache.search, window.receiver
+        if request.charge > window.storage or not (
+            receiver == request.destination or search.nodes.item(IS_TRANSIT, receiver)
+        ):
+            return NEVER
+        arrival, _ = search.find_route(
+            receiver,
+            request.destination,
+            departure + int(request.size * window.byte_time) + window.latency,
+            request.size,
+            request.charge,
+            ready_times=self._policies.get_restrictions(request),
+            deadline=request.expiry,
+        )
+        return arrival if arrival <= request.expiry else NEVER

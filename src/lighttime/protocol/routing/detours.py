@@ -1,0 +1,150 @@
+"""Rules that divert bundles from a route that the search cannot tell is unsuitable."""
+
+from typing import Final, NamedTuple
+
+from lighttime.plan.constants import HOUR, MINUTE, NEVER
+from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.holds import DAMPING_DEPTH
+from lighttime.protocol.routing.interface import (
+    BASIS_NEIGHBOR_FULL,
+    BASIS_NEIGHBOR_SILENT,
+    BASIS_VISITED,
+    NeighborState,
+    RouterContext,
+    RouteRequest,
+)
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
+from lighttime.protocol.routing.volume import Window
+from lighttime.protocol.timers import round_up
+
+_FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
+# The previous hop's backlog is unknown here, so a route through it looks better than it is.
+_MIN_BACKTRACKING_GAIN: Final = 2 * HOUR
+
+
+def estimate_hold_end(now: int) -> int:
+    return round_up(now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
+
+
+class Restriction(NamedTuple):
+    basis: int
+    key: int  # of the search's `ready_times`
+    ready_time: int = NEVER
+    deadline: int = NEVER  # the latest acceptable arrival of a detour
+
+
+class DetourRule:
+    """The rule of `cgr`: avoid the previous hop."""
+
+    def select_route(
+        self,
+        cache: RouteCache,
+        now: int,
+        request: RouteRequest,
+        priority: int,
+        hop_cost: int,
+        restrictions: dict[int, int] | None,
+    ) -> Route:
+        """Restrict unsuitable nodes one at a time, as long as an acceptable route remains."""
+        deadline = request.get_last_expiry()
+        route = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
+        while route.is_timely(request):
+            restriction = self.find_restriction(now, request, route)
+            if restriction is None or (restrictions and restriction.key in restrictions):
+                break
+            restrictions = {**(restrictions or {}), restriction.key: restriction.ready_time}
+            deadline = min(restriction.deadline, request.expiry, NEVER - 1)
+            detour = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
+            detour.detour_basis = restriction.basis
+            if detour.arrival > deadline or not self.accepts_detour(now, request, route, detour):
+                break
+            route = detour
+        return route
+
+    def find_restriction(self, now: int, request: RouteRequest, route: Route) -> Restriction | None:
+        if route.next_hop == request.previous_hop:
+            return Restriction(BASIS_VISITED, get_node_key(route.next_hop))
+        return None
+
+    def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
+        return True
+
+
+class SabrDetourRule(DetourRule):
+    """Excludes the previous hop and full neighbors."""
+
+    def __init__(self, neighbors: dict[int, NeighborState]) -> None:
+        self._neighbors = neighbors
+
+    def find_restriction(self, now: int, request: RouteRequest, route: Route) -> Restriction | None:
+        if self._neighbors[route.next_hop].is_full(request):
+            return Restriction(BASIS_NEIGHBOR_FULL, get_node_key(route.next_hop))
+        return super().find_restriction(now, request, route)
+
+
+class BalancedDetourRule(DetourRule):
+    """Avoids nodes that a bundle has visited, and full or silent neighbors until they recover."""
+
+    def __init__(
+        self, search: RouteSearch, policies: PolicyRestrictions, context: RouterContext
+    ) -> None:
+        self._search = search
+        self._policies = policies
+        self._node = context.node
+        self._neighbors = context.neighbors
+        self._plan_end: int = context.plan.end
+
+    def find_restriction(self, now: int, request: RouteRequest, route: Route) -> Restriction | None:
+        next_hop = route.next_hop
+        state = self._neighbors[next_hop]
+        visited = (
+            request.previous_hop if route.visits_node(request.previous_hop) else request.source
+        )
+        if route.visits_node(visited):
+            deadline = max(route.arrival, state.unavailable_until) + _MIN_BACKTRACKING_GAIN
+            if request.depth >= DAMPING_DEPTH or state.is_full(request):
+                deadline = NEVER
+            return Restriction(BASIS_VISITED, get_node_key(visited), NEVER, deadline)
+        key = get_first_hop_key(next_hop)
+        if state.unavailable_until > now and key not in (route.restrictions or ()):
+            return Restriction(BASIS_NEIGHBOR_SILENT, key, state.unavailable_until)
+        if state.is_full(request):
+            return Restriction(BASIS_NEIGHBOR_FULL, get_node_key(next_hop), estimate_hold_end(now))
+        return None
+
+    def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
+        if detour.detour_basis == BASIS_NEIGHBOR_FULL and len(detour.windows) > len(route.windows):
+            # A longer route would take other routes' storage, so it needs a deadline at risk.
+            deadline = min(request.expiry, self._plan_end)
+            if 2 * (max(detour.arrival, estimate_hold_end(now)) - now) < deadline - now:
+                return False
+        if detour.is_loop_free is None:
+            detour.is_loop_free = self._is_loop_free(request, detour)
+        return detour.is_loop_free
+
+    def _is_loop_free(self, request: RouteRequest, route: Route) -> bool:
+        """Return whether a bundle reaches its destination hop by hop after the first hop.
+
+        Later nodes know the plan, the source and their previous hop, not this node's restrictions.
+        """
+        window, time = route.windows[0], route.search_time
+        path = [self._node]
+        while window.receiver != request.destination and window.receiver not in path:
+            time = max(time, window.start) + window.latency
+            excluded = {
+                get_node_key(node): NEVER for node in (path[-1], request.source) if node >= 0
+            }
+            excluded.update(self._policies.get_restrictions(request) or {})
+            path.append(window.receiver)
+            _, indexes = self._search.find_route(
+                window.receiver,
+                request.destination,
+                time,
+                ready_times=excluded,
+                hop_cost=route.hop_cost,
+                deadline=request.expiry,
+            )
+            if indexes:
+                window = Window(self._search, indexes[0])
+        return window.receiver == request.destination

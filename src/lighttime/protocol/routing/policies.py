@@ -1,0 +1,47 @@
+"""The links that the policies of all nodes forbid for a bundle."""
+
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import Endpoint, Flow, Plan, Policy
+from lighttime.protocol.routing.interface import RouteRequest
+from lighttime.protocol.routing.search import RouteSearch
+
+
+def get_endpoint_key(source: Endpoint, destination: Endpoint) -> tuple[int, int, int, int]:
+    return source.node, source.service, destination.node, destination.service
+
+
+class PolicyRestrictions:
+    def __init__(self, plan: Plan, search: RouteSearch) -> None:
+        self._plan = plan
+        self._search = search
+        self._policies: dict[tuple[int, int, int, int], list[Policy]] = {}  # by both endpoints
+        self._restrictions: dict[tuple[int, int, int, int], dict[int, int]] = {}
+        for policy in plan.policies:
+            key = get_endpoint_key(policy.source, policy.destination)
+            self._policies.setdefault(key, []).append(policy)
+
+    def get_restrictions(self, request: RouteRequest) -> dict[int, int] | None:
+        """Return the search's `ready_times` that exclude the forbidden links."""
+        if not self._policies:
+            return None
+        return self._find_restrictions(
+            (
+                request.source,
+                request.source_service,
+                request.destination,
+                request.destination_service,
+            )
+        )
+
+    def get_flow_restrictions(self, flow: Flow) -> dict[int, int] | None:
+        return self._find_restrictions(get_endpoint_key(flow.source, flow.destination))
+
+    def _find_restrictions(self, key: tuple[int, int, int, int]) -> dict[int, int] | None:
+        if key in self._policies and key not in self._restrictions:
+            self._restrictions[key] = {
+                self._search.get_link_key(link): NEVER
+                for policy in self._policies[key]
+                for link in self._plan.get_outbound_links(policy.node)
+                if not policy.link_mask >> self._plan.link_type.item(link) & 1
+            }
+        return self._restrictions.get(key)

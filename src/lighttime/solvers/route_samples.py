@@ -1,0 +1,139 @@
+"""Routing tables that follow from routes for samples of the forecast traffic."""
+
+from collections import Counter, defaultdict
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
+from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.routing.cost_tables import DESTINATION, count_max_targets
+from lighttime.protocol.routing.graph import MAX_VOLUME, MIN_HOP_COST
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.search import RouteSearch
+
+_LATENCY_SAMPLE_COUNT: Final = 200
+_LATENCY_QUANTILE: Final = 0.9
+_HOP_COST_SHARE: Final = 0.15  # of the typical latency
+_HOP_COST_RANGE: Final = (MINUTE, 10 * MINUTE)
+_MAX_EXPEDITED_HOP_COST: Final = 50 * SECOND
+_EXPEDITED_DIVISOR: Final = 4
+
+# With fewer nodes, a search without a cost table is as fast.
+_MIN_TABLE_NODE_COUNT: Final = 32
+_EPOCH_WINDOWS_PER_NODE: Final = 6
+# A table costs as much as the unguided searches for about this many submissions.
+_MIN_SUBMISSIONS_PER_EPOCH: Final = 1
+
+_LOAD_SAMPLE_COUNT: Final = 10_000
+_LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
+_GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
+
+
+def _list_active_flows(plan: Plan) -> list[Flow]:
+    return [
+        flow
+        for flow in plan.flows
+        if flow.source.node != flow.destination.node and flow.count_submissions(plan.end)
+    ]
+
+
+def estimate_typical_latency(plan: Plan, search: RouteSearch) -> int:
+    """Return a high quantile of the least latency of the flows or, without any, of node pairs."""
+    flows, node_count = _list_active_flows(plan), len(plan.nodes)
+    latencies = [0]
+    for index in range(_LATENCY_SAMPLE_COUNT if node_count else 0):
+        fraction = index * _GOLDEN_RATIO % 1
+        if flows:
+            flow = flows[index * len(flows) // _LATENCY_SAMPLE_COUNT]
+            source, destination = flow.source.node, flow.destination.node
+            time = flow.get_time(int(fraction * flow.count_submissions(plan.end)))
+        else:
+            source, destination = divmod(int(fraction * node_count**2), node_count)
+            time = plan.end // _LATENCY_SAMPLE_COUNT * index
+        arrival, _ = search.find_route(source, destination, time)
+        if arrival < NEVER:
+            latencies.append(arrival - time)
+    return int(np.quantile(latencies, _LATENCY_QUANTILE))
+
+
+def choose_hop_costs(settings: Settings, typical_latency: int) -> list[int]:
+    """Return the cost of a hop for bulk and normal bundles, and for expedited ones."""
+    if settings.routing.algorithm in ("cgr", "sabr"):
+        return [MIN_HOP_COST, MIN_HOP_COST]
+    cost = getattr(settings.routing, "hop_cost", None)
+    if cost is None:
+        cost = int(np.clip(_HOP_COST_SHARE * typical_latency, *_HOP_COST_RANGE)) // SECOND * SECOND
+    expedited_cost = min(cost // _EXPEDITED_DIVISOR, _MAX_EXPEDITED_HOP_COST)
+    return [max(MIN_HOP_COST, cost), max(MIN_HOP_COST, expedited_cost)]
+
+
+def choose_targets(
+    plan: Plan, window_count: int, hop_costs: list[int], typical_latency: int
+) -> dict[str, IntArray]:
+    """Return the tables that list the busiest destinations, which get cost tables."""
+    node_count = len(plan.nodes)
+    if node_count < _MIN_TABLE_NODE_COUNT or not window_count:
+        return {}
+    duration = _EPOCH_WINDOWS_PER_NODE * node_count * plan.end // window_count
+    duration = min(max(duration, typical_latency), plan.end) + 1
+    counts: Counter[tuple[int, int]] = Counter()
+    sources = defaultdict(set)
+    for flow in _list_active_flows(plan):
+        target = flow.destination.node, hop_costs[flow.priority == EXPEDITED]
+        counts[target] += flow.count_submissions(plan.end)
+        sources[target].add(flow.source.node)
+    columns = []
+    all_sources: list[int] = []
+    for target, count in sorted(counts.most_common(count_max_targets(node_count))):
+        if count * duration >= _MIN_SUBMISSIONS_PER_EPOCH * plan.end:
+            first_source = len(all_sources)
+            all_sources += sorted(sources[target])
+            columns.append((*target, duration, first_source, len(all_sources)))
+    if not columns:
+        return {}
+    targets = np.array(columns, dtype=np.int64).T.copy()
+    return {
+        "targets": targets,
+        "target_offsets": targets[DESTINATION].searchsorted(np.arange(node_count + 1)),
+        "target_sources": np.array(all_sources, dtype=np.int64),
+    }
+
+
+def estimate_transit_load(
+    plan: Plan, search: RouteSearch, hop_costs: list[int]
+) -> dict[str, IntArray]:
+    """Return "transit_load", unless all stores are unlimited.
+
+    Its sorted columns are (node, destination, previous hop or -1, next hop, priority, bytes,
+    source).
+    """
+    flows = _list_active_flows(plan)
+    if not flows or plan.storage_budgets[-1] >= UNLIMITED:
+        return {}
+    max_count = int(np.clip(_LOAD_SAMPLE_COUNT // len(flows), *_LOAD_SAMPLES_PER_FLOW))
+    policies = PolicyRestrictions(plan, search)
+    loads: Counter[tuple[int, ...]] = Counter()
+    for flow in flows:
+        destination, submission_count = flow.destination.node, flow.count_submissions(plan.end)
+        sample_count = min(max_count, submission_count)
+        size = flow.count_bytes(plan.end) // sample_count
+        for index in range(sample_count):
+            # Flows to one destination are sampled at similar times, and so share cost tables.
+            fraction = (index + (index + destination) * _GOLDEN_RATIO % 1) / sample_count
+            previous_hop, node = -1, flow.source.node
+            _, windows = search.find_route(
+                node,
+                destination,
+                flow.get_time(int(fraction * submission_count)),
+                ready_times=policies.get_flow_restrictions(flow),
+                hop_cost=hop_costs[flow.priority == EXPEDITED],
+            )
+            for next_hop in map(search.get_receiver, windows):
+                loads[
+                    node, destination, previous_hop, next_hop, flow.priority, flow.source.node
+                ] += size
+                previous_hop, node = node, next_hop
+    columns = [(*key[:-1], min(size, MAX_VOLUME), key[-1]) for key, size in sorted(loads.items())]
+    return {"transit_load": np.array(columns, dtype=np.int64).T.copy()} if columns else {}
