@@ -10,7 +10,6 @@ from lighttime.emulator.frame import Frame
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
-from lighttime.ledger.schema import CRASH, END, RECEIVE, RESTART
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
@@ -22,7 +21,7 @@ from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
-from lighttime.store.interface import PayloadRange, Store
+from lighttime.store.interface import PayloadRange, Recovery, Store
 
 # Events create few reference cycles; at the default thresholds, collection takes 9% of the time.
 GC_THRESHOLDS: Final = (20_000, 20, 100)
@@ -37,8 +36,11 @@ class EmulatedNode(ChannelOutput):
     transmission, then timers.
     """
 
-    def __init__(self, run_config: RunConfig, index: int, store: Store) -> None:
-        recovery = store.recover()
+    def __init__(
+        self, run_config: RunConfig, index: int, store: Store, recovery: Recovery | None = None
+    ) -> None:
+        if recovery is None:
+            recovery = store.recover()
         state = DurableState(recovery.records)
         recovery.records.clear()  # frees the memory; `state` has a copy
         self.index = index
@@ -180,7 +182,7 @@ class EmulatedNode(ChannelOutput):
             self._journal.set_value("closed", (1,))
             self.committer.add_commit_point(self.agent)
             self.agent.custodian.record_held()
-            self._ledger.append(self.now, END, self.agent.custodian.budget.peak)
+            self._ledger.record_end(self.now, self.agent.custodian.budget.peak)
             self.committer.write_commit(self.now, True)
         self.committer.store.close()
 
@@ -206,7 +208,7 @@ class EmulatedNode(ChannelOutput):
             if name in journal.values:
                 journal.set_value(name, ())
         if journal.increment_counter("incarnation"):
-            self._ledger.append(self.now, RESTART, self.context.incarnation, int(is_scripted))
+            self._ledger.record_restart(self.now, self.context.incarnation, is_scripted)
         journal.request_sync()
         if self._backlog is not None:
             self.agent.recover_bundles(self._backlog, self.payloads.index.restore_placement)
@@ -220,7 +222,7 @@ class EmulatedNode(ChannelOutput):
         self._traffic.record_decisions(False)
         self.commit_if_requested()
         self.agent.stop_transmitters()
-        self._ledger.append(self.now, CRASH)
+        self._ledger.record_crash(self.now)
         self.committer.discard_uncommitted(
             [Value("crashes", (self._crash_count + 1,)), Value("down_until", (self._restart_time,))]
         )
@@ -235,9 +237,8 @@ class EmulatedNode(ChannelOutput):
             wall_delay = 0
             if self._speed:
                 wall_delay = int((arrival - end) / self._speed) + self.lag - frame.sender_lag
-            self._ledger.append(
+            self._ledger.record_reception(
                 self.now,
-                RECEIVE,
                 link,
                 frame.burst_start,
                 frame.first_start,

@@ -1,7 +1,7 @@
 """The built-in application that submits a node's flows.
 
 Storage changes only at a node's events, so all submissions since the previous event are decided
-together, with the same result as one by one. They are handed to routing as one run when they
+together, with the same result as one by one. They are handed to routing together when they
 could first be transmitted.
 """
 
@@ -12,15 +12,19 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.emulator.flow_submissions import (
+    FlowSubmissions,
+    ListedSubmissions,
+    PeriodicSubmissions,
+)
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.model import Flow, Plan
-from lighttime.protocol.admission import measure_charge
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
-from lighttime.protocol.bp.header import Header
 from lighttime.protocol.custody.budget import get_traffic_class
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.timers import Timer, round_up
 
 MAX_DISPATCH_SIZE: Final = 16_000_000
@@ -50,6 +54,16 @@ class OutboundWindows:
         return max(created, min(round_up(created, period), self._ends[closed] - WINDOW_END_GUARD))
 
 
+def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions:
+    if flow.submissions is None:
+        return PeriodicSubmissions(index, flow, agent.admission)
+    nodes = agent.context.plan.nodes
+    capacity = min(
+        nodes[flow.source.node].storage_bytes, nodes[flow.destination.node].storage_bytes
+    )
+    return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity)
+
+
 class FlowSource(Timer):
     """One flow. Its timer records the decided submissions and dispatches the accepted ones."""
 
@@ -61,59 +75,56 @@ class FlowSource(Timer):
         self._flow = flow
         self.index = index
         self.is_watched = False  # the flow has an entry in the heap of `traffic`
-        self._start: int = flow.start
-        self._interval: int = flow.interval
         self._cursor_name = f"flow/{index}"
-        header = Header(
-            stream=index,
-            source=flow.source.node,
-            source_service=flow.source.service,
-            destination=flow.destination.node,
-            destination_service=flow.destination.service,
-            report_to=flow.report_to.node,
-            report_to_service=flow.report_to.service,
-            priority=flow.priority,
-            origin=flow.start,
-            interval=flow.interval,
-            lifetime=flow.lifetime,
-            total_length=flow.size,
-            offset=0,
-            length=flow.size,
-            green_length=flow.green_size,
+        self._submissions = _create_submissions(agent, index, flow)
+        self._is_listed = flow.submissions is not None
+        self._is_deferrable: bool = (
+            flow.priority < EXPEDITED and flow.destination.node != flow.source.node
         )
-        self._fragments = agent.admission.fragment_submission(header)
-        self._traffic_class = get_traffic_class(header.destination, header.priority)
+        self._max_deferral: int = flow.min_lifetime // MIN_SLACK_PERIODS
+        self._traffic_class = get_traffic_class(flow.destination.node, flow.priority)
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
-        self.charge = measure_charge(self._fragments)
         self._schedule_dispatch()
 
     def get_next_time(self) -> int:
         """Return when the next undecided submission occurs."""
         if self._is_retrying or self._decided_count >= self._total_count:
             return NEVER
-        return self._start + self._decided_count * self._interval
+        return self._submissions.get_time(self._decided_count)
 
     def count_due(self, now: int) -> int:
         if now < self.get_next_time():
             return 0
-        submitted_count = min(self._total_count, (now - self._start) // self._interval + 1)
+        submitted_count = min(self._total_count, self._submissions.count_until(now))
         return submitted_count - self._decided_count
 
+    def measure_charge(self, count: int) -> int:
+        """Return the storage that the next `count` undecided submissions take."""
+        return self._submissions.measure_charge(self._decided_count, count)
+
     def accept(self, count: int) -> None:
-        self._agent.custodian.budget.add_usage(self._traffic_class, count * self.charge)
+        self._agent.custodian.budget.add_usage(self._traffic_class, self.measure_charge(count))
         self._add_decision(count, _ACCEPTED)
 
     def submit_due(self, until: int, now: int) -> None:
-        """Decide the submissions up to `until`; after one refusal, refuse those up to `now`."""
+        """Decide the submissions up to `until`; a refusal covers all equal ones up to `now`."""
         due_count = self.count_due(until)
-        submittable_count = self._agent.admission.count_admissible(self._fragments)
-        self.accept(min(due_count, submittable_count))
-        if submittable_count < due_count:
-            self.refuse_due(now, REFUSED_STORAGE)
+        while due_count:
+            fragments = self._submissions.list_groups(self._decided_count, 1)[0][0]
+            admissible_count = self._agent.admission.count_admissible(fragments)
+            count = 1 if self._is_listed else min(due_count, admissible_count)
+            if admissible_count:
+                self.accept(count)
+            elif self._is_listed:
+                self._add_decision(1, REFUSED_STORAGE)
+            else:
+                self.refuse_due(now, REFUSED_STORAGE)
+                return
+            due_count -= count
 
     def refuse_due(self, now: int, reason: int) -> None:
         if self._flow.retry:
@@ -140,20 +151,29 @@ class FlowSource(Timer):
         for count, outcome in self._decisions:
             first = self._recorded_count
             self._recorded_count += count
-            if outcome != _ACCEPTED:
-                agent.admission.refuse_submissions(self._fragments[0], first, count, outcome)
+            if outcome == _ACCEPTED:
+                self._store_submissions(first, count)
                 continue
-            agent.custodian.budget.add_usage(self._traffic_class, -count * self.charge)
-            if self._traffic.payloads.create_bundles(self._fragments, first, count, None):
-                for run in agent.admission.accept_submissions(self._fragments, first, count):
-                    agent.dispatch_range(run, QUEUED_NEW)
-            else:
-                agent.admission.refuse_submissions(
-                    self._fragments[0], first, count, REFUSED_STORAGE
-                )
+            for fragments, sequence, group_count in self._submissions.list_groups(first, count):
+                agent.admission.refuse_submissions(fragments[0], sequence, group_count, outcome)
         if self._decisions:
             self._decisions = []
             agent.journal.set_value(self._cursor_name, (self._recorded_count,))
+
+    def _store_submissions(self, first: int, count: int) -> None:
+        agent = self._agent
+        charge = self._submissions.measure_charge(first, count)
+        agent.custodian.budget.add_usage(self._traffic_class, -charge)
+        ranges: list[BundleRange] = []
+        for fragments, sequence, group_count in self._submissions.list_groups(first, count):
+            if self._traffic.payloads.create_bundles(fragments, sequence, group_count, None):
+                ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
+            else:
+                agent.admission.refuse_submissions(
+                    fragments[0], sequence, group_count, REFUSED_STORAGE
+                )
+        for bundle_range in ranges:
+            agent.dispatch_range(bundle_range, QUEUED_NEW)
 
     def _add_decision(self, count: int, outcome: int) -> None:
         if count:
@@ -164,19 +184,20 @@ class FlowSource(Timer):
 
     def _schedule_dispatch(self) -> None:
         context = self._agent.context
-        flow = self._flow
         time = created = self.get_next_time()
         if self._is_retrying:
             time = round_up(context.now + 1, RETRY_PERIOD)
-        elif (
-            created < NEVER and flow.priority < EXPEDITED and flow.destination.node != context.node
-        ):
+        elif created < NEVER and self._is_deferrable:
             period = context.settings.ltp.aggregation_time
             time = min(
                 self._traffic.windows.find_dispatch_time(created, period),
-                created + MAX_DISPATCH_SIZE // self.charge * self._interval,
-                created + flow.lifetime // MIN_SLACK_PERIODS,
+                created + self._max_deferral,
             )
+            end = self._decided_count + self._submissions.count_within(
+                self._decided_count, MAX_DISPATCH_SIZE
+            )
+            if end < self._total_count:
+                time = min(time, self._submissions.get_time(end))
         context.set_timer(self, time)
 
 
@@ -219,7 +240,7 @@ class Traffic:
             source = self._sources[heappop(heap) & (1 << self._index_bits) - 1]
             source.is_watched = False
             due_sources.append(source)
-            size += source.count_due(now) * source.charge
+            size += source.measure_charge(source.count_due(now))
             self.next_time = heap[0] >> self._index_bits if heap else NEVER
         if budget.used + size > budget.shared_limit:
             _submit_in_order(sorted(due_sources, key=attrgetter("index")), now)

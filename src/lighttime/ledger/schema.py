@@ -41,10 +41,12 @@ QUEUE: Final = 9
 # transfer's depth; `attempt` counts this copy's earlier transfers.
 FORWARD: Final = 10
 RELEASE: Final = 11  # a copy was deleted; `reason` is RELEASED_*
-EXPIRE: Final = 12  # follows the RELEASE of an expired copy; the report's STORE follows it
+# Follows the RELEASE of an expired copy; the report's STORE follows it. `is_unforwarded` is 1 if
+# the report states that no copy went on from this node.
+EXPIRE: Final = 12
 DELIVER: Final = 13  # first handover of whole submissions to the application
 REPORT: Final = 14  # an expiry report about these submissions reached its report-to node
-CORRUPT: Final = 15  # a delivered payload failed verification
+CORRUPT: Final = 15  # a payload failed verification and could not be repaired
 RESERVE: Final = 16  # storage reserved (`size` > 0) or returned (`size` < 0) for a partial block
 # Back-to-back segments radiated from `start` to `end`; the last one began at `last_start`. `size`
 # includes LTP headers and `data_size` does not. `use` is USE_*.
@@ -67,6 +69,9 @@ RESTART: Final = 23
 RECOVER: Final = 24
 HELD: Final = 25  # a copy still stored when the run ended; `state` is STATE_*
 END: Final = 26  # the last record of a complete ledger
+# `size` stored payload bytes failed verification and were restored. Not part of the digest: it
+# depends on the host.
+REPAIR: Final = 27
 
 REFUSED_STORAGE: Final = 0
 REFUSED_DOWN: Final = 1
@@ -88,6 +93,7 @@ QUEUED_EXCHANGE: Final = 12  # to resolve a storage deadlock, whatever the route
 RELEASED_CUSTODY: Final = 0  # `peer` signalled `custody_id`, a transfer of depth `depth`
 RELEASED_DELIVERED: Final = 1  # after DELIVER, or after REPORT for an expiry report
 RELEASED_EXPIRED: Final = 2
+RELEASED_CORRUPT: Final = 3  # after CORRUPT; EXPIRE and the report follow as for an expiry
 
 STATE_NO_ROUTE: Final = 0
 STATE_QUEUED: Final = 1
@@ -128,7 +134,7 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     QUEUE: (*_BUNDLES, "peer", "priority", "link_mask", "projected_arrival", "reason"),
     FORWARD: (*_TRANSFER, "session", "attempt"),
     RELEASE: (*_TRANSFER, "reason"),
-    EXPIRE: (*_BUNDLES, "peer", "state", "report_stream", "report_sequence"),
+    EXPIRE: (*_BUNDLES, "peer", "state", "report_stream", "report_sequence", "is_unforwarded"),
     DELIVER: (*_SUBMISSIONS, "size", "missing_size"),
     REPORT: (*_SUBMISSIONS, "reporter", "report_stream", "report_sequence"),
     CORRUPT: _SUBMISSIONS,
@@ -163,4 +169,5 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     RECOVER: (*_BUNDLES, "peer", "depth"),
     HELD: (*_BUNDLES, "peer", "state"),
     END: ("peak_storage",),
+    REPAIR: ("size",),
 }

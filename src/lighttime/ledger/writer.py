@@ -15,6 +15,7 @@ from lighttime.ledger.schema import (
     FEEDBACK,
     RECEIVE,
     REFUSE,
+    REPAIR,
     REPORT,
     RESERVE,
     RESTART,
@@ -232,3 +233,6 @@ class LedgerWriter:
 
     def record_end(self, time: int, peak_storage: int) -> None:
         self.append(time, END, peak_storage)
+
+    def record_repair(self, time: int, size: int) -> None:
+        self.append(time, REPAIR, size)

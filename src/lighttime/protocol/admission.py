@@ -23,8 +23,11 @@ class Admission:
     def allocate_sequence(self, stream: int) -> int:
         return self._journal.increment_counter(f"sequence/{stream}")
 
+    def choose_fragment_size(self, header: Header) -> int:
+        return self._custodian.choose_fragment_size(header)
+
     def fragment_submission(self, header: Header) -> list[Header]:
-        return fragment_header(header, self._custodian.choose_fragment_size(header))
+        return fragment_header(header, self.choose_fragment_size(header))
 
     def count_admissible(self, fragments: list[Header]) -> int:
         """Return how many submissions with these `fragments` the budget has space for."""

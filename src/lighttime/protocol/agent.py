@@ -4,18 +4,12 @@ from collections.abc import Callable
 from functools import partial
 
 from lighttime.ledger.schema import (
-    QUEUED_NEW,
     QUEUED_RECOVERED,
-    RELEASED_EXPIRED,
-    REPORT_STREAM,
-    STATE_AT_DESTINATION,
-    STATE_HANDED_OVER,
     STATE_NO_ROUTE,
 )
-from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
-from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -33,6 +27,7 @@ from lighttime.protocol.custody.records import Placement, SnapshotItem, Value
 from lighttime.protocol.custody.seniority import SeniorityOrder
 from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
@@ -77,6 +72,9 @@ class Agent:
             plan, context.settings, routing_tables, context.node, states
         )
         self.forwarder: Forwarder = Forwarder(context, self.router, self.delivery.receive_range)
+        self.expiry: Expiry = Expiry(
+            self.custodian, self.admission, self.delivery, self.forwarder, self.dispatch_range
+        )
         self.signal_relay = SignalRelay(context, self.router, self.custodian.encoder)
         radios_by_link = {radio.link: radio for radio in radios}
         self.neighbors: dict[int, Neighbor] = {}
@@ -141,22 +139,7 @@ class Agent:
             self.forwarder.route_range(bundle_range, reason)
 
     def expire_bundles(self, holding: Holding) -> None:
-        """Replace the expired bundles of `holding` with one report per consecutive range."""
-        group: list[BundleRange] = []
-        reports: list[BundleRange] = []
-        for bundle_range in holding.select_ranges(0, holding.find_first_alive(self.context.now)):
-            if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
-                return
-            if group and group[-1].first + group[-1].count != bundle_range.first:
-                reports.append(self._replace_with_report(group))
-                group = []
-            group.append(bundle_range)
-        if group:
-            reports.append(self._replace_with_report(group))
-        if holding.ranges:
-            self.custodian.schedule_expiry(holding.ranges[0])
-        for report in reports:
-            self.dispatch_range(report, QUEUED_NEW)
+        self.expiry.expire_bundles(holding)
 
     def watch_storage(self, threshold: int) -> None:
         """Check the neighbors' advertisement thresholds once storage use falls to `threshold`."""
@@ -191,48 +174,3 @@ class Agent:
     def _dispatch_ranges(self, deferred_ranges: RangeList, reason: int) -> None:
         for bundle_range in deferred_ranges.list_ranges():
             self.dispatch_range(bundle_range, reason)
-
-    def _replace_with_report(self, ranges: list[BundleRange]) -> BundleRange:
-        context = self.context
-        holding = ranges[0].holding
-        header = holding.header
-        stream = make_stream(REPORT_STREAM, context.node, header.report_to)
-        sequence = self.admission.allocate_sequence(stream)
-        for bundle_range in ranges:
-            peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
-            state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
-            if state == STATE_AT_DESTINATION:
-                self.delivery.discard_expired(bundle_range)
-            self.forwarder.refund_range(bundle_range)
-            self.custodian.release_range(bundle_range, RELEASED_EXPIRED)
-            holding.record_expiry(
-                bundle_range.first, bundle_range.count, peer, state, stream, sequence
-            )
-        first = ranges[0].first
-        subject = ReportSubject(
-            stream=header.stream,
-            first=first,
-            count=ranges[-1].first + ranges[-1].count - first,
-            source=header.source,
-            source_service=header.source_service,
-            created=header.origin + first * header.interval,
-            fragment=(header.offset, header.length) if header.length < header.total_length else (),
-        )
-        report = Header(
-            stream=stream,
-            source=context.node,
-            source_service=0,
-            destination=header.report_to,
-            destination_service=header.report_to_service,
-            report_to=context.node,
-            report_to_service=0,
-            priority=EXPEDITED,
-            origin=context.now,
-            interval=0,
-            lifetime=NEVER,
-            total_length=0,
-            offset=0,
-            length=0,
-            subject=subject,
-        )
-        return self.admission.create_range(report, sequence, 1)

@@ -7,7 +7,7 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger import schema
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.protocol import neighbor
+from lighttime.protocol import admission
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.custodian import Custodian
@@ -36,7 +36,7 @@ def make_short_lifetime_run_config():
 
 @register_defect(audit_cases.make_full_run_config, "delivery.undecided")
 def refuse_silently(patcher):
-    patcher.replace_attribute(Agent, "refuse_submissions", lambda *_: None)
+    patcher.replace_attribute(LedgerWriter, "record_refusal", lambda *_: None)
 
 
 @register_defect(audit_cases.make_source_crash_run_config, "delivery.decided_twice")
@@ -52,12 +52,12 @@ def truncate_submissions(patcher):
     def truncate_header(call, header, size):
         return call(msgspec.structs.replace(header, total_length=100, length=100), size)
 
-    patcher.wrap_function(traffic, "fragment_header", truncate_header)
+    patcher.wrap_function(admission, "fragment_header", truncate_header)
 
 
 @register_defect(audit_cases.make_relay_run_config, "delivery.unaccepted")
 def store_without_accepting(patcher):
-    patcher.replace_attribute(Agent, "_record_offer", lambda *_: None)
+    patcher.replace_attribute(LedgerWriter, "record_acceptance", lambda *_: None)
 
 
 @register_defect(audit_cases.make_relay_run_config, "delivery.wrong_node")
@@ -144,7 +144,7 @@ def evict_received_copies(patcher):
 
 @register_defect(audit_cases.make_priority_run_config, "priority.unqueued")
 def omit_queue_records(patcher):
-    patcher.replace_attribute(neighbor, "record_queueing", lambda *_: None)
+    patcher.replace_attribute(Holding, "record_queueing", lambda *_: None)
 
 
 @register_defect(audit_cases.make_relay_run_config, "link.wrong_node", "link.untransmitted")

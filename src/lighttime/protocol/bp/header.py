@@ -17,6 +17,7 @@ class ReportSubject(msgspec.Struct, frozen=True, array_like=True, gc=False):
     source_service: int
     created: int
     fragment: tuple[int, ...] = ()  # offset and length, if the expired bundles were fragments
+    flags: int = 0
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):

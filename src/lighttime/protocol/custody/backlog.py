@@ -25,7 +25,6 @@ from lighttime.protocol.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
 _BUNDLE_COLUMNS: Final = [3, 5, 6]
-_STREAM_SHIFT: Final = 32  # of a key, which is a stream and a sequence number
 
 
 class BacklogSlice(Holding):
@@ -149,9 +148,10 @@ class Backlog(LazyBundles):
         slice_indexes = np.empty_like(table.index.sequences)
         for index, rows in enumerate(partition):
             slice_indexes[rows] = index
-        keys = (table.headers["stream"] << _STREAM_SHIFT) + table.index.sequences
-        order = table.rows.take(keys.take(table.rows).argsort(kind="stable"))
-        self._keys: memoryview = keys.take(order).data
+        streams, sequences = table.headers["stream"], table.index.sequences
+        order = table.rows.take(np.lexsort([sequences.take(table.rows), streams.take(table.rows)]))
+        self._streams: memoryview = streams.take(order).data
+        self._sequences: memoryview = sequences.take(order).data
         self._slice_indexes: memoryview = slice_indexes.take(order).data
 
     def recover_ranges(self) -> list[BundleRange]:
@@ -163,9 +163,9 @@ class Backlog(LazyBundles):
 
     def expand_bundles(self, stream: int, first: int, end: int) -> None:
         """Expand the slices that have sequence numbers `first:end` of `stream`."""
-        base = stream << _STREAM_SHIFT
-        index = bisect_left(self._keys, base + first)
-        while index < len(self._keys) and self._keys[index] < base + end:
+        limit = bisect_left(self._streams, stream + 1)
+        index = bisect_left(self._sequences, first, bisect_left(self._streams, stream), limit)
+        while index < limit and self._sequences[index] < end:
             backlog_slice = self.slices[self._slice_indexes[index]]
             if backlog_slice.ranges:
                 backlog_slice.expand_ranges()

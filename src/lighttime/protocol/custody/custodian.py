@@ -126,6 +126,7 @@ class Custodian:
             self.get_holding(hold.packed_header), hold.first, hold.count, hold.depth, -1
         )
         bundle_range.gaps = hold.gaps
+        bundle_range.is_recovered = True
         self._add_range(bundle_range)
         return bundle_range
 

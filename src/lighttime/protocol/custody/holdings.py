@@ -70,9 +70,15 @@ class BundleRange:
         self.gaps: tuple[int, ...] = ()
         self.encoded_size = holding.encoded_size  # per bundle
         self.attempt = 0
+        self.is_recovered = False
         self.owner: RangeOwner | None = None
         self.decision: Decision | None = None  # the route, until the range is sent
         self.rank = 0  # position in a first-in, first-out queue
+
+    @property
+    def may_be_forwarded(self) -> bool:
+        """Whether a copy may have left this node."""
+        return self.attempt > 0 or self.is_recovered
 
     def move_to(self, owner: RangeOwner | None) -> None:
         size = self.count * self.encoded_size
@@ -91,6 +97,7 @@ class BundleRange:
         tail.gaps = self.gaps
         tail.encoded_size = self.encoded_size
         tail.attempt = self.attempt
+        tail.is_recovered = self.is_recovered
         tail.owner = self.owner
         tail.decision = self.decision
         tail.rank = self.rank
@@ -218,8 +225,11 @@ class Holding(Timer):
         state: int,
         report_stream: int,
         report_sequence: int,
+        is_unforwarded: bool = False,
     ) -> None:
-        self.record(EXPIRE, first, count, peer, state, report_stream, report_sequence)
+        self.record(
+            EXPIRE, first, count, peer, state, report_stream, report_sequence, int(is_unforwarded)
+        )
 
     def record_recovery(self, first: int, count: int, depth: int) -> None:
         self.record(RECOVER, first, count, -1, depth)

@@ -140,10 +140,14 @@ class BlockReception:
             if not admissible_count and self._exchange.is_exchanged(holding, first):
                 admissible_count = budget.get_free_size() // holding.charge
             count = min(end - first, admissible_count)
+        gaps = self._find_gaps(holding, entry) if holding.green_length else ()
+        if count and not agent.context.payloads.verify_import(
+            self._peer, self._session, self._block, self._entry_index, first, count, gaps
+        ):
+            count = 0
         if count:
             bundle_range = BundleRange(holding, first, count, self._depth, self._peer)
-            if holding.green_length:
-                bundle_range.gaps = self._find_gaps(holding, entry)
+            bundle_range.gaps = gaps
             agent.context.payloads.adopt_bundles(
                 self._peer, self._session, self._block, self._entry_index, first, count
             )

@@ -1,5 +1,7 @@
 """Rebuilds a node's durable state from its records."""
 
+import numpy as np
+
 from lighttime.plan.model import IntArray
 from lighttime.protocol.custody.placements import PlacementTable
 from lighttime.protocol.custody.record_index import RecordIndex
@@ -75,6 +77,11 @@ class DurableState:
         return [
             hold for header in sorted(self._holds) for hold in _merge_holds(self._holds[header])
         ]
+
+    def list_all_holds(self) -> list[Hold]:
+        """Apply the records of all rows of the index, and return `list_holds`."""
+        self.restore_rows(np.arange(len(self.index.sequences)))
+        return self.list_holds()
 
     def _apply_record(self, record: Record) -> None:
         if isinstance(record, Hold):

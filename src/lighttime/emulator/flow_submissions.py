@@ -1,0 +1,138 @@
+"""The headers and storage charges of a flow's submissions, by sequence number."""
+
+from bisect import bisect_right
+
+import numpy as np
+
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.fragments import MIN_STORED_BUNDLES
+from lighttime.plan.model import Flow, SubmissionList
+from lighttime.protocol.admission import Admission, measure_charge
+from lighttime.protocol.bp.header import Header, fragment_header
+
+# The fragments that the submissions `first:first + count` share, `first` and `count`.
+SubmissionGroup = tuple[list[Header], int, int]
+
+
+class FlowSubmissions:
+    def __init__(self, stream: int, flow: Flow) -> None:
+        self._stream = stream
+        self._source: int = flow.source.node
+        self._source_service: int = flow.source.service
+        self._destination: int = flow.destination.node
+        self._destination_service: int = flow.destination.service
+        self._report_to: int = flow.report_to.node
+        self._report_to_service: int = flow.report_to.service
+        self._priority: int = flow.priority
+        self._green_size: int = flow.green_size
+
+    def get_time(self, sequence: int) -> int:
+        raise NotImplementedError
+
+    def count_until(self, time: int) -> int:
+        """Return the number of submissions up to and including `time`, ignoring the plan's end."""
+        raise NotImplementedError
+
+    def measure_charge(self, first: int, count: int) -> int:
+        raise NotImplementedError
+
+    def count_within(self, first: int, charge: int) -> int:
+        """Return how many submissions from `first` on take at most `charge` bytes."""
+        raise NotImplementedError
+
+    def list_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        raise NotImplementedError
+
+    def _build_header(self, origin: int, interval: int, lifetime: int, size: int) -> Header:
+        return Header(
+            self._stream,
+            self._source,
+            self._source_service,
+            self._destination,
+            self._destination_service,
+            self._report_to,
+            self._report_to_service,
+            self._priority,
+            origin,
+            interval,
+            lifetime,
+            size,
+            0,
+            size,
+            self._green_size,
+        )
+
+
+class PeriodicSubmissions(FlowSubmissions):
+    """All submissions share their headers."""
+
+    def __init__(self, stream: int, flow: Flow, admission: Admission) -> None:
+        super().__init__(stream, flow)
+        self._start: int = flow.start
+        self._interval: int = flow.interval
+        header = self._build_header(flow.start, flow.interval, flow.lifetime, flow.size)
+        self._fragments = admission.fragment_submission(header)
+        self._charge = measure_charge(self._fragments)
+
+    def get_time(self, sequence: int) -> int:
+        return self._start + sequence * self._interval
+
+    def count_until(self, time: int) -> int:
+        return (time - self._start) // self._interval + 1
+
+    def measure_charge(self, first: int, count: int) -> int:
+        return count * self._charge
+
+    def count_within(self, first: int, charge: int) -> int:
+        return charge // self._charge
+
+    def list_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        return [(self._fragments, first, count)]
+
+
+class ListedSubmissions(FlowSubmissions):
+    """Each submission has its own headers. `capacity` is that of the smaller endpoint."""
+
+    def __init__(
+        self, stream: int, flow: Flow, rows: SubmissionList, admission: Admission, capacity: int
+    ) -> None:
+        super().__init__(stream, flow)
+        sizes = rows.sizes
+        # Small submissions can use the fragment size of the largest of them.
+        is_large = sizes > capacity // MIN_STORED_BUNDLES
+        distinct = np.append(sizes[~is_large].max(initial=0), np.unique(sizes[is_large]))
+        headers = [self._build_header(0, 0, flow.lifetime, size) for size in distinct.tolist()]
+        choices = np.array([admission.choose_fragment_size(header) for header in headers])
+        fragment_sizes = choices.take(distinct.searchsorted(sizes))
+        charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
+        self._times: memoryview = rows.times.data
+        self._sizes: memoryview = sizes.data
+        self._lifetimes: memoryview = flow.get_lifetimes(np.arange(len(sizes))).data
+        self._fragment_sizes: memoryview = fragment_sizes.data
+        self._charge_sums: memoryview = np.append(0, charges.cumsum()).data
+
+    def get_time(self, sequence: int) -> int:
+        return self._times[sequence]
+
+    def count_until(self, time: int) -> int:
+        return bisect_right(self._times, time)
+
+    def measure_charge(self, first: int, count: int) -> int:
+        return self._charge_sums[first + count] - self._charge_sums[first]
+
+    def count_within(self, first: int, charge: int) -> int:
+        return bisect_right(self._charge_sums, self._charge_sums[first] + charge) - first - 1
+
+    def list_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        end = first + count
+        times = self._times[first:end].tolist()
+        sizes = self._sizes[first:end].tolist()
+        lifetimes = self._lifetimes[first:end].tolist()
+        fragment_sizes = self._fragment_sizes[first:end].tolist()
+        groups: list[SubmissionGroup] = []
+        for index in range(count):
+            header = self._build_header(times[index], 0, lifetimes[index], sizes[index])
+            is_whole = sizes[index] <= fragment_sizes[index]
+            fragments = [header] if is_whole else fragment_header(header, fragment_sizes[index])
+            groups.append((fragments, first + index, 1))
+        return groups

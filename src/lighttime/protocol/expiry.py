@@ -1,0 +1,102 @@
+"""Replaces expired bundles with expiry reports."""
+
+from collections.abc import Callable
+
+from lighttime.ledger.schema import (
+    QUEUED_NEW,
+    RELEASED_EXPIRED,
+    REPORT_STREAM,
+    STATE_AT_DESTINATION,
+    STATE_HANDED_OVER,
+    STATE_NO_ROUTE,
+)
+from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.protocol.admission import Admission
+from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import (
+    BundleRange,
+    Holding,
+)
+from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarder import Forwarder
+
+
+class Expiry:
+    def __init__(
+        self,
+        custodian: Custodian,
+        admission: Admission,
+        delivery: Delivery,
+        forwarder: Forwarder,
+        dispatch_range: Callable[[BundleRange, int], None],
+    ) -> None:
+        self._context = custodian.context
+        self._custodian = custodian
+        self._admission = admission
+        self._delivery = delivery
+        self._forwarder = forwarder
+        self._dispatch_range = dispatch_range
+
+    def expire_bundles(self, holding: Holding) -> None:
+        """Replace the expired bundles of `holding` with one report per consecutive range."""
+        group: list[BundleRange] = []
+        reports: list[BundleRange] = []
+        for bundle_range in holding.select_ranges(0, holding.find_first_alive(self._context.now)):
+            if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
+                return
+            if group and group[-1].first + group[-1].count != bundle_range.first:
+                reports.append(self._replace_with_report(group))
+                group = []
+            group.append(bundle_range)
+        if group:
+            reports.append(self._replace_with_report(group))
+        if holding.ranges:
+            self._custodian.schedule_expiry(holding.ranges[0])
+        for report in reports:
+            self._dispatch_range(report, QUEUED_NEW)
+
+    def _replace_with_report(self, ranges: list[BundleRange]) -> BundleRange:
+        context = self._context
+        holding = ranges[0].holding
+        header = holding.header
+        stream = make_stream(REPORT_STREAM, context.node, header.report_to)
+        sequence = self._admission.allocate_sequence(stream)
+        for bundle_range in ranges:
+            peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
+            state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
+            if state == STATE_AT_DESTINATION:
+                self._delivery.discard_expired(bundle_range)
+            self._forwarder.refund_range(bundle_range)
+            self._custodian.release_range(bundle_range, RELEASED_EXPIRED)
+            holding.record_expiry(
+                bundle_range.first, bundle_range.count, peer, state, stream, sequence
+            )
+        first = ranges[0].first
+        subject = ReportSubject(
+            stream=header.stream,
+            first=first,
+            count=ranges[-1].first + ranges[-1].count - first,
+            source=header.source,
+            source_service=header.source_service,
+            created=header.origin + first * header.interval,
+            fragment=(header.offset, header.length) if header.length < header.total_length else (),
+        )
+        report = Header(
+            stream=stream,
+            source=context.node,
+            source_service=0,
+            destination=header.report_to,
+            destination_service=header.report_to_service,
+            report_to=context.node,
+            report_to_service=0,
+            priority=EXPEDITED,
+            origin=context.now,
+            interval=0,
+            lifetime=NEVER,
+            total_length=0,
+            offset=0,
+            length=0,
+            subject=subject,
+        )
+        return self._admission.create_range(report, sequence, 1)
