@@ -88,6 +88,7 @@ class FlowSource(Timer):
         self._decided_count = self._recorded_count
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
+        self._route_deadline = 0  # until which a deferral keeps the latest route
         self._schedule_dispatch()
 
     def get_next_time(self) -> int:
@@ -174,6 +175,8 @@ class FlowSource(Timer):
                 )
         for bundle_range in ranges:
             agent.dispatch_range(bundle_range, QUEUED_NEW)
+        decision = ranges[-1].decision if ranges else None
+        self._route_deadline = NEVER if decision is None else decision.flush_deadline
 
     def _add_decision(self, count: int, outcome: int) -> None:
         if count:
@@ -192,6 +195,7 @@ class FlowSource(Timer):
             time = min(
                 self._traffic.windows.find_dispatch_time(created, period),
                 created + self._max_deferral,
+                max(self._route_deadline, self._traffic.windows.find_dispatch_time(created, 0)),
             )
             end = self._decided_count + self._submissions.count_within(
                 self._decided_count, MAX_DISPATCH_SIZE

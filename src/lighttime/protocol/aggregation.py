@@ -43,6 +43,7 @@ class Aggregator:
         flush_time = round_up(now, self._period)
         if (
             holding.priority == EXPEDITED
+            or flush_time > decision.flush_deadline
             or flush_time + MAX_BLOCK_AIRTIME >= decision.valid_until
             or bundle_range.get_expiry() - decision.arrival < MIN_SLACK_PERIODS * self._period
         ):

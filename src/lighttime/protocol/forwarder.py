@@ -15,13 +15,34 @@ from lighttime.plan.constants import NEVER
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.ports import NextHop
-from lighttime.protocol.routing.interface import Decision, Demand, Router
+from lighttime.protocol.routing.interface import Decision, Router, RouteRequest
 from lighttime.protocol.timers import Timer
 
 
 def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: int) -> None:
     bundle_range.holding.record_queueing(
         bundle_range.first, bundle_range.count, peer, arrival, reason
+    )
+
+
+def _build_request(bundle_range: BundleRange) -> RouteRequest:
+    holding = bundle_range.holding
+    return RouteRequest(
+        holding.stream,
+        holding.destination,
+        holding.priority,
+        bundle_range.encoded_size,
+        holding.charge,
+        bundle_range.count,
+        bundle_range.get_expiry(),
+        holding.interval,
+        holding.link_mask,
+        bundle_range.previous_hop,
+        bundle_range.depth,
+        holding.source,
+        holding.header.source_service,
+        holding.header.destination_service,
+        holding.traffic_class,
     )
 
 
@@ -105,21 +126,11 @@ class Forwarder(Timer):
         self.reroute_ranges(outdated, reason)
 
     def decide_route(self, bundle_range: BundleRange) -> Decision:
-        holding = bundle_range.holding
-        demand = Demand(
-            holding.stream,
-            holding.destination,
-            holding.priority,
-            bundle_range.encoded_size,
-            holding.charge,
-            bundle_range.count,
-            bundle_range.get_expiry(),
-            holding.interval,
-            holding.link_mask,
-            bundle_range.previous_hop,
-            bundle_range.depth,
-        )
-        return self.router.route(self._context.now, demand)
+        return self.router.route(self._context.now, _build_request(bundle_range))
+
+    def estimate_route(self, bundle_range: BundleRange) -> Decision:
+        """Return the decision of `decide_route` without booking its volume."""
+        return self.router.estimate_route(self._context.now, _build_request(bundle_range))
 
     def withdraw_range(self, bundle_range: BundleRange) -> None:
         self.refund_range(bundle_range)
