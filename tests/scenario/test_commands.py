@@ -1,3 +1,4 @@
+import errno
 import re
 import shutil
 from pathlib import Path
@@ -21,6 +22,10 @@ def run_command(tmp_path, monkeypatch, capsys):
         return output
 
     return run
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
 
 
 def replace_text(name, pattern, replacement):
@@ -75,10 +80,7 @@ def test_init_writes_a_valid_scenario_for_a_converted_plan(run_command, extensio
 )
 def test_existing_files_are_not_replaced(run_command, tmp_path, command):
     assert "--force" in run_command(command, expected_status=2)
-    contents = [
-        {path.name: path.read_bytes() for path in root.iterdir()} for root in (tmp_path, EXAMPLE)
-    ]
-    assert contents[0] == contents[1]
+    assert read_files(tmp_path) == read_files(EXAMPLE)
 
 
 @pytest.mark.parametrize("name", ["relay-overflow", "timer-storm", "short-contact"])
@@ -98,3 +100,24 @@ def test_failure_scenario_comes_with_naive_settings(run_command, name):
 )
 def test_invalid_generator_option_is_refused(run_command, arguments, expected):
     assert expected in run_command(f"generate {arguments} --out new", expected_status=2)
+
+
+@pytest.mark.parametrize("command", ["convert . contacts.csv", "generate halcyon --days 1 --out ."])
+def test_full_disk_leaves_the_old_files(run_command, tmp_path, monkeypatch, command):
+    write_bytes = Path.write_bytes
+
+    def fail_on_old_names(path, content):
+        write_bytes(path, content[:10])
+        if re.match(r"\.?(contacts|scenario)", path.name):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(Path, "write_bytes", fail_on_old_names)
+    assert "No space left" in run_command(f"{command} --force", expected_status=2)
+    assert read_files(tmp_path) == read_files(EXAMPLE)
+
+
+def test_init_records_the_plan_options(run_command):
+    Path("plan.txt").write_text("a contact +0 +99 1 2 8000 1\na contact +0 +99 2 1 8000 1")
+    run_command("init plan.txt --format dtnsim --delay 7s --out new")
+    run_command("convert new plan.csv")
+    assert "1,2,0.000,99.000,64000,7.000" in Path("plan.csv").read_text()

@@ -1,5 +1,6 @@
 import json
 import random
+import re
 from dataclasses import replace
 
 import pytest
@@ -7,18 +8,21 @@ import pytest
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.conversion import format_plan, load_plan_file
+from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import parse_timestamp
 from tests.scenario.mutation import FUZZ_ITERATIONS, mutate_text
 
 CCSDS = "source,destination,contact_start(s),contact_end(s),data_rate(bps),delay(s),link_type \n"
 UTC_HEADER = "From,To,Start (UTC),Stop (UTC),Rate (kbit/s),OWLT (s)\n"
+SHORT_HEADER = "tx,rx,aos,los,rate_bps,owlt"
+ACCESS_TIMES = "03 Mar 2031 02:10:00.000   03 Mar 2031 02:18:20.000   500.0\n"
 HDTN_CONTACT = {"source": 1, "dest": 2, "startTime": 60, "endTime": 600, "owlt": 240}
 EQUIVALENT_PLANS = {
     "ccsds.csv": CCSDS + "1,2,60,600.000,256000,240.0,trunk\r\n",
     "headerless.csv": "1,2,60,600,256000,240,trunk\n",
     "uppercase.csv": CCSDS.upper() + "1,2,60,600,2.56E+05,240,trunk",
     "excel.csv": "\ufeffsep=;\r\nWeek 1;;;;;\r\n\r\nFrom;To;Start [min];Duration [min];"
-    "Rate [Mbit/s];OWLT [ms]\r\n1;2;1,0;9;0,256;240.000\r\n;;;;;\r\n",
+    "Rate [Mbit/s];OWLT [ms]\r\n1;2;1,0;9;0,256;240.000,0\r\n;;;;;\r\n",
     "grouped.csv": 'tx,rx,aos,los,rate_bps,delay_s,note\n1,2,60,600,"256,000",240.0,"a\nb"\n',
     "clock.csv": "From,To,Start (hh:mm:ss),Duration [h:mm:ss],Rate (kbps),OWLT (HH:MM:SS.sss)\n"
     "1,2,0:01:00,0:09:00,256,00:04:00.000\n",
@@ -41,15 +45,28 @@ EQUIVALENT_PLANS = {
     "quotes.csv": 'tx, rx, aos, los, rate_bps, delay_s, note\n# the 12" dish\n'
     '"1", "2", 60, 600, "256,000", 240.0, 14" dish\n',
     "megabits.json": json.dumps({"contacts": [{**HDTN_CONTACT, "rate": 0.256, "flowId": 1}]}),
+    "unit_columns.csv": "tx,rx,aos,los,time unit,rate,owlt,Units,band,rate unit\n"
+    "1,2,1,10,min,256,240000,ms,X,kbps\n",
+    "stk.csv": "From,To,Start,Stop,rate_bps,owlt\nSatellite/1/Sensor/x,Facility/2,60,600,256e3,240",
+    "interface.ccp": "a contact +60 600 1 dev:2_1_hi 256kbit 0.0 240000 0\n",
+    "dtnsim.txt": "a contact +060 +600 1 2 32000 0\na range +0 +600 1 2 240.0 0\n",
+    "tvg.json": json.dumps(
+        {
+            "edges": [
+                {"vertices": [1, 2], "contacts": [[1, 2, 60, 600, [[0, 1, [[60, 256e3, 240]]]]]]}
+            ]
+        }
+    ),
+    "pons.json": '[{"src": 1, "dst": 2, "start": 60, "end": 600, "bw": "256kbit", "delay": 240}]',
     "plan.ccp": "s loop 0\n# comment\na contact +60 600 1 2 256kbit 0.0 240000 0\n",
 }
 
 
 @pytest.fixture
 def load_text(tmp_path):
-    def load(name, text):
+    def load(name, text, **options):
         (tmp_path / name).write_bytes(text.encode())
-        return load_plan_file(tmp_path / name)
+        return load_plan_file(tmp_path / name, PlanOptions(**options))
 
     return load
 
@@ -120,8 +137,28 @@ def test_spreadsheet_timestamp_sets_the_epoch(load_text, text):
         ("a.csv", CCSDS + 'a,b,0,9,1,1,"x\na,b,9,99,1,1,x', ":2: .*quotation marks"),
         ("a.json", EQUIVALENT_PLANS["floats.json"].replace("2.0", "2.5"), ":1: .*whole node"),
         ("a.csv", CCSDS, ":1: the plan has no contact"),
-        ("a.ionrc", "a range +0 +9 2 1 5\na contact +0 +9 1 2 8", ":2: missing range.*one-way"),
-        ("a.ionrc", "a range +1 +9 1 2 5\na contact +0 +9 1 2 8", ":2: missing range"),
+        ("a.csv", "tx,rx,aos,los,rate,owlt,band\na,b,0,9,2000,1,X", ":2: rate: .*ambiguous"),
+        (
+            "a.csv",
+            "tx;rx;aos;los;rate_bps;owlt;loss\na;b;0;9;8;1.282;0,01",
+            ":2: owlt: .*ambiguous",
+        ),
+        (
+            "a.csv",
+            "tx;rx;aos;los;rate_bps;owlt;loss\na;b;0;9;8;1,282;0.01",
+            ":2: owlt: .*ambiguous",
+        ),
+        ("a.csv", SHORT_HEADER + "\na,b,46395.5,46395.50694,8,1", ":2: .*spreadsheet date"),
+        ("a.csv", SHORT_HEADER + "\na,b,46395,46402,8,1", ":2: .*spreadsheet date"),
+        ("a.csv", SHORT_HEADER + "\na,b,0.5,0.51,8,1", ":2: .*spreadsheet date"),
+        (
+            "a.csv",
+            "tx,rx,aos,duration,rate_bps,owlt\na,b,46395.5,600,8,1",
+            ":2: .*spreadsheet date",
+        ),
+        ("a.csv", SHORT_HEADER + ",Tag\na,b,1:00:00,2:00:00,8,1,2030-01-05", ":2: .*'Tag'"),
+        ("a.csv", SHORT_HEADER + ",date\na,b,12:10,12:00,8,1,2030-01-05", ":2: .*ends before"),
+        ("a.txt", "Target: a\nObserver: b\n" + ACCESS_TIMES, ":3: .*no rate; give --rate"),
         ("a.ionrc", "\na contact 5 9 1 2 8", ":2: time '5'"),
         ("a.json", '{"contacts": [\n\n{"source": 1}]}', ":3: missing key 'dest'"),
         ("a.json", '{"contacts": [\n{},]}', ":2: invalid JSON"),
@@ -260,3 +297,86 @@ def test_loss_column_is_read_or_causes_a_warning(load_text, title, expected_loss
         "plan.csv", f"from,to,start,end,rate_bps,owlt,{title}\na,b,0,9,99,1,0.5\n"
     )
     assert (list(contacts.loss), len(contacts.warnings)) == ([expected_loss], warning_count)
+
+
+@pytest.mark.parametrize(
+    ("titles", "first_day", "second_day"),
+    [
+        ("Date", "2030-12-31", "2031-01-01"),
+        ("Pass date (UTC)", "31/12/2030", "01/01/2031"),
+        ("Year,DOY", "2030,365", "2031,1"),
+        ("Day", "3", "4"),
+    ],
+)
+def test_date_column_applies_to_times_of_day(load_text, titles, first_day, second_day):
+    rows = f"{first_day},a,b,23:55:00,00:05:00,8,1\n{second_day},a,b,9:00 AM,09:10,8,1\n"
+    contacts, _ = load_text("a.csv", f"{titles},{SHORT_HEADER}\n{rows}")
+    assert list(contacts.end - contacts.start) == [600 * SECOND] * 2
+    assert contacts.start[1] - contacts.start[0] == 32_700 * SECOND
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected", "warning"),
+    [
+        ("a.ionrc", "a range +0 +9 2 1 5\na contact +0 +9 1 2 8", [(0, 9, 64, 5)], "opposite"),
+        ("a.ionrc", "a range +1 +9 1 2 5\na contact +0 +9 1 2 8", [(0, 9, 64, 5)], "next one"),
+        (
+            "a.ionrc",
+            "a range +0 +9 1 2 5\na contact +0 +9 1 2 8\na contact +0 +9 2 3 8",
+            [(0, 9, 64, 5)],
+            ":3: as in ION, a contact with no range is skipped",
+        ),
+        ("a.txt", "a contact +0 +9 1 2 8", [(0, 9, 64, 0)], "the delay is 0"),
+        ("a.txt", "a contact +0 +9 0 1 8\na range +0 +9 0 1 0.045", [(0, 9, 64, 0.045)], "0 is no"),
+        ("a.txt", "a contact +0 +9 1 2 8 25\na range +0 +9 1 2 2 25", [(0, 9, 64, 2)], "failure"),
+        ("a.txt", "a contact +0100 +0900 01 02 8 3", [(100, 900, 64, 3)], "pyCGR"),
+        (
+            "a.txt",
+            "a contact +0 +5 1 2 8\na contact +3 +9 1 2 4\na range +0 +9 1 2 1",
+            [(0, 5, 64, 1), (5, 9, 32, 1)],
+            ":2: .*overlaps",
+        ),
+        (
+            "a.cp",
+            "node 0 a\nnode 1 b\ncontact 0 1 0 4 evl 8 1\n"
+            "contact 0 1 5 9 rate [5 7 8, 7 9 4] delay [5 9 2]",
+            [(0, 4, 8, 1), (5, 7, 8, 2), (7, 9, 4, 2)],
+            "no fixed units",
+        ),
+        (
+            "a.json",
+            json.dumps({"contacts": [{**HDTN_CONTACT, "rateBitsPerSec": 4e12}]}),
+            [(60, 600, 10**12, 240)],
+            "1 Tbit/s",
+        ),
+    ],
+)
+def test_dialect_loads_with_one_warning(load_text, name, text, expected, warning):
+    contacts, _ = load_text(name, text)
+    assert [row[2:] for row in list_rows(contacts)] == expected
+    assert [bool(re.search(warning, message)) for message in contacts.warnings] == [True]
+
+
+@pytest.mark.parametrize(
+    ("format_name", "expected"), [("ion", (8, 0)), ("dtnsim", (10, 0)), ("pycgr", (10, 1))]
+)
+def test_format_option_selects_the_dialect(load_text, format_name, expected):
+    (row,) = list_rows(load_text("a.txt", "a contact +010 +99 1 2 8 1", format=format_name)[0])
+    assert (row[2], row[5]) == expected
+
+
+@pytest.mark.parametrize("heading", ["Target: a\n\nObserver: b\n", "a-To-b\n------\n   1   "])
+def test_access_report_gives_two_way_passes(load_text, heading):
+    contacts, _ = load_text("a.txt", heading + ACCESS_TIMES, rate=8, delay=SECOND)
+    assert list_rows(contacts) == [("a", "b", 0, 500, 8, 1), ("b", "a", 0, 500, 8, 1)]
+
+
+@pytest.mark.parametrize(
+    ("name", "header", "row"),
+    [("a.csv", SHORT_HEADER, "a,b,0,9,fast{0},1"), ("a.ionrc", "", "a contact +0 +9 1 2 fast{0}")],
+)
+def test_repeated_error_is_grouped(load_text, name, header, row):
+    with pytest.raises(InputError) as error:
+        load_text(name, "\n".join([header, *map(row.format, range(2000))]))
+    assert len(error.value.problems) == 5
+    assert error.value.problems[-1].endswith("(and 1,995 more like this)")

@@ -29,7 +29,7 @@ EXTENSIONS = {
     "retry": True,
 }
 CCSDS_FILES = {
-    "planned_contacts.csv": "source,destination,start,end,rate,delay,link_type\n"
+    "planned_contacts.csv": "source,destination,start,end,rate(bps),delay,link_type\n"
     "a,b,100,200,8000,1,x,0.01\na,b,200,300,8000,1,x\nb,a,100,300,8000,1,s\n",
     "nodes.json": json.dumps(
         [

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from lighttime.cli.options import AssignmentsOption, ScenarioArgument, SettingsOption
-from lighttime.plan.errors import InputError
+from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.units import describe_size, parse_duration
 
 if TYPE_CHECKING:
@@ -81,7 +81,7 @@ def check_command(
     if not problems:
         typer.echo(f"{scenario.name}: {describe_plan(plan)}")
         warnings += _print_capacity(plan, settings) + _print_resources(plan, payload)
-    for warning in warnings:
+    for warning in group_messages(warnings):
         typer.echo(f"warning: {warning}", err=True)
     raise_problems(problems)
     typer.echo(f"The scenario is valid; warnings: {len(warnings)}.")

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from lighttime.cli.options import DelayOption, FormatOption, RateOption
 from lighttime.plan.errors import InputError
 
 
@@ -14,17 +15,22 @@ def convert_command(
     target: Annotated[
         str | None, typer.Option("--to", help="csv, ion, hdtn or ccp; overrides the extension.")
     ] = None,
+    plan_format: FormatOption = None,
+    rate: RateOption = None,
+    delay: DelayOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Convert a contact plan, and list what the target format loses."""
     from lighttime.scenario.conversion import format_plan, load_planned_contacts
+    from lighttime.scenario.formats.options import parse_plan_options
     from lighttime.scenario.formats.reader import get_format_name
     from lighttime.scenario.writer import write_files
 
+    options = parse_plan_options(plan_format, rate, delay)
     format_name = target or get_format_name(output)
     if format_name is None:
         raise InputError(f"{output}: use the extension .csv, .ionrc, .json or .ccp, or pass --to")
-    contacts, nodes = load_planned_contacts(plan)
+    contacts, nodes = load_planned_contacts(plan, options)
     for warning in contacts.warnings:
         typer.echo(f"warning: {warning}", err=True)
     text, losses = format_plan(contacts, nodes, format_name)

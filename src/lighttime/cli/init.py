@@ -6,21 +6,28 @@ from typing import Annotated
 
 import typer
 
+from lighttime.cli.options import DelayOption, FormatOption, RateOption
+
 
 def init_command(
-    plan: Annotated[Path, typer.Argument(help="A contact plan: CSV, ION, HDTN or .ccp.")],
+    plan: Annotated[Path, typer.Argument(help="A contact plan file.")],
     output: Annotated[
         Path, typer.Option("--out", help="The .toml file to write, or its directory.")
     ] = Path("scenario.toml"),
+    plan_format: FormatOption = None,
+    rate: RateOption = None,
+    delay: DelayOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Write a commented scenario around a contact plan."""
+    from lighttime.scenario.formats.options import parse_plan_options
     from lighttime.scenario.schema import SCENARIO_FILE_NAME
     from lighttime.scenario.template import format_initial_scenario
     from lighttime.scenario.writer import write_files
 
+    options = parse_plan_options(plan_format, rate, delay)
     path = output if output.suffix.lower() == ".toml" else output / SCENARIO_FILE_NAME
-    text, warnings = format_initial_scenario(plan, path.parent)
+    text, warnings = format_initial_scenario(plan, path.parent, options)
     for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)
     write_files(path.parent, {path.name: text}, overwrite=force)

@@ -21,3 +21,17 @@ AssignmentsOption = Annotated[
 RequireDeliveryOption = Annotated[
     bool, typer.Option("--require-delivery", help="Exit with 3 unless every byte arrives.")
 ]
+FormatOption = Annotated[
+    str | None,
+    typer.Option(
+        "--format",
+        help="The plan's format: csv, ion, dtnsim, pycgr, hdtn, tvg, pons, ccp, asabr or access "
+        "(default: by extension and content).",
+    ),
+]
+RateOption = Annotated[
+    str | None, typer.Option(help="The rate of contacts that state none, such as 2Mbit/s.")
+]
+DelayOption = Annotated[
+    str | None, typer.Option(help="The one-way delay of contacts that state none, such as 5ms.")
+]

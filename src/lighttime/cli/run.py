@@ -10,6 +10,7 @@ import typer
 from lighttime.cli.options import (
     AssignmentsOption,
     DurationOption,
+    LoadOption,
     RequireDeliveryOption,
     ScenarioArgument,
     SettingsOption,
@@ -26,9 +27,13 @@ def run_command(
         typer.Option("--out", metavar="RUN", help="New run directory (default: under ./runs)."),
     ] = None,
     duration: DurationOption = None,
+    load: LoadOption = 1.0,
     speed: Annotated[
         str, typer.Option(metavar="max|N", help="Plan seconds per wall second.")
     ] = "max",
+    fast_forward: Annotated[
+        str, typer.Option(metavar="T", help="Replay at full speed up to this time, then pace.")
+    ] = "0",
     payload: Annotated[
         Literal["real", "virtual"], typer.Option(help="Move every byte, or only account for it.")
     ] = "real",
@@ -81,6 +86,7 @@ def run_command(
         from lighttime.emulator.capture.selection import select_capture
         from lighttime.emulator.tcpcl.selection import select_listeners
         from lighttime.plan.settings_file import load_settings
+        from lighttime.scenario.formats.times import parse_plan_time
         from lighttime.scenario.loader import load_scenario
         from lighttime.scenario.resolve import build_run_config
 
@@ -91,6 +97,7 @@ def run_command(
         settings = load_settings(
             settings_path, assignments or (), base=scenario.settings, plan=scenario.plan
         )
+        epoch = scenario.plan.start_unix_time if scenario.plan.has_epoch else None
         run_config = build_run_config(
             scenario,
             settings,
@@ -98,6 +105,8 @@ def run_command(
             duration=duration_ns,
             payload_mode=payload,
             speed=speed_factor,
+            load=load,
+            fast_forward=parse_plan_time(fast_forward, epoch),
         )
         run_config = select_capture(run_config, pcap or (), pcap_start, pcap_end)
         run_config = select_listeners(run_config, tcpcl or (), is_local=hosts_file is None)

@@ -4,7 +4,7 @@ A struct field annotated with `Meta(extra={"unit": ...})` is read as a quantity 
 """
 
 import difflib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -14,10 +14,11 @@ import msgspec
 import msgspec.inspect
 
 from lighttime.plan import plugins, units
-from lighttime.plan.errors import InputError
+from lighttime.plan.errors import InputError, group_messages
 
 KeyPath = tuple[str | int, ...]
 StructT = TypeVar("StructT", bound=msgspec.Struct)
+_MAX_NAME_COMPARISONS: Final = 5000
 
 
 class Unit(NamedTuple):
@@ -61,6 +62,8 @@ def get_field_schemas(struct_type: type[msgspec.Struct]) -> dict[str, FieldSchem
 
 
 def read_text(path: Path) -> str:
+    if path.suffix.lower() in (".xlsx", ".xls", ".ods"):
+        raise InputError(f"{path}: workbooks are not supported; save the sheet as UTF-8 CSV")
     try:
         return path.read_text(encoding="utf-8-sig")
     except OSError as error:
@@ -83,9 +86,25 @@ def describe_unknown_name(kind: str, name: str, known_names: Iterable[str]) -> s
     return f"unknown {kind} {name!r}"
 
 
+class NameSuggester:
+    """Describes unknown names. Only the first few get a suggestion, which takes a slow search."""
+
+    def __init__(self, kind: str, known_names: Collection[str]) -> None:
+        self._kind = kind
+        self._known_names = known_names
+        self._messages: dict[str, str] = {}
+
+    def describe_name(self, name: str) -> str:
+        if name not in self._messages:
+            comparison_count = len(self._messages) * len(self._known_names)
+            candidates = self._known_names if comparison_count < _MAX_NAME_COMPARISONS else ()
+            self._messages[name] = describe_unknown_name(self._kind, name, candidates)
+        return self._messages[name]
+
+
 def raise_problems(problems: list[str]) -> None:
     if problems:
-        raise InputError(*dict.fromkeys(problems))
+        raise InputError(*group_messages(problems))
 
 
 @dataclass

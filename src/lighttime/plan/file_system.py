@@ -41,3 +41,28 @@ def replace_file(
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
+
+
+@contextmanager
+def stage_output(path: Path, content: bytes) -> Iterator[None]:
+    """Write `content` durably beside `path`, and replace `path` unless the block raises.
+
+    `path` is a user's choice: a symbolic link and the file's mode are kept, and a device or pipe
+    is written directly.
+    """
+    if path.exists() and not path.is_file():
+        path.write_bytes(content)
+        yield
+        return
+    with replace_file(path.resolve(), sync=False) as temporary_path:
+        temporary_path.write_bytes(content)
+        sync_path(temporary_path)
+        if path.exists():
+            temporary_path.chmod(path.stat().st_mode)
+        yield
+
+
+def write_output(path: Path, content: bytes) -> None:
+    """Replace the file at `path`; on an error, such as a full disk, it is unchanged."""
+    with stage_output(path, content):
+        pass

@@ -6,7 +6,7 @@ from typing import Any, Final
 
 import msgspec
 
-from lighttime.plan.document import Document, KeyPath, describe_unknown_name, raise_problems
+from lighttime.plan.document import Document, KeyPath, NameSuggester, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.plan.overrides import WILDCARD
@@ -34,13 +34,13 @@ def _remove_unknown_names(
     """Report and remove the names that `plan` lacks. A pattern need not match any name."""
     for table in filter(values.get, _NAMED_TABLES):
         known_names = dict.fromkeys(_list_names(plan, table))
+        suggester = NameSuggester(table.removesuffix("s"), known_names)
         valid_entries = {}
         for name, entry in values[table].items():
             if name in known_names or WILDCARD in name:
                 valid_entries[name] = entry
             else:
-                message = describe_unknown_name(table.removesuffix("s"), name, known_names)
-                document.report_problem((*key_path, table, name), message)
+                document.report_problem((*key_path, table, name), suggester.describe_name(name))
         values[table] = valid_entries
 
 

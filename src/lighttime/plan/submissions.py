@@ -13,6 +13,7 @@ from lighttime.plan.model import Flow, IntArray, Plan, SubmissionList
 
 MAX_FLOW_SUBMISSIONS: Final = 10**9
 MAX_LISTED_SUBMISSIONS: Final = 10**8
+MAX_SUBMISSION_SIZE: Final = 10**12
 # The relative error in a flow's bytes that `scale_traffic` accepts in order to keep the sizes.
 _LOAD_TOLERANCE: Final = 0.01
 

@@ -17,6 +17,7 @@ from lighttime.scenario.formats.ccp import format_ccp
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.hdtn import format_hdtn
 from lighttime.scenario.formats.ion import format_ion
+from lighttime.scenario.formats.options import NO_OPTIONS, PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.times import format_timestamp
 from lighttime.scenario.loader import derive_nodes, load_scenario
@@ -24,9 +25,9 @@ from lighttime.scenario.loader import derive_nodes, load_scenario
 _LOSSY_FORMATTERS: Final = {"ion": format_ion, "hdtn": format_hdtn, "ccp": format_ccp}
 
 
-def load_plan_file(path: Path) -> tuple[ContactList, list[Node]]:
+def load_plan_file(path: Path, options: PlanOptions = NO_OPTIONS) -> tuple[ContactList, list[Node]]:
     """Return the validated contacts of a plan file, and the nodes that index them."""
-    contacts = read_contacts(path)
+    contacts = read_contacts(path, options)
     problems = check_not_empty(contacts)
     nodes = derive_nodes(contacts, problems)
     contacts = remove_invalid_contacts(resolve_node_labels(contacts, nodes))
@@ -34,10 +35,14 @@ def load_plan_file(path: Path) -> tuple[ContactList, list[Node]]:
     return contacts, nodes
 
 
-def load_planned_contacts(path: Path) -> tuple[ContactList, list[Node]]:
+def load_planned_contacts(
+    path: Path, options: PlanOptions = NO_OPTIONS
+) -> tuple[ContactList, list[Node]]:
     """Like `load_plan_file`, but `path` may also be a scenario, which supplies node numbers."""
     if not path.is_dir() and path.suffix.lower() != ".toml":
-        return load_plan_file(path)
+        return load_plan_file(path, options)
+    if options != NO_OPTIONS:
+        raise InputError(f"{path}: a scenario takes `format`, `rate` and `delay` under [files]")
     scenario = load_scenario(path)
     plan = scenario.plan
     epoch = plan.start_unix_time if plan.has_epoch else None

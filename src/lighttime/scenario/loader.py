@@ -12,7 +12,7 @@ import msgspec
 
 from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
-from lighttime.plan.errors import InputError
+from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.model import Node, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
@@ -36,7 +36,10 @@ from lighttime.scenario.contact_list import (
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.json_file import parse_json_array
+from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
+from lighttime.scenario.formats.submission_file import read_submission_table
+from lighttime.scenario.listed_flows import build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.scenario.nodes import build_nodes, parse_node_number
 from lighttime.scenario.schema import Entry
@@ -72,6 +75,7 @@ def _open_document(path: Path) -> tuple[Document, Path]:
     if (path / schema.SCENARIO_FILE_NAME).exists():
         return read_toml(path / schema.SCENARIO_FILE_NAME), path
     file_names = msgspec.structs.asdict(schema.CCSDS_FILES)
+    file_names["submissions"] = schema.SUBMISSIONS_FILE_NAME
     files = {key: name for key, name in file_names.items() if name and (path / name).exists()}
     if "planned_contacts" not in files:
         raise InputError(
@@ -90,7 +94,7 @@ class _ScenarioLoader:
         self.warnings: list[str] = []
         table = self.document.convert_struct(self.document.data, schema.ScenarioTable)
         if table is None:
-            raise InputError(*dict.fromkeys(self.problems))
+            raise InputError(*group_messages(self.problems))
         self.table = table
         self.epoch = self._parse_key("epoch", lambda value: times.parse_timestamp(str(value)))
 
@@ -111,16 +115,18 @@ class _ScenarioLoader:
             self.problems += error.problems
             return None
 
+    def _read_contacts(self, path: Path) -> ContactList:
+        """Read a plan file. `files.format` covers those with the planned contacts' extension."""
+        files = self.table.files
+        has_format = path.suffix.lower() == Path(files.planned_contacts).suffix.lower()
+        format_name = files.format if has_format else None
+        return read_contacts(path, PlanOptions(format_name, files.rate, files.delay))
+
     def _replace_date(self, value: object) -> object:
         """Return a date, quoted or not, as a duration since the epoch; other values as they are."""
         if not isinstance(value, date | str) or not times.is_timestamp(str(value)):
             return value
-        unix_time = times.parse_timestamp(str(value))
-        if self.epoch is None:
-            raise InputError("the plan has no dates; give a duration, or set `epoch`")
-        if unix_time < self.epoch:
-            raise InputError(f"{value} is before the epoch, {times.format_timestamp(self.epoch)}")
-        return f"{times.format_decimal(unix_time - self.epoch)} s"
+        return f"{times.parse_plan_time(str(value), self.epoch)} ns"
 
     def _replace_dates(
         self, document: Document, key_path: KeyPath, table: dict[str, object]
@@ -231,9 +237,9 @@ class _ScenarioLoader:
         files = self.table.files
         with ThreadPoolExecutor(1) as executor:  # Polars and NumPy release the GIL
             pending = files.actual_contacts and executor.submit(
-                read_contacts, self._resolve_path(files.actual_contacts)
+                self._read_contacts, self._resolve_path(files.actual_contacts)
             )
-            planned = self._read_file(files.planned_contacts, read_contacts)
+            planned = self._read_file(files.planned_contacts, self._read_contacts)
         actual = (
             self._read_file(files.actual_contacts, lambda _: pending.result()) if pending else None
         )
@@ -248,7 +254,7 @@ class _ScenarioLoader:
         fault_entries = self._read_entries("faults", schema.FaultTable)
         error_model = self._read_error_model()
         if planned is None or not nodes:
-            raise InputError(*dict.fromkeys(self.problems))
+            raise InputError(*group_messages(self.problems))
 
         plan = build_plan(nodes, planned, [], self._find_plan_end(planned, flow_entries))
         if self.epoch is not None:
@@ -257,6 +263,12 @@ class _ScenarioLoader:
             )
         flows = build_flows(flow_entries, plan)
         plan = replace(plan, flows=[flow for flow, _ in flows])
+        flow_locations = {flow.name: entry.locate_key() for flow, entry in flows}
+        if submissions := self._read_file(files.submissions, read_submission_table):
+            listed_flows = build_listed_flows(submissions, plan, self.warnings)
+            plan = replace(plan, flows=plan.flows + listed_flows)
+            self.problems += submissions.list_problems()
+            flow_locations |= {flow.name: submissions.path for flow in listed_flows}
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan)
         settings = self._read_settings(plan)
@@ -274,8 +286,8 @@ class _ScenarioLoader:
             error_model=error_model,
             settings=settings,
             seed=self.table.seed,
-            warnings=self.warnings,
-            flow_locations={flow.name: entry.locate_key() for flow, entry in flows},
+            warnings=group_messages(self.warnings),
+            flow_locations=flow_locations,
         )
 
 

@@ -6,7 +6,7 @@ import unicodedata
 from typing import Final
 
 from lighttime.ledger.schema import STREAM_NODE_BITS
-from lighttime.plan.document import describe_unknown_name
+from lighttime.plan.document import NameSuggester
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Node
 from lighttime.scenario.schema import MAX_IPN_NUMBER, Entry, NodeReference, NodeTable
@@ -77,13 +77,14 @@ class NodeResolver:
     def __init__(self, nodes: list[Node]) -> None:
         self._by_name = {node.name: index for index, node in enumerate(nodes)}
         self._by_number = {node.number: index for index, node in enumerate(nodes)}
+        self._suggester = NameSuggester("node", self._by_name)
 
     def find_node(self, reference: NodeReference) -> int:
         name = _normalize_name(reference)
         if name in self._by_name:
             return self._by_name[name]
         if (number := parse_node_number(name)) is None:
-            raise InputError(describe_unknown_name("node", name, self._by_name))
+            raise InputError(self._suggester.describe_name(name))
         if number not in self._by_number:
             raise InputError(f"unknown node {name!r}; no node has number {number}")
         return self._by_number[number]

@@ -11,6 +11,7 @@ from lighttime.plan.overrides import get_flow_settings, get_node_settings
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
+from lighttime.plan.units import format_duration
 from lighttime.scenario.damage import apply_fault, sample_actual_contacts
 from lighttime.scenario.intervals import (
     clip_to_windows,
@@ -94,6 +95,7 @@ def build_run_config(
     payload_mode: PayloadMode = "real",
     speed: float | None = None,
     load: float = 1.0,
+    fast_forward: int = 0,
 ) -> RunConfig:
     """Resolve `scenario`. `settings` and `seed` replace its own; `duration` is in nanoseconds."""
     settings = settings or scenario.settings
@@ -103,6 +105,11 @@ def build_run_config(
     seed = int(seed)
     if not 0 <= seed <= MAX_SEED:
         raise InputError(f"seed {seed} is outside the range 0 to {MAX_SEED}")
+    if fast_forward and speed is None:
+        raise InputError("--fast-forward needs --speed N; with `max` the whole run is unpaced")
+    if not 0 <= fast_forward < scenario.plan.end:
+        plan_end = format_duration(scenario.plan.end)
+        raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
     plan = resolve_plan(scenario.plan, settings, duration, load)
     radio, actual = _resolve_contacts(scenario, seed)
     return RunConfig(
@@ -116,6 +123,7 @@ def build_run_config(
         payload_mode=payload_mode,
         speed=speed,
         unplanned=_find_unplanned_time(scenario),
+        fast_forward=fast_forward,
         load=float(load),
         routing_tables=build_routing_tables(plan, settings),
     )

@@ -62,4 +62,5 @@ class RunConfig:
     tcpcl_listeners: list[TcpclListener] = field(default_factory=list)
     # Recorded actual time outside the plan, which carries nothing. None if there is none.
     unplanned: ContactTable | None = None
+    fast_forward: int = 0  # a paced run replays at full speed up to this time
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic

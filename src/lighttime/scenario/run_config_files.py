@@ -45,6 +45,7 @@ class _RunConfigFields(msgspec.Struct):
     speed: float | None
     capture: Capture | None
     tcpcl_listeners: list[TcpclListener] = []
+    fast_forward: int = 0
     load: float = 1.0
 
 

@@ -13,6 +13,7 @@ from lighttime.scenario.formats.times import MAX_PLAN_TIME
 from lighttime.scenario.model import MAX_SEED, Probability
 
 SCENARIO_FILE_NAME: Final = "scenario.toml"
+SUBMISSIONS_FILE_NAME: Final = "submissions.csv"
 MAX_RATE: Final = 10**12
 MAX_IPN_NUMBER: Final = (1 << 63) - 1
 
@@ -28,6 +29,10 @@ class FilesTable(msgspec.Struct):
     traffic: str | None = None
     policy: str | None = None
     settings: str | None = None
+    submissions: str | None = None
+    format: str | None = None
+    rate: Rate | None = None
+    delay: PlanTime | None = None
 
 
 CCSDS_FILES: Final = FilesTable(

@@ -10,9 +10,10 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.toml_file import format_toml_value
-from lighttime.plan.units import format_duration
+from lighttime.plan.units import format_duration, format_rate
 from lighttime.scenario.contact_list import build_plan
 from lighttime.scenario.conversion import load_plan_file
+from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import find_last_end, format_timestamp
 from lighttime.scenario.reachability import ArrivalFinder
 
@@ -33,9 +34,11 @@ def _choose_sample_flow(plan: Plan) -> tuple[int, int]:
     return source, max(arrivals)[1] if arrivals else int(plan.link_destination[0])
 
 
-def format_initial_scenario(plan_path: Path, directory: Path) -> tuple[str, list[str]]:
+def format_initial_scenario(
+    plan_path: Path, directory: Path, options: PlanOptions
+) -> tuple[str, list[str]]:
     """Return a scenario for `plan_path` that is to be saved in `directory`, and any warnings."""
-    contacts, nodes = load_plan_file(plan_path)
+    contacts, nodes = load_plan_file(plan_path, options)
     # Leave time for the last transmission to arrive and be processed.
     end = (find_last_end(contacts) + int(contacts.delay.max())) // SECOND * SECOND + 10 * SECOND
     plan = build_plan(nodes, contacts, [], end)
@@ -52,6 +55,11 @@ def format_initial_scenario(plan_path: Path, directory: Path) -> tuple[str, list
         epoch=contacts.epoch and format_timestamp(contacts.epoch),
         end=format_duration(end),
         plan_path=os.path.relpath(plan_path.resolve(), directory.resolve()),
+        options={
+            "format": options.format,
+            "rate": options.rate and format_rate(options.rate),
+            "delay": options.delay is not None and format_duration(options.delay),
+        },
         nodes=nodes,
         source=nodes[source].name,
         destination=nodes[destination].name,

@@ -1,15 +1,16 @@
 """Conversion of flow and policy tables to the plan's flows and policies."""
 
-import itertools
 import re
 import unicodedata
+from collections import Counter
 from typing import Any
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
-from lighttime.plan.submissions import MAX_FLOW_SUBMISSIONS
+from lighttime.plan.submissions import MAX_FLOW_SUBMISSIONS, MAX_SUBMISSION_SIZE
+from lighttime.plan.units import describe_size
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.schema import Entry, FlowTable, PolicyTable
@@ -31,22 +32,32 @@ def _check_flow(entry: Entry[FlowTable]) -> None:
         entry.report_problem("", "missing key 'interval'; only a flow with count 1 may omit it")
     if table.end is not None and table.end < table.start:
         entry.report_problem("end", "the flow ends before it starts")
+    if table.size > MAX_SUBMISSION_SIZE:
+        entry.report_problem("size", f"size exceeds {describe_size(MAX_SUBMISSION_SIZE)}")
     if table.green_size > table.size:
         entry.report_problem(
             "green_size", f"green_size {table.green_size} exceeds the payload size {table.size}"
         )
 
 
-def _derive_flow_name(description: str, used_names: set[str | None]) -> str:
-    stem = "-".join(re.findall(r"\w+", unicodedata.normalize("NFC", description).lower())) or "flow"
-    candidates = itertools.chain([stem], (f"{stem}-{number}" for number in itertools.count(2)))
-    return next(name for name in candidates if name not in used_names)
+def derive_name_stem(description: str) -> str:
+    return "-".join(re.findall(r"\w+", unicodedata.normalize("NFC", description).lower())) or "flow"
+
+
+def _derive_flow_name(description: str, used_names: set[str | None], counts: Counter[str]) -> str:
+    """Return an unused name. `counts` holds the last number that was tried for each stem."""
+    name = stem = derive_name_stem(description)
+    while name in used_names:
+        counts[stem] = max(2, counts[stem] + 1)
+        name = f"{stem}-{counts[stem]}"
+    return name
 
 
 def build_flows(entries: list[Entry[FlowTable]], plan: Plan) -> list[tuple[Flow, Entry[FlowTable]]]:
     """Return each valid flow, with a unique name, and the entry that declares it."""
     resolver = NodeResolver(plan.nodes)
     used_names = {entry.table.name for entry in entries}
+    counts: Counter[str] = Counter()
     flows = {}
     for entry in entries:
         table = entry.table
@@ -57,7 +68,7 @@ def build_flows(entries: list[Entry[FlowTable]], plan: Plan) -> list[tuple[Flow,
             continue
         source, destination, report_to = endpoints
         node_names = f"{plan.nodes[source.node].name} {plan.nodes[destination.node].name}"
-        name = table.name or _derive_flow_name(table.description or node_names, used_names)
+        name = table.name or _derive_flow_name(table.description or node_names, used_names, counts)
         used_names.add(name)
         if name in flows:
             entry.report_problem("name", f"duplicate flow name {name!r}")

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +11,7 @@ import msgspec
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import stage_output
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.toml_file import format_toml
@@ -148,8 +150,11 @@ def write_files(directory: Path, files: Mapping[str, str], *, overwrite: bool = 
                 if not overwrite and path.exists() and path.read_bytes() != content
             ]
         )
-        directory.mkdir(parents=True, exist_ok=True)
-        for path, content in contents.items():
-            path.write_bytes(content)
+        # No file is replaced until all are written, so a full disk leaves the old set whole.
+        with ExitStack() as replacements:
+            for path, content in contents.items():
+                path.parent.mkdir(parents=True, exist_ok=True)
+                replacements.enter_context(stage_output(path, content))
     except OSError as error:
-        raise InputError(f"{error.filename or directory}: {error.strerror}") from error
+        location = next(iter(contents)) if len(contents) == 1 else directory
+        raise InputError(f"{location}: {error.strerror}") from error

@@ -7,9 +7,10 @@ from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Node
 from lighttime.plan.units import format_rate, parse_rate
-from lighttime.scenario.contact_list import Contact, ContactList
+from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, Contact, ContactList
 from lighttime.scenario.formats.export import reduce_contacts
 from lighttime.scenario.formats.line_reader import LineReader, parse_number
+from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import format_decimal
 
 _LINK_SYNTAX: Final = "SOURCE DESTINATION RATE LOSS_PERCENT DELAY_MS JITTER_MS"
@@ -17,10 +18,22 @@ _SYNTAX: Final = {"contact": f"START END {_LINK_SYNTAX}", "fixed": _LINK_SYNTAX}
 _PERCENT_SCALE: Final = 10**12
 
 
-def _parse_rate(word: str) -> int:
+def parse_tc_rate(word: str) -> int:
     if word.lower().endswith("bps"):
         raise InputError(f"rate {word!r} is ambiguous: tc reads bps as bytes/s; use kbit or mbit")
     return parse_number("rate", word) if word[-1].isdigit() else parse_rate(word)
+
+
+def _parse_interface(source: str, interface: str) -> tuple[str, str]:
+    """Return the far node and the label of "dev:A_B_LABEL", where A or B is `source`."""
+    name = re.escape(source)
+    for pattern in (rf"{name}_(.+)_([^_]+)", rf"{name}_([^_]+)()", rf"(.+)_{name}(?:_(.+))?"):
+        if match := re.fullmatch(f"dev:{pattern}", interface):
+            return match[1], match[2] or DEFAULT_LINK_TYPE
+    raise InputError(
+        f"the interface {interface!r} is not named dev:A_B_LABEL with {source!r} as A or B; "
+        "replace it with the node at its far end"
+    )
 
 
 def _add_contacts(reader: LineReader, kind: str, words: list[str]) -> None:
@@ -32,10 +45,9 @@ def _add_contacts(reader: LineReader, kind: str, words: list[str]) -> None:
         raise InputError(f"expected `a {kind} {_SYNTAX[kind]} [=]`")
     start, end = fields[:2] if kind == "contact" else ("0", "-1")
     source, destination, rate, loss, delay, jitter = fields[-6:]
+    link_type = DEFAULT_LINK_TYPE
     if destination.startswith("dev:"):
-        raise InputError(
-            f"{destination!r} is an interface; replace it with the node at its far end"
-        )
+        destination, link_type = _parse_interface(source, destination)
     if parse_number("jitter", jitter, MILLISECOND):
         reader.add_warning("jitter is ignored")
     contact = Contact(
@@ -43,18 +55,16 @@ def _add_contacts(reader: LineReader, kind: str, words: list[str]) -> None:
         destination,
         start=parse_number("start", start, SECOND),
         end=NEVER if end == "-1" else parse_number("end", end, SECOND),
-        rate=_parse_rate(rate),
+        rate=parse_tc_rate(rate),
         delay=parse_number("delay", delay, MILLISECOND),
         loss=parse_number("loss", loss, _PERCENT_SCALE) / (100 * _PERCENT_SCALE),
-        line=reader.line,
+        link_type=link_type,
     )
-    reader.contacts.append(contact)
-    if is_two_way:
-        reader.contacts.append(contact._replace(source=destination, destination=source))
+    reader.add_contact(contact, is_two_way=is_two_way)
 
 
-def parse_ccp(path: str, text: str) -> ContactList:
-    reader = LineReader(path)
+def parse_ccp(path: str, text: str, options: PlanOptions) -> ContactList:
+    reader = LineReader(path, options)
     for line_number, line in enumerate(text.split("\n"), 1):
         with reader.read_line(line_number):
             match line.partition("#")[0].split():

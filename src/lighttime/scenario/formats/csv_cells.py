@@ -1,25 +1,26 @@
-"""The rows below the header of a contact CSV, as a data frame."""
+"""The rows below the header of a CSV file, as a data frame."""
 
 import contextlib
 import csv
 import io
-import re
-from collections.abc import Collection
-from typing import Final
+from collections.abc import Collection, Mapping
 
 import polars as pl
 
 from lighttime.plan.errors import InputError
-from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE
-from lighttime.scenario.formats.csv_header import Header
-
-_MIN_NUMBER_COUNT: Final = 4  # in a row: start, end, rate and delay
+from lighttime.scenario.formats.csv_header import Column, Header
 
 
 def _encloses_row(cell: str, header: Header) -> bool:
-    """Return whether `cell` holds a contact, as it does between two ditto marks."""
-    numbers = re.findall(rf"{re.escape(header.separator)} *[-+]?\d", cell)
-    return "\n" in cell and len(numbers) >= _MIN_NUMBER_COUNT
+    """Return whether `cell` holds a whole row, as it does between two ditto marks."""
+    last_position = max(column.position for column in header.columns.values())
+    return "\n" in cell and cell.count(header.separator) >= last_position - 1
+
+
+def _has_simple_quotes(body: str, separator: str) -> bool:
+    """Return whether every quotation mark in `body` belongs to an RFC 4180 cell of one line."""
+    cell = rf'("([^"\n]|"")*"|[^"\n{separator}]*)'
+    return pl.Series([body]).str.contains(rf"\A{cell}([\n{separator}]{cell})*\z").all()
 
 
 def _normalize_quotes(path: str, body: str, header: Header) -> str:
@@ -44,12 +45,22 @@ def _normalize_quotes(path: str, body: str, header: Header) -> str:
     return output.getvalue()
 
 
-def _scan_cells(path: str, text: str, header: Header) -> pl.LazyFrame:
-    names = [str(position) for position in range(header.width + 1)]
+def _select_cells(column: Column) -> pl.Expr:
+    """Return the cells of `column`, each bare number followed by the unit in its unit column."""
+    cells = pl.col(str(column.position))
+    if column.unit_position is None or column.kind in ("label", "text", "date"):
+        return cells
+    units = pl.col(str(column.unit_position))
+    is_bare = cells.str.contains(r"^[\d.,' ]+([eE][+-]?\d+)?$") & (units != "")
+    return pl.when(is_bare).then(cells + " " + units).otherwise(cells)
+
+
+def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str]) -> pl.LazyFrame:
+    names = [str(position) for position in range(len(header.titles) + 1)]
     body_start = 0
     for _ in range(header.line):
         body_start = text.find("\n", body_start) + 1 or len(text)
-    if '"' in text:
+    if '"' in text and not _has_simple_quotes(text[body_start:], header.separator):
         text = text[:body_start] + _normalize_quotes(path, text[body_start:], header)
     content = text.replace(text[:body_start], header.separator.join(names) + "\n", 1).encode()
     frame = pl.scan_csv(
@@ -59,30 +70,37 @@ def _scan_cells(path: str, text: str, header: Header) -> pl.LazyFrame:
     if '"' in text:  # a quoted cell may span lines
         line_breaks = pl.sum_horizontal(pl.col(names).str.count_matches("\n", literal=True))
         line += line_breaks.cum_sum() - line_breaks
-    columns = {meaning: pl.col(str(column.position)) for meaning, column in header.columns.items()}
-    for meaning, default in (("link_type", DEFAULT_LINK_TYPE), ("loss", "0")):
+    columns = {meaning: _select_cells(column) for meaning, column in header.columns.items()}
+    for meaning, default in defaults.items():
         columns[meaning] = columns.get(meaning, pl.lit("")).replace("", default)
+    is_title = [
+        pl.col(str(column.position)) == column.title
+        for column in header.columns.values()
+        if column.kind == "time"
+    ]
+    labels = [meaning for meaning, column in header.columns.items() if column.kind == "label"]
     return (
         frame.with_columns(pl.col(names).str.strip_chars().fill_null(""), line=line)
         .filter(
             pl.any_horizontal(pl.col(names) != ""),
             ~pl.col("0").str.starts_with("#"),
-            columns["start"] != header.columns["start"].title,  # a repeated header
+            ~pl.all_horizontal(is_title),  # a repeated header
         )
         .select("line", has_excess=pl.col(names[-1]) != "", **columns)
-        .cast(dict.fromkeys(["source", "destination", "link_type"], pl.Categorical))
+        .cast(dict.fromkeys(labels, pl.Categorical))
     )
 
 
-def read_cells(path: str, text: str, header: Header, numeric: Collection[str]) -> pl.DataFrame:
+def read_cells(
+    path: str, text: str, header: Header, defaults: Mapping[str, str], numeric: Collection[str]
+) -> pl.DataFrame:
     """Return the trimmed cells of the non-empty rows by meaning, with `line` and `has_excess`.
 
     The `numeric` columns are floats if all their cells are plain numbers, and otherwise text.
     """
-    cells = _scan_cells(path, text, header)
+    cells = _scan_cells(path, text, header, defaults)
     if numeric:
         # Converting while streaming never holds the text of all cells in memory at once.
         with contextlib.suppress(pl.exceptions.PolarsError):
-            meanings = [meaning for meaning in numeric if meaning in header.columns]
-            return cells.with_columns(pl.col(meanings).cast(pl.Float64)).collect(engine="streaming")
+            return cells.with_columns(pl.col(numeric).cast(pl.Float64)).collect(engine="streaming")
     return cells.collect()

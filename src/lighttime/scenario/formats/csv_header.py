@@ -1,76 +1,67 @@
-"""The header row of a contact CSV: its position, separator, column meanings and units."""
+"""The header row of a CSV file: its position, separator, column meanings and units."""
 
+import contextlib
 import csv
 import io
 import itertools
 import re
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import DURATION_UNITS, get_rate_scale
+from lighttime.plan.units import DURATION_UNITS, get_rate_scale, parse_size
 
-CCSDS_HEADER: Final = (
-    "source",
-    "destination",
-    "contact_start(s)",
-    "contact_end(s)",
-    "data_rate(bps)",
-    "delay(s)",
-    "link_type",
-    "loss_rate",
-)
-# Patterns for lowercase titles without punctuation. The first eight are in CCSDS order.
-_TITLE_PATTERNS: Final = {
-    "source": r"(source|src|from|sender|transmitter|tx)(node)?(label|name|id)?",
-    "destination": r"(destination|dest|dst|to|receiver|rx|target)(node)?(label|name|id)?",
-    "start": r"(contact)?(start|begin|aos)(time)?",
-    "end": r"(contact)?(end|stop|los)(time)?",
-    "rate": r"(data|bit|link)?rate|bandwidth|bw",
-    "delay": r"(oneway|propagation)?(delay|lighttime)|owlt|latency",
-    "link_type": r"(link)?type|(frequency|freq|rf)?band",
-    "loss": r"(segment|frame|packet)?loss(rate|ratio|probability)?|plr",
-    "duration": r"(contact)?duration",
-    "range": r"(slant)?range|distance",
-}
+Kind = Literal["label", "text", "date", "time", "duration", "rate", "size", "range", "probability"]
+
 _SPEED_OF_LIGHT_KM_PER_S: Final = 299_792.458
 _RANGE_UNITS_KM: Final = {"km": 1.0, "au": 149_597_870.7}
 # Bare numbers are refused under these: date formats, and "BPS", which may be bits or bytes.
 _UNSCALED_UNIT: Final = re.compile(r"utcg?|gmt|doy|[kmg]?bps", re.IGNORECASE)
 # Formats that the cells show themselves. "mm/dd/yyyy" and "hh:mm" are not among them.
 _TIME_FORMAT: Final = re.compile(
-    r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ])?h+:mm:ss(\.[sf]+)?z?", re.IGNORECASE
-)
-_ERROR_RATE_TITLE: Final = re.compile(r"loss(?!.*db)|error.?rate|\b[bf]er\b|^per\b", re.IGNORECASE)
-_DIRECTIONAL_RATE_TITLE: Final = re.compile(
-    r"(forward|fwd|return|rtn|reverse|uplink|downlink).*(rate|bps|bit/s)", re.IGNORECASE
+    r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ])?h+:mm:ss(\.[sf]+)?z?|yyyy[-/](ddd|doy|mm[-/]dd)",
+    re.IGNORECASE,
 )
 _MAX_HEADER_LINE: Final = 100
-_MIN_KNOWN_TITLES: Final = 4
+
+
+class Field(NamedTuple):
+    pattern: str  # matches a lowercase title without punctuation
+    kind: Kind
+
+
+# The columns that give the day of a time of day.
+DATE_FIELDS: Final = {
+    "date": Field(r"(pass|contact|track|start|begin|aos|utc|creation)?date", "date"),
+    "end_date": Field(r"(end|stop|los)date", "date"),
+    "day_of_year": Field(r"doy|dayofyear", "date"),
+    "day": Field(r"(plan|mission)?day", "date"),
+    "year": Field(r"year", "date"),
+}
 
 
 class Column(NamedTuple):
     position: int
     title: str
-    # Base units per unit of a bare number. None refuses bare numbers.
-    scale: float | None
-    is_range: bool = False  # a delay that the cells give as a distance
+    kind: Kind
+    unit: str  # as the title states it
+    scale: float | None  # base units per unit of a bare number; None refuses bare numbers
+    unit_position: int | None = None  # of a column that gives each row's unit
 
 
 @dataclass(frozen=True)
 class Header:
     line: int  # 0 if the file has no header row
     separator: str
-    width: int
-    columns: dict[str, Column]
-    warnings: list[str]
+    titles: list[str]
+    columns: dict[str, Column]  # by meaning
+    ignored_cells: dict[str, str]  # the first cell of every other column, by title
 
 
-def _find_meaning(title: str) -> str | None:
+def _find_meaning(title: str, fields: dict[str, Field]) -> str | None:
     letters = re.sub(r"[\W_]", "", title.lower())
-    patterns = _TITLE_PATTERNS.items()
-    return next((meaning for meaning, pattern in patterns if re.fullmatch(pattern, letters)), None)
+    return next((key for key in fields if re.fullmatch(fields[key].pattern, letters)), None)
 
 
 def _compute_light_time(unit: str) -> float:
@@ -85,93 +76,108 @@ def parse_range(cell: str) -> int:
     return min(NEVER, round(float(match[1]) * _compute_light_time(match[2])))
 
 
-def _get_scale(meaning: str, unit: str) -> float | None:
-    if meaning == "rate":
-        return get_rate_scale(unit)
-    if meaning == "range":
-        return _compute_light_time(unit)
-    if meaning == "loss":
-        return {"": 1, "%": 0.01, "percent": 0.01, "pct": 0.01}.get(unit.lower())
-    return DURATION_UNITS.get(unit.lower()) if unit else SECOND
+def get_scale(kind: Kind, unit: str) -> float | None:
+    """Return the base units in one `unit`, which may be empty, or None if it is unknown."""
+    match kind:
+        case "time" | "duration":
+            return DURATION_UNITS.get(unit.lower()) if unit else SECOND
+        case "rate":
+            return get_rate_scale(unit)
+        case "size":
+            with contextlib.suppress(InputError):
+                return parse_size(f"1 {unit}")
+        case "range" if unit.lower() in _RANGE_UNITS_KM:
+            return _compute_light_time(unit)
+        case "probability":
+            return {"": 1, "%": 0.01, "percent": 0.01, "pct": 0.01}.get(unit.lower())
+    return None
 
 
-def _parse_titles(titles: list[str]) -> list[tuple[str, Column]]:
+def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str, Column]]:
     columns = []
     for position, title in enumerate(titles):
         words = re.findall(r"[^\s_,()\[\]]+", _TIME_FORMAT.sub("UTC", title))
         name = "".join(word for word in words[:-1] if word not in ("in", "UTC"))
         unit = words[-1] if words else ""
-        if unit != "%" and (meaning := _find_meaning(title)):
+        if unit != "%" and (meaning := _find_meaning(title, fields)):
             unit = "%" if "%" in title else ""
         else:
-            meaning = _find_meaning(name)
-        if meaning is None or (meaning == "range" and unit.lower() not in _RANGE_UNITS_KM):
+            meaning = _find_meaning(name, fields)
+        if meaning is None:
             continue
-        scale = _get_scale(meaning, unit)
-        is_label = meaning in ("source", "destination", "link_type")
-        if not unit or (not is_label and (scale or _UNSCALED_UNIT.fullmatch(unit))):
-            columns.append((meaning, Column(position, title, scale, meaning == "range")))
-    has_delay = "delay" in dict(columns)
+        kind = fields[meaning].kind
+        scale = get_scale(kind, unit)
+        if scale or (kind != "range" and (not unit or _is_unscaled(kind, unit))):
+            columns.append((meaning, Column(position, title, kind, unit, scale)))
+    return columns
+
+
+def _is_unscaled(kind: Kind, unit: str) -> bool:
+    return kind not in ("label", "text") and bool(_UNSCALED_UNIT.fullmatch(unit))
+
+
+def _find_unit_targets(
+    position: int, title: str, cell: str, columns: dict[str, Column], fields: dict[str, Field]
+) -> list[str]:
+    """Return the meanings whose unit the column at `position`, with the first `cell`, gives."""
+    match = re.fullmatch(r"(?:units? of (.*)|(.*?)[\W_]*(?:units?|uom)\W*)", title.lower())
+    subject = match and (match[1] or match[2])
+    if subject and (meaning := _find_meaning(subject, fields)):
+        return [meaning] if meaning in columns else []
+    if subject == "time":
+        return [key for key in columns if columns[key].kind == "time" or key == "duration"]
+    if subject:
+        return []
+    if get_rate_scale(cell) and "rate" in columns and not columns["rate"].unit:
+        return ["rate"]
     return [
-        ("delay" if meaning == "range" else meaning, column)
-        for meaning, column in columns
-        if not (meaning == "range" and has_delay)
+        meaning
+        for meaning, column in columns.items()
+        if column.position == position - 1
+        and (match or (cell and not title and get_scale(column.kind, cell)))
     ]
 
 
-def _build_header(path: str, line: int, separator: str, titles: list[str]) -> Header:
-    parsed = _parse_titles(titles)
+def build_header(
+    path: str, line: int, separator: str, rows: list[list[str]], fields: dict[str, Field]
+) -> Header:
+    """Interpret `rows`: the titles, then the first row of data, if any."""
+    titles = rows[0]
+    parsed = _parse_titles(titles, fields)
     columns = dict(parsed)
-    problems = [
-        f"columns {column.title!r} and {columns[meaning].title!r} both give the {meaning}"
+    if problems := [
+        f"{path}:{line}: columns {column.title!r} and {columns[meaning].title!r} "
+        f"both give the {meaning}"
         for meaning, column in parsed
-        if columns[meaning] != column
-    ]
-    examples = {"source": "source", "destination": "destination"}
-    examples |= {"start": "start (UTC)", "rate": "rate (kbit/s)", "delay": "delay (s)"}
-    if "duration" not in columns:
-        examples["end"] = "end (UTC)"
-    problems += [
-        f"no {meaning} column with a known title and unit, such as {example!r}"
-        for meaning, example in examples.items()
-        if meaning not in columns
-    ]
-    directional_notes = [
-        f"the column {title!r} is ignored: a row is one direction, from its source to its "
-        "destination, so a two-way pass needs two rows"
-        for title in filter(_DIRECTIONAL_RATE_TITLE.search, titles)
-    ]
-    if "rate" not in columns:
-        problems += directional_notes
-    if problems:
-        raise InputError(*(f"{path}:{line}: {problem}" for problem in problems))
-    width = len(titles)
-    if list(columns)[:7] == list(_TITLE_PATTERNS)[:7] and columns["link_type"].position == 6:
-        # The CCSDS layout defines the rate's unit and the meaning of an eighth column.
-        if not re.search("[kmg]bps", columns["rate"].title.lower()):
-            columns["rate"] = columns["rate"]._replace(scale=columns["rate"].scale or 1)
-        if not any(titles[7:]):
-            columns["loss"] = Column(7, CCSDS_HEADER[7], 1)
-            width = max(width, 8)
-    warnings = [
-        f"{path}:{line}: the column {title!r} is ignored, so no segment is lost; "
-        "a column 'loss' gives the probability per 1,400-byte segment"
-        for title in titles
-        if "loss" not in dict(parsed) and _ERROR_RATE_TITLE.search(title)
-    ]
-    warnings += [f"{path}:{line}: {note}" for note in directional_notes]
-    return Header(line, separator, width, columns, warnings)
+        if columns[meaning] != column and not (meaning == "range" and "delay" in columns)
+    ]:
+        raise InputError(*problems)
+    ignored_cells = {}
+    known_positions = {column.position for _, column in parsed}
+    first_cells = itertools.chain(*rows[1:], itertools.repeat(""))
+    for position, (title, cell) in enumerate(zip(titles, first_cells, strict=False)):
+        if position not in known_positions:
+            targets = _find_unit_targets(position, title, cell, columns, fields)
+            columns |= {key: columns[key]._replace(unit_position=position) for key in targets}
+            if not targets:
+                ignored_cells[title] = cell
+    return Header(line, separator, titles, columns, ignored_cells)
 
 
-def find_header(path: str, text: str) -> Header:
-    """Find the header below any title rows. A file without one must have the CCSDS columns."""
+def _split_line(line: str, separator: str) -> list[str]:
+    cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True), [])
+    return [cell.strip() for cell in cells]
+
+
+def find_header(
+    path: str, text: str, fields: dict[str, Field], min_title_count: int
+) -> Header | None:
+    """Return the first row that has `min_title_count` of `fields`, dates apart, or None."""
     lines = list(itertools.islice(io.StringIO(text[:100_000]), _MAX_HEADER_LINE))
     for (line_number, line), separator in itertools.product(enumerate(lines, 1), ",;\t|"):
-        uncommented = re.sub(r"\s#\s.*", "", line.removeprefix("#"))
-        cells = next(csv.reader([uncommented], delimiter=separator, skipinitialspace=True), [])
-        titles = [cell.strip() for cell in cells]
-        if len(dict(_parse_titles(titles))) >= _MIN_KNOWN_TITLES:
-            return _build_header(path, line_number, separator, titles)
-    if lines and re.fullmatch(r"([^,]+,){2}(\s*-?[\d.]+\s*,){4}[^,]+(,[^,]*)?", lines[0]):
-        return _build_header(path, 0, ",", list(CCSDS_HEADER))
-    raise InputError(f"{path}:1: no header row such as {','.join(CCSDS_HEADER[:7])}")
+        titles = _split_line(re.sub(r"\s#\s.*", "", line.removeprefix("#")), separator)
+        if len(dict(_parse_titles(titles, fields)).keys() - DATE_FIELDS.keys()) >= min_title_count:
+            rows = (_split_line(row, separator) for row in lines[line_number:] if row[0] != "#")
+            first_rows = [titles, *itertools.islice(filter(any, rows), 1)]
+            return build_header(path, line_number, separator, first_rows, fields)
+    return None

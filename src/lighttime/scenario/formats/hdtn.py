@@ -11,6 +11,7 @@ from lighttime.scenario.contact_list import Contact, ContactList
 from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.json_file import index_entry_lines, parse_json
 from lighttime.scenario.formats.line_reader import LineReader, parse_number, require_node_number
+from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
 
 _UNLIMITED_RATE: Final = 10**9  # what HDTN's router assumes for a rate of 0
@@ -33,8 +34,6 @@ def _parse_entry(reader: LineReader, entry: object) -> Contact:
     if rate == 0:
         rate = _UNLIMITED_RATE
         reader.add_warning("rate 0 means unlimited, and is read as 1 Gbit/s")
-    if "owlt" not in entry:
-        reader.add_warning("no 'owlt' key, so the delay is 0")
     if parse_number("endTime", entry["endTime"]) >= MAX_UNIX_SECONDS:
         entry["endTime"] = MAX_UNIX_SECONDS - 1
     start, end, delay = (
@@ -42,40 +41,21 @@ def _parse_entry(reader: LineReader, entry: object) -> Contact:
     )
     if start % SECOND or end % SECOND or delay % SECOND:
         reader.add_warning("a decimal time is kept here, but HDTN itself reads it as 0")
+    if "owlt" not in entry:
+        delay = reader.get_default_delay("no 'owlt' key")
     source, destination = (_parse_node(entry[key]) for key in ("source", "dest"))
-    return Contact(source, destination, start, end, rate, delay, line=reader.line)
+    return Contact(source, destination, start, end, rate, delay)
 
 
-def _merge_windows(reader: LineReader) -> None:
-    """Resolve the windows that HDTN tolerates: inverted ones, and overlaps of equal contacts."""
-    merged: list[Contact] = []
-    for contact in sorted(reader.contacts):
-        reader.line = contact.line
-        last = merged[-1] if merged else None
-        if contact.end < contact.start:
-            reader.add_warning("the contact ends before it starts, and is skipped")
-        elif (
-            last
-            and contact.start < last.end
-            and contact._replace(start=last.start, end=last.end, line=last.line) == last
-        ):
-            reader.add_warning("the contact overlaps one of equal rate and delay; they are merged")
-            merged[-1] = last._replace(end=max(last.end, contact.end))
-        else:
-            merged.append(contact)
-    reader.contacts = sorted(merged, key=lambda contact: contact.line)
-
-
-def parse_hdtn(path: str, text: str) -> ContactList:
+def parse_hdtn(path: str, text: str, options: PlanOptions) -> ContactList:
     data = parse_json(path, text)
     if not isinstance(data, dict) or not isinstance(data.get("contacts"), list):
         raise InputError(f'{path}:1: expected an HDTN contact plan: {{"contacts": [...]}}')
-    reader = LineReader(path)
+    reader = LineReader(path, options)
     lines = index_entry_lines(text, "contacts")
     for index, entry in enumerate(data["contacts"]):
         with reader.read_line(lines.get((index,), 1)):
-            reader.contacts.append(_parse_entry(reader, entry))
-    _merge_windows(reader)
+            reader.add_contact(_parse_entry(reader, entry))
     return reader.build_list()
 
 

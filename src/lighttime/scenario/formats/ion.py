@@ -1,6 +1,7 @@
-"""ION contact plans: `ionrc` files and the `ionadmin` sections of combined `.rc` files.
+"""ION contact plans, and the dialects of dtnsim and pyCGR.
 
-Values are read as `ionadmin` reads them. Commands that run programs are skipped.
+ION's own files are `ionrc` files and the `ionadmin` sections of combined `.rc` files. Their values
+are read as `ionadmin` reads them. Commands that run programs are skipped.
 """
 
 import bisect
@@ -8,7 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
-from typing import Final
+from typing import Final, Literal
 
 import numpy as np
 
@@ -19,6 +20,10 @@ from lighttime.scenario.contact_list import Contact, ContactList
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.line_reader import LineReader, parse_number, require_node_number
+from lighttime.scenario.formats.options import PlanOptions, describe_option
+
+# "generic" has only what ION and dtnsim share; its numbers are decimal.
+Dialect = Literal["ion", "dtnsim", "pycgr", "generic"]
 
 # Commands that do not change the contact plan.
 _OTHER_COMMANDS: Final = frozenset("1smelw!rivhq?txb")
@@ -46,16 +51,20 @@ def _select_lines(text: str) -> Iterator[tuple[int, list[str]]]:
 
 
 class _IonReader(LineReader):
-    def __init__(self, path: str) -> None:
-        super().__init__(path)
+    def __init__(self, path: str, options: PlanOptions, dialect: Dialect) -> None:
+        super().__init__(path, options)
+        self._dialect = dialect
+        self._has_ranges = False
         self.reference_dates: list[int] = []
         self._reference_time = 0
         # Contacts and ranges by (kind, source, destination), sorted by start.
         self._entries: dict[tuple[str, int, int], list[Contact]] = defaultdict(list)
 
-    def _parse_integer(self, name: str, word: str, scale: int) -> int:
-        """Parse like C's `strtol` with base 0, and warn where that is not the decimal value."""
+    def _parse_value(self, name: str, word: str, scale: int) -> int:
+        """Parse a number. ION uses `strtol` with base 0; warn where that is not its value."""
         value = parse_number(name, word, scale)
+        if self._dialect != "ion":
+            return value
         digits = re.findall(r"^[+-]?(?:0[0-7]*|[0-9]*)", word)[0].removeprefix("+")
         ion_value = int(digits.rstrip("-") or "0", 8 if digits.startswith("0") else 10) * scale
         if ion_value != value:
@@ -63,17 +72,24 @@ class _IonReader(LineReader):
         return ion_value
 
     def _parse_time(self, word: str) -> int:
-        if word.startswith("+"):
-            offset = self._parse_integer("time", word, 1) * SECOND
+        if word.startswith("+") or (self._dialect != "ion" and "/" not in word):
+            if parse_number("time", word) >= times.MAX_UNIX_SECONDS:
+                return times.MAX_UNIX_SECONDS * SECOND
+            offset = self._parse_value("time", word, SECOND)
             return min(self._reference_time + offset, times.MAX_UNIX_SECONDS * SECOND)
         if "/" not in word:
             raise InputError(f"time {word!r} is neither +SECONDS nor yyyy/mm/dd-hh:mm:ss")
         return times.parse_timestamp(word)
 
-    def _parse_rate(self, rate: str, confidence: str = "1") -> int:
-        if parse_number("confidence", confidence, 10**6) != 10**6:
-            self.add_warning("confidence is ignored; use [error_model] for unreliable contacts")
-        return self._parse_integer("rate", rate, 8)
+    def _parse_rate(self, rate: str, extra: str = "1") -> int:
+        """Return the rate in bit/s, and warn if the field after it, `extra`, has no effect."""
+        value = parse_number("the last field", extra, 10**6) / 10**6
+        advice = "is ignored; use [error_model] for unreliable contacts"
+        if self._dialect == "ion" and value != 1:
+            self.add_warning(f"confidence {advice}")
+        elif self._dialect in ("dtnsim", "generic") and value not in (0, 1):
+            self.add_warning(f"the failure percentage or confidence {advice}")
+        return self._parse_value("rate", rate, 8)
 
     def run_command(self, words: list[str]) -> None:
         command = words[0][0]  # `ionadmin` looks at the first character only
@@ -83,12 +99,18 @@ class _IonReader(LineReader):
                 self.reference_dates.append(self._reference_time)
         elif syntax := _SYNTAX.get((command, "".join(words[1:2]))):
             kind, arguments = words[1], words[2:]
+            if self._dialect == "dtnsim":
+                syntax = f"{syntax.removesuffix(' [CONFIDENCE]')} [FAILURE_PERCENT]"
+            elif self._dialect == "pycgr":
+                syntax = syntax.replace("[CONFIDENCE]", "SECONDS")
             if not 0 <= len(syntax.split()) - len(arguments) <= syntax.count("["):
                 raise InputError(f"expected `{command} {kind} {syntax}`")
             if command == "a":
                 self._add_entry(kind, *arguments)
             else:
                 self._edit_entries(kind, *arguments)
+        elif words[:2] in (["a", "ocontact"], ["a", "orange"]):
+            self.add_warning("opportunistic contacts are not planned, and are skipped")
         elif command == "^":
             self.add_warning("regions are ignored; the contacts of all regions form one plan")
         elif command not in _OTHER_COMMANDS:
@@ -99,7 +121,7 @@ class _IonReader(LineReader):
     ) -> None:
         if start == "-1":  # registers a node in a region
             return
-        if start == "0" and kind == "contact":
+        if start == "0" and kind == "contact" and self._dialect == "ion":
             self.add_warning("a contact with start 0, unlike +0, is hypothetical and is skipped")
             return
         pair = require_node_number(source), require_node_number(destination)
@@ -109,16 +131,25 @@ class _IonReader(LineReader):
             self._parse_time(start),
             self._parse_time(end),
             rate=self._parse_rate(*values) if kind == "contact" else 0,
-            delay=self._parse_integer("range", values[0], SECOND) if kind == "range" else 0,
+            delay=self._parse_value("range", values[0], SECOND) if kind == "range" else 0,
             line=self.line,
         )
+        self._has_ranges |= kind == "range" and pair[0] != pair[1]
+        if kind == "contact" and self._dialect == "pycgr":
+            entry = entry._replace(delay=parse_number("range", values[1], SECOND))
+            if self.options.format is None:
+                self.add_warning(
+                    "the last field is read as pyCGR's delay in seconds; if it is ION's confidence "
+                    f"or dtnsim's failure percentage, give {describe_option('format')}"
+                )
         if kind == "contact" or self._accepts_range(entry, *pair):
             bisect.insort(self._entries[kind, *pair], entry, key=lambda item: item.start)
 
     def _accepts_range(self, entry: Contact, source: int, destination: int) -> bool:
         """Return whether ION adds `entry`, and warn if it has another delay for that time."""
         overlaps = self._find_ranges(source, destination, entry.start, entry.end)
-        if destination < source:  # a range with the same start replaces an implied reverse range
+        # A range with the same start replaces an implied reverse range.
+        if destination < source and self._dialect == "ion":
             overlaps += [
                 implied
                 for implied in self._find_ranges(destination, source, entry.start, entry.end)
@@ -156,17 +187,31 @@ class _IonReader(LineReader):
         ranges = self._find_ranges(source, destination, start, start + 1)
         return any(item.start == start for item in ranges)
 
-    def _find_delay(self, source: int, destination: int, time: int) -> int:
-        """Return the range at `time`. One from the lower node number covers both directions."""
-        if forward := self._find_ranges(source, destination, time, time + 1):
-            return forward[0].delay
-        reverse = self._find_ranges(destination, source, time, time + 1)
-        if reverse and destination < source:
-            return reverse[0].delay
-        hint = f"; a range from {destination} to {source} is one-way" if reverse else ""
-        raise InputError(
-            f"missing range from {source} to {destination} at the contact's start{hint}"
-        )
+    def _find_delay(self, source: int, destination: int, contact: Contact) -> int | None:
+        """Return the delay of `contact`, or None if it is to be skipped for lack of a range."""
+        if self._dialect == "pycgr":
+            return contact.delay
+        start = contact.start
+        if ranges := self._find_ranges(source, destination, start, start + 1):
+            return ranges[0].delay
+        if ranges := self._find_ranges(destination, source, start, start + 1):
+            if destination > source:
+                self.add_warning(
+                    "the contact takes the range of the opposite direction; ION itself applies "
+                    "a range from the higher node number one way only"
+                )
+            return ranges[0].delay
+        for pair in ((source, destination), (destination, source)):
+            if ranges := self._find_ranges(*pair, start, contact.end):
+                self.add_warning("no range at the contact's start, so it takes the next one")
+                return ranges[0].delay
+        if self._has_ranges and self._dialect != "dtnsim" and self.options.delay is None:
+            self.add_warning(
+                "as in ION, a contact with no range is skipped; add `a range`, or give "
+                + describe_option("delay")
+            )
+            return None
+        return self.get_default_delay("the contact has no range")
 
     def apply_ranges(self) -> None:
         for (kind, source, destination), entries in self._entries.items():
@@ -175,13 +220,26 @@ class _IonReader(LineReader):
                     if contact.rate == 0:
                         self.add_warning("a contact with rate 0 carries nothing and is skipped")
                         continue
-                    delay = self._find_delay(source, destination, contact.start)
-                    self.contacts.append(contact._replace(delay=delay))
-        self.contacts.sort(key=lambda contact: contact.line)
+                    if (delay := self._find_delay(source, destination, contact)) is not None:
+                        self.add_contact(contact._replace(delay=delay))
 
 
-def parse_ion(path: str, text: str) -> ContactList:
-    reader = _IonReader(path)
+def detect_dialect(text: str) -> Dialect:
+    def has_line(pattern: str) -> bool:
+        pattern = pattern.replace(" ", r"[ \t]+").replace("FIELD", r"[^\s#]+")
+        return re.search(rf"^[ \t]*(?:{pattern})", text, re.MULTILINE) is not None
+
+    if has_line(r"##[\t\x20]*begin |1 \d|@ |[cd] (contact|range) |a contact \d+/"):
+        return "ion"
+    if has_line("a (ocontact|orange) |a range( FIELD){6}"):
+        return "dtnsim"
+    if has_line(r"a range |m horizon|a contact( FIELD){5}[^\S\n]*(#|$)"):
+        return "generic"
+    return "pycgr"
+
+
+def parse_ion(path: str, text: str, options: PlanOptions, dialect: Dialect) -> ContactList:
+    reader = _IonReader(path, options, dialect)
     for line_number, words in _select_lines(text):
         with reader.read_line(line_number):
             reader.run_command(words)

@@ -1,16 +1,22 @@
 """Reading a contact plan in any supported format."""
 
 import re
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.scenario.contact_list import ContactList
+from lighttime.scenario.formats.access_report import parse_access_report
+from lighttime.scenario.formats.asabr import parse_asabr
 from lighttime.scenario.formats.ccp import parse_ccp
 from lighttime.scenario.formats.csv_plan import parse_csv
 from lighttime.scenario.formats.hdtn import parse_hdtn
-from lighttime.scenario.formats.ion import parse_ion
+from lighttime.scenario.formats.ion import detect_dialect, parse_ion
+from lighttime.scenario.formats.options import PlanOptions
+from lighttime.scenario.formats.simulator_json import parse_pons, parse_tvg
 
 FORMATS_BY_EXTENSION: Final = {
     "csv": "csv",
@@ -19,12 +25,25 @@ FORMATS_BY_EXTENSION: Final = {
     "json": "hdtn",
     "ccp": "ccp",
 }
-_PARSERS: Final = {"csv": parse_csv, "ion": parse_ion, "hdtn": parse_hdtn, "ccp": parse_ccp}
-_CONTENT_PATTERNS: Final = {
+_PARSERS: Final[dict[str, Callable[[str, str, PlanOptions], ContactList]]] = {
+    "csv": parse_csv,
+    "ion": partial(parse_ion, dialect="ion"),
+    "dtnsim": partial(parse_ion, dialect="dtnsim"),
+    "pycgr": partial(parse_ion, dialect="pycgr"),
+    "hdtn": parse_hdtn,
+    "tvg": parse_tvg,
+    "pons": parse_pons,
+    "ccp": parse_ccp,
+    "asabr": parse_asabr,
+    "access": parse_access_report,
+}
+_JSON_PATTERNS: Final = {"tvg": r'\A\s*\{(?s:.*?)"edges"\s*:', "pons": r"\A\s*\[\s*\{"}
+_CONTENT_PATTERNS: Final = _JSON_PATTERNS | {
     "hdtn": r"\A\s*\{",
     "ccp": r"^[ \t]*a[ \t]+(fixed|contact([ \t]+[^\s#]+){8})",
-    "ion": r"^[ \t]*a[ \t]+(contact|range)[ \t]",
-    "csv": "",
+    "ion": r"^[ \t]*a[ \t]+o?(contact|range)[ \t]",
+    "asabr": r"^[ \t]*contact([ \t]+[\d.]+){4}",
+    "access": r'^[ \t]*Observer:|^[ \t"]*[\w-]+-To-[\w-]+[ \t",]*$',
 }
 
 
@@ -32,14 +51,28 @@ def get_format_name(path: Path) -> str | None:
     return FORMATS_BY_EXTENSION.get(path.name.lower().rpartition(".")[2])
 
 
-def read_contacts(path: Path) -> ContactList:
-    """Read the plan at `path`. Its extension gives the format or, failing that, its content."""
-    if path.suffix.lower() in (".xlsx", ".xls", ".ods"):
-        raise InputError(f"{path}: workbooks are not supported; save the sheet as UTF-8 CSV")
-    text = read_text(path)
-    format_name = get_format_name(path) or next(
-        name
-        for name, pattern in _CONTENT_PATTERNS.items()
-        if re.search(pattern, text, re.MULTILINE)
+def _check_format_name(name: str) -> str:
+    if name.lower() not in _PARSERS:
+        raise InputError(f"unknown format {name!r}; expected one of {', '.join(_PARSERS)}")
+    return name.lower()
+
+
+def _match_content(text: str, patterns: dict[str, str], default: str) -> str:
+    return next(
+        (name for name in patterns if re.search(patterns[name], text, re.MULTILINE)), default
     )
-    return _PARSERS[format_name](str(path), text)
+
+
+def read_contacts(path: Path, options: PlanOptions) -> ContactList:
+    """Read the plan at `path` in the format of `options`, of its extension or of its content."""
+    text = read_text(path)
+    format_name = get_format_name(path)
+    if options.format is not None:
+        format_name = _check_format_name(options.format)
+    elif format_name == "hdtn":
+        format_name = _match_content(text, _JSON_PATTERNS, "hdtn")
+    elif format_name is None:
+        format_name = _match_content(text, _CONTENT_PATTERNS, "csv")
+        if format_name == "ion":
+            return parse_ion(str(path), text, options, detect_dialect(text))
+    return _PARSERS[format_name](str(path), text, options)

@@ -4,6 +4,7 @@ Readers store either kind as nanoseconds. A value above `MAX_PLAN_TIME` is a Uni
 `anchor_times` converts it to an offset.
 """
 
+import contextlib
 import re
 from dataclasses import replace
 from datetime import UTC, date, datetime, time, timedelta
@@ -106,6 +107,26 @@ def parse_timestamp(text: str, day_first: bool | None = None) -> int:
     if not DTN_EPOCH <= unix_time < MAX_UNIX_SECONDS * SECOND:
         raise InputError(f"{text!r} is outside the supported years 2000 to 2254")
     return unix_time
+
+
+def parse_plan_time(text: str, epoch: int | None) -> int:
+    """Parse a duration since the Unix time `epoch`, or a date."""
+    if not is_timestamp(text):
+        return parse_duration(text)
+    unix_time = parse_timestamp(text)
+    if epoch is None:
+        raise InputError("the plan has no dates; give a duration, or set `epoch`")
+    if unix_time < epoch:
+        raise InputError(f"{text} is before the epoch, {format_timestamp(epoch)}")
+    return unix_time - epoch
+
+
+def is_valid_timestamp(text: str) -> bool:
+    """Return whether `text` is a date in either order of day and month."""
+    for day_first in (False, True):
+        with contextlib.suppress(InputError):
+            return parse_timestamp(text, day_first) > 0
+    return False
 
 
 def find_last_end(contacts: ContactList) -> int:

@@ -1,0 +1,164 @@
+"""The time columns of a CSV file: offsets, timestamps, and times of day beside a date column."""
+
+import re
+from typing import Final
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from lighttime.plan.constants import DAY, HOUR, NEVER, SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import IntArray
+from lighttime.scenario.formats import times
+from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
+
+_TIME_OF_DAY: Final = r"^\d\d?:\d\d"
+_ANY_DATE: Final = "2030-01-01"
+_MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
+# Spreadsheet dates from 2000 to 2080, which include the Modified Julian Dates up to 2039.
+_DAY_NUMBERS: Final = range(36_526 * SECOND, 66_000 * SECOND)
+
+
+def _infer_day_first(table: CsvTable) -> bool | None:
+    """Return the field order of dates such as 13/01/2030, or None if no cell shows it."""
+    pattern = f"^{times.NUMERIC_DATE.pattern}"
+    matches = [
+        match
+        for meaning, column in table.header.columns.items()
+        if column.kind in ("time", "date") and table.cells[meaning].dtype == pl.String
+        for cell in table.cells[meaning].str.extract(pattern, 0).drop_nulls().unique()
+        if (match := times.NUMERIC_DATE.match(cell))
+    ]
+    day_first = any(int(match[1]) > 12 or "." in match[0] for match in matches)
+    month_first = any(int(match[2]) > 12 for match in matches)
+    return None if day_first == month_first else day_first
+
+
+def _parse_time_of_day(cell: str) -> int:
+    if re.fullmatch(r"24:00(:00)?", cell):
+        return DAY
+    try:
+        return times.parse_timestamp(f"{_ANY_DATE} {cell}") - times.parse_timestamp(_ANY_DATE)
+    except InputError as error:
+        raise InputError(f"{cell!r} is not a time of day such as 14:05:06") from error
+
+
+class TimeParser:
+    """Parses time columns into offsets or Unix times, in nanoseconds."""
+
+    def __init__(self, table: CsvTable) -> None:
+        self._table = table
+        self._day_first = _infer_day_first(table)
+        columns = table.header.columns
+        self._date_meaning = next(filter(columns.__contains__, ("date", "day_of_year", "day")), "")
+        if self._date_meaning == "day_of_year" and "year" in columns:
+            date = pl.concat_str("year", pl.col("day_of_year").str.zfill(3), separator="-")
+            table.cells = table.cells.with_columns(day_of_year=date)
+
+    def parse_cell(self, cell: str) -> int:
+        if times.is_timestamp(cell):
+            return times.parse_timestamp(cell, self._day_first)
+        return parse_offset(cell)
+
+    def _parse_dated_cell(self, cell: str) -> int:
+        return _parse_time_of_day(cell) if re.match(_TIME_OF_DAY, cell) else self.parse_cell(cell)
+
+    def _parse_date(self, cell: str) -> int:
+        if re.fullmatch(r"[0-9]{1,3}", cell):
+            return int(cell) * DAY
+        if re.fullmatch(r"[0-9]{5}", cell):
+            raise InputError(f"{cell!r} is a spreadsheet's serial date; save it as YYYY-MM-DD")
+        return times.parse_timestamp(cell, self._day_first) // DAY * DAY
+
+    def _parse_dates(self, meaning: str, mask: NDArray[np.bool_]) -> IntArray:
+        """Return midnight of each date in `mask`. Numbered days count from the lowest."""
+        table = self._table
+        dates = table.parse_text(meaning, mask, self._parse_date)
+        if dates.max() > times.MAX_PLAN_TIME:
+            return dates
+        if re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE) or (
+            np.diff(np.unique(dates)).max(initial=0) > 183 * DAY
+        ):
+            message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
+            table.reject_cells(meaning, mask, lambda _: message)
+        return np.asarray(dates - dates.min())
+
+    def _find_times_of_day(self, meaning: str) -> NDArray[np.bool_]:
+        cells = self._table.cells[meaning]
+        if cells.dtype != pl.String:
+            return np.zeros(len(cells), dtype=np.bool_)
+        return cells.str.contains(_TIME_OF_DAY).to_numpy()
+
+    def _parse_column(self, meaning: str, date_meaning: str) -> IntArray:
+        parse_cell = self._parse_dated_cell if date_meaning else self.parse_cell
+        values = self._table.parse_column(meaning, "time", parse_cell)
+        if date_meaning and (is_time_of_day := self._find_times_of_day(meaning)).any():
+            values[is_time_of_day] += self._parse_dates(date_meaning, is_time_of_day)
+        return values
+
+    def _reject_column(self, meaning: str, message: str) -> None:
+        table = self._table
+        table.reject_cells(meaning, table.is_valid, lambda cell: f"{cell!r} {message}")
+
+    def _reject_ignored_dates(self, meaning: str, start: IntArray) -> None:
+        table = self._table
+        if self._find_times_of_day(meaning).any():
+            for title, cell in () if self._date_meaning else table.header.ignored_cells.items():
+                if times.is_valid_timestamp(cell) or re.match(r"(?i)(sol|date|weekday)\b", title):
+                    self._reject_column(
+                        meaning,
+                        f"is ambiguous beside the column {title!r}: if that holds the UTC date "
+                        "of this time of day, title it 'date'; otherwise remove it",
+                    )
+        elif self._date_meaning and table.cells[self._date_meaning].n_unique() > 1:
+            title = table.header.columns[self._date_meaning].title
+            if start.max() < DAY:
+                self._reject_column(
+                    meaning,
+                    f"is ambiguous beside the column {title!r}: write a time of day as 14:05:06, "
+                    "or remove that column if this is an offset from the plan's start",
+                )
+
+    def _reject_day_numbers(self, meaning: str, start: IntArray, end: IntArray | None) -> None:
+        """Refuse bare numbers under a title without a unit if they look like days, not seconds."""
+        table = self._table
+        if table.header.columns[meaning].unit or not len(start):
+            return
+        values = start if end is None else np.append(start, end[end != NEVER])
+        durations = [] if end is None else (end - start)[(start < end) & (end != NEVER)]
+        max_spread = 400 if (values[:1000] % SECOND).any() else 0 if end is None else 32
+        is_narrow = int(values.min()) in _DAY_NUMBERS and np.ptp(values) < max_spread * SECOND
+        is_brief = len(durations) > 0 and np.median(durations) < SECOND // 2
+        cells = table.cells[meaning]
+        if (is_narrow or is_brief) and not cells.cast(pl.Float64, strict=False).has_nulls():
+            self._reject_column(
+                meaning,
+                "looks like a spreadsheet date, a serial number of days; save it as "
+                "YYYY-MM-DD hh:mm:ss, or add the unit to the title, such as '(s)'",
+            )
+
+    def parse_instants(self, meaning: str) -> IntArray:
+        start = self._parse_column(meaning, self._date_meaning)
+        self._reject_ignored_dates(meaning, start)
+        self._reject_day_numbers(meaning, start, None)
+        return start
+
+    def parse_intervals(self) -> tuple[IntArray, IntArray]:
+        """Return the columns `start` and `end`. An earlier time of day ends on the next day."""
+        table = self._table
+        start = self._parse_column("start", self._date_meaning)
+        if "end_date" in table.header.columns:
+            end = self._parse_column("end", "end_date")
+        elif self._date_meaning or (start > times.MAX_PLAN_TIME).any():
+            end = table.parse_column("end", "time", self._parse_dated_cell)
+            is_time_of_day = self._find_times_of_day("end")
+            durations = (end - start) % DAY
+            # An end shortly before the start is an error, not a pass of almost a day.
+            durations[(end < start % DAY) & (durations > _MAX_OVERNIGHT_DURATION)] -= DAY
+            end[is_time_of_day] = (start + durations)[is_time_of_day]
+        else:
+            end = self._parse_column("end", "")
+        self._reject_ignored_dates("start", start)
+        self._reject_day_numbers("start", start, end)
+        return start, end

@@ -1,0 +1,64 @@
+"""Lists of single submissions, as CSV or Parquet."""
+
+import unicodedata
+from pathlib import Path
+from typing import Final
+
+import polars as pl
+import polars.selectors as selectors
+
+from lighttime.plan.document import read_text
+from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, find_header
+from lighttime.scenario.formats.csv_table import CsvTable
+
+SUBMISSION_TITLES: Final = ("time", "source", "destination", "size", "priority", "lifetime", "flow")
+_FIELDS: Final = {
+    "time": Field(
+        r"(submission|submit|creation|generation|start|date)?time|timestamp|start|utc"
+        r"|(created|submitted)(at)?",
+        "time",
+    ),
+    "source": Field(r"(source|src|from|sender)(node|endpoint|eid)?", "label"),
+    "destination": Field(r"(destination|dest|dst|to|receiver)(node|endpoint|eid)?", "label"),
+    "size": Field(r"(adu|payload|file|product|data)?(size|volume)|bytes", "size"),
+    "priority": Field(r"priority|prio", "label"),
+    "lifetime": Field(r"lifetime|ttl|timetolive", "duration"),
+    "deadline": Field(r"deadline", "time"),
+    "flow": Field(r"(flow|class)(name)?", "label"),
+    "name": Field(r"(product|file)?name", "text"),
+    **DATE_FIELDS,
+}
+_REQUIRED_MEANINGS: Final = SUBMISSION_TITLES[:4]
+# A lifetime or deadline of -1 is unstated.
+_DEFAULTS: Final = {"priority": "normal", "lifetime": "-1", "deadline": "-1", "flow": ""}
+
+
+def _convert_parquet(path: Path) -> str:
+    """Return a Parquet file as CSV text, so that both have one set of spellings."""
+    try:
+        frame = pl.read_parquet(path.read_bytes()).drop(selectors.nested(), selectors.binary())
+        durations = selectors.duration().dt.total_nanoseconds().cast(pl.String) + " ns"
+        return frame.with_columns(durations).write_csv()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror or error}") from error
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
+        raise InputError(f"{path}: cannot read the file as Parquet: {error}") from error
+
+
+def read_submission_table(path: Path) -> CsvTable:
+    is_parquet = path.suffix.lower() in (".parquet", ".pq")
+    text = unicodedata.normalize("NFKC", _convert_parquet(path) if is_parquet else read_text(path))
+    header = find_header(str(path), text, _FIELDS, min_title_count=3)
+    if header is None:
+        raise InputError(f"{path}:1: no header row such as {','.join(SUBMISSION_TITLES)}")
+    columns = header.columns
+    if "time" not in columns and "date" in columns:
+        columns["time"] = columns.pop("date")._replace(kind="time")
+    if problems := [
+        f"{path}:{header.line}: no {meaning} column with a known title and unit"
+        for meaning in _REQUIRED_MEANINGS
+        if meaning not in columns
+    ]:
+        raise InputError(*problems)
+    return CsvTable(str(path), text, header, _DEFAULTS)

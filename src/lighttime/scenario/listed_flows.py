@@ -1,0 +1,160 @@
+"""Conversion of a submissions list to flows: one per class, source, destination and priority."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import TypeVar
+
+import numpy as np
+import polars as pl
+from msgspec import structs
+
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
+from lighttime.plan.submissions import MAX_SUBMISSION_SIZE, attach_submissions
+from lighttime.plan.units import describe_size, format_duration
+from lighttime.scenario.formats.csv_table import CsvTable
+from lighttime.scenario.formats.csv_times import TimeParser
+from lighttime.scenario.formats.times import MAX_PLAN_TIME, format_timestamp
+from lighttime.scenario.nodes import NodeResolver
+from lighttime.scenario.traffic import derive_name_stem
+
+ValueT = TypeVar("ValueT")
+
+
+def _parse_labels(
+    table: CsvTable, meaning: str, parse_label: Callable[[str], ValueT]
+) -> tuple[list[ValueT], IntArray]:
+    """Return the distinct results of `parse_label` for a column, and each row's index in them."""
+    labels, (label_indexes,) = table.encode_labels(meaning)
+    value_indexes: dict[ValueT, int] = {}
+    errors = {}
+    mapping = np.full(len(labels), -1)
+    for index, label in enumerate(labels):
+        try:
+            mapping[index] = value_indexes.setdefault(parse_label(label), len(value_indexes))
+        except InputError as error:
+            errors[label] = str(error)
+    indexes = mapping[label_indexes]
+    table.reject_cells(meaning, indexes < 0, errors.__getitem__)
+    return list(value_indexes), indexes
+
+
+def _parse_priority(label: str) -> int:
+    if label.lower() not in PRIORITY_NAMES:
+        raise InputError(f"expected one of {', '.join(PRIORITY_NAMES)}, got {label!r}")
+    return PRIORITY_NAMES.index(label.lower())
+
+
+def _convert_dates(table: CsvTable, meaning: str, values: IntArray, plan: Plan) -> IntArray:
+    """Return `values` with their Unix times as plan times."""
+    is_date = values > MAX_PLAN_TIME
+    if not plan.has_epoch:
+        message = "the plan has no dates; give a duration, or set `epoch` in scenario.toml"
+        table.reject_cells(meaning, is_date, lambda _: message)
+    return values - plan.start_unix_time * is_date
+
+
+def _parse_rows(table: CsvTable, plan: Plan) -> SubmissionList:
+    """Return the rows in file order, with every optional column filled."""
+
+    def require_values(meaning: str, is_valid: np.ndarray, message: str) -> None:
+        table.reject_cells(meaning, table.is_valid & ~is_valid, lambda cell: f"{cell!r} {message}")
+
+    parser = TimeParser(table)
+    times = _convert_dates(table, "time", parser.parse_instants("time"), plan)
+    sizes = table.parse_column("size", "size")
+    lifetimes = table.parse_column("lifetime", "duration")
+    deadlines = table.parse_column("deadline", "time", parser.parse_cell)
+    is_date, has_deadline = deadlines > MAX_PLAN_TIME, deadlines >= 0
+    deadlines = _convert_dates(table, "deadline", deadlines, plan) - times * is_date
+    origin = "plan time 0"
+    if plan.has_epoch:
+        origin = f"the epoch, {format_timestamp(plan.start_unix_time)}; set an earlier `epoch`"
+    require_values("time", times >= 0, f"is before {origin}")
+    is_valid_size = (sizes > 0) & (sizes <= MAX_SUBMISSION_SIZE)
+    require_values("size", is_valid_size, f"is not 1 B to {describe_size(MAX_SUBMISSION_SIZE)}")
+    for meaning, values in (("lifetime", lifetimes), ("deadline", deadlines)):
+        is_unstated = table.cells[meaning].cast(pl.Float64, strict=False).to_numpy() == -1
+        require_values(meaning, (values > 0) | is_unstated, "does not end after the submission")
+
+    stated_lifetimes = np.where(lifetimes > 0, lifetimes, NEVER)
+    rows = SubmissionList(
+        times,
+        sizes,
+        np.where(lifetimes > 0, lifetimes, plan.end + SECOND).clip(max=MAX_PLAN_TIME + SECOND),
+        np.where(has_deadline, deadlines, stated_lifetimes),
+    )
+    if "name" not in table.cells:
+        return rows
+    lengths = table.cells["name"].str.len_bytes().to_numpy().astype(np.int64)
+    ends = lengths.cumsum()
+    text = np.frombuffer(table.cells["name"].str.join().item().encode(), dtype=np.uint8)
+    return structs.replace(rows, name_bounds=np.stack((ends - lengths, ends), 1), name_text=text)
+
+
+def _list_warnings(table: CsvTable, times: IntArray, plan: Plan) -> list[str]:
+    warnings = [
+        f"{table.path}:{table.header.line}: the column {title!r} is ignored"
+        for title in table.header.ignored_cells
+        if title
+    ]
+    if len(rows := np.flatnonzero(table.is_valid & (times >= plan.end))):
+        warnings.append(
+            f"{table.path}:{table.cells['line'][rows.item(0)]}: submissions after the plan's end "
+            f"at {format_duration(plan.end)} are not offered ({len(rows):,} of {len(times):,})"
+        )
+    return warnings
+
+
+def _name_shared_classes(flows: list[Flow], plan: Plan) -> list[Flow]:
+    """Give unique names to the `flows` whose class has another flow, here or in `plan`."""
+
+    def describe_endpoint(endpoint: Endpoint) -> str:
+        return f"{plan.nodes[endpoint.node].name}:{endpoint.service}"
+
+    def rename_flow(flow: Flow) -> Flow:
+        route = f"{describe_endpoint(flow.source)}->{describe_endpoint(flow.destination)}"
+        name = f"{flow.name} ({route}, {PRIORITY_NAMES[flow.priority]})"
+        return structs.replace(flow, name=name, shared_class=flow.name)
+
+    counts = Counter(flow.name for flow in (*plan.flows, *flows))
+    return [rename_flow(flow) if counts[flow.name] > 1 else flow for flow in flows]
+
+
+def build_listed_flows(table: CsvTable, plan: Plan, warnings: list[str]) -> list[Flow]:
+    """Return the flows of the valid rows of `table`, which records the problems of the others."""
+    resolver = NodeResolver(plan.nodes)
+    rows = _parse_rows(table, plan)
+    classes, class_indexes = _parse_labels(table, "flow", str)
+    sources, source_indexes = _parse_labels(table, "source", resolver.find_endpoint)
+    destinations, destination_indexes = _parse_labels(table, "destination", resolver.find_endpoint)
+    priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)
+    warnings += _list_warnings(table, rows.times, plan)
+
+    keys = pl.DataFrame([class_indexes, source_indexes, destination_indexes, priority_indexes])
+    groups = (
+        keys.with_columns(time=rows.times, is_valid=table.is_valid)
+        .with_row_index("row")
+        .filter("is_valid", pl.col("time") < plan.end)
+        .sort("time", maintain_order=True)
+        .group_by(keys.columns, maintain_order=True)
+        .agg("row")
+    )
+    rows = rows.select_rows(groups["row"].explode().drop_nulls().to_numpy().astype(np.int64))
+    flows, first_row = [], 0
+    for *key, row_count in groups.with_columns(pl.col("row").list.len()).iter_rows():
+        source, destination = sources[key[1]], destinations[key[2]]
+        node_names = f"{plan.nodes[source.node].name} {plan.nodes[destination.node].name}"
+        name = classes[key[0]] or derive_name_stem(node_names)
+        flow = Flow(name, source, destination, source, 0, 0, 0, 0, 0, priorities[key[3]])
+        flow_rows = rows.select_rows(slice(first_row, first_row + row_count))
+        flows.append(attach_submissions(flow, flow_rows))
+        first_row += row_count
+    # The flow index is a stream number, which must not depend on the order or spelling of rows.
+    flows.sort(key=_get_sort_key)
+    return _name_shared_classes(flows, plan)
+
+
+def _get_sort_key(flow: Flow) -> tuple[object, ...]:
+    return flow.name, structs.astuple(flow.source), structs.astuple(flow.destination), flow.priority
