@@ -20,6 +20,7 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
 class RoutingSettings(Section, frozen=True):
     algorithm: Annotated[str, Meta(extra={"unit": "router"})] = "balanced"
+    hop_cost: Duration | None = None  # `balanced` only: the time that one more hop must save
 
 
 class TimerSettings(Section, frozen=True):
