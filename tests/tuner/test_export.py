@@ -1,45 +1,107 @@
+"""The constraints that ION 4.2.0 and HDTN put on their files; see docs/exports.md."""
+
 import json
 import re
+from dataclasses import replace
 
-from lighttime.plan.constants import MILLISECOND, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED
+from lighttime.plan.settings_file import load_settings
+from lighttime.tuner.export.hdtn import export_hdtn
+from lighttime.tuner.export.ion import export_ion
+from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.tuning import tune_scenario
-from tests.support.scenarios import make_flow, make_scenario
-from tests.support.tuning import make_relay_scenario
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from verification.flight_software import read_manual_commands
+
+CONTACTS = [
+    *both_ways("a", "relay", 0, 900, 1e6, 1, 0.01),
+    *both_ways("relay", "b", 0, 900, 1e6, 10),
+]
+FLOWS = [
+    make_flow("a", "b", size=100, lifetime=600, priority=BULK),
+    make_flow("b", "a", size=100, priority=EXPEDITED),
+]
+SETTINGS = ["ltp.max_sessions=10", "hops.b->relay.max_sessions=4", "nodes.*.storage=3.56MB"]
 
 
-def export_scenario(scenario, directory, target):
-    return tune_scenario(scenario, directory, TuningOptions(target=target, is_plan_only=True))
+def export_files(export, *assignments, contacts=CONTACTS, has_epoch=False):
+    plan = replace(make_scenario(contacts, FLOWS).plan, has_epoch=has_epoch)
+    return export(ExportModel(plan, load_settings(None, [*SETTINGS, *assignments]))).files
 
 
-def test_ion_export_carries_the_settings(tmp_path):
-    settings = export_scenario(make_relay_scenario(0.01), tmp_path, "ion").settings
-    assert (settings.routing.algorithm, settings.timers.policy) == ("sabr", "fixed")
-    downlink, uplink = settings.hops["relay->earth"], settings.hops["earth->relay"]
-    assert downlink.custody_timeout == settings.hops["relay->rover"].custody_timeout
-    commands = (tmp_path / "ion" / "node2.rc").read_text()
-    sessions = f"{downlink.max_sessions} {uplink.max_sessions}"
-    span = re.search(rf"a span 3 {sessions} 1400 {downlink.block_size} \d+ '.*' (\d+)", commands)
-    timeout = 2 * 10 + int(span[1]) + int(re.search(r"m ownqtime (\d+)", commands)[1])
-    assert timeout * SECOND == downlink.round_trip + 2 * settings.timers.margin
-    assert f"m cbrretx timer {downlink.custody_timeout // SECOND} 0" in commands
-    # ION cannot start with a working memory that is not a whole number of words.
-    memory = (tmp_path / "ion" / "node2.ionconfig").read_text()
-    assert int(re.search(r"wmSize (\d+)", memory)[1]) % 8 == 0
-    assert "- Lifetimes" in (tmp_path / "report.txt").read_text()
+def read_ion_config(files, number):
+    return dict(line.split() for line in files[f"node{number}/node{number}.ionconfig"].splitlines())
 
 
-def test_hdtn_ducts_of_one_hop_match(tmp_path):
-    scenario = make_scenario([("a", "b", 0, 100, 1e6, 30)], [make_flow("a", "b")])
-    settings = export_scenario(scenario, tmp_path, "hdtn").settings
-    sender, receiver = (
-        json.loads((tmp_path / "hdtn" / f"node{number}.json").read_text()) for number in (1, 2)
-    )
-    (outduct,) = sender["outductsConfig"]["outductVector"]
-    (induct,) = receiver["inductsConfig"]["inductVector"]
-    assert receiver["outductsConfig"]["outductVector"] == []
+def read_ducts(files, number, kind):
+    return json.loads(files[f"node{number}.json"])[f"{kind}sConfig"][f"{kind}Vector"]
+
+
+def test_ion_span_carries_the_settings_without_custody():
+    assignments = ["ltp.block_size=50kB", "hops.relay->b.margin=9s", "ltp.max_retries=1"]
+    commands = export_files(export_ion, *assignments)["node2/node2.rc"].splitlines()
+    assert "a span 3 20 8 1400 50000 30 'udplso 127.0.0.1:11115' 17" in commands
+    assert {"m ownqtime 3", "m maxseglossrate 0.99", "m span 3 maxretries 3"} <= set(commands)
+    assert not re.search("custody|cbr", str(commands))
+
+
+def test_ion_nodes_can_share_a_machine():
+    configs = [read_ion_config(export_files(export_ion), number) for number in (1, 2, 3)]
+    keys = [config[name] for config in configs for name in ("wmKey", "sdrWmKey", "sdrName")]
+    assert len(set(keys)) == 9
+    assert {int(config[name]) % 16 for config in configs for name in ("wmSize", "sdrWmSize")} == {0}
+
+
+def test_ion_transaction_memory_fits_the_largest_block_at_both_ends():
+    files = export_files(export_ion, "hops.relay->b.block_size=140MB")
+    sizes = [int(read_ion_config(files, number)["sdrWmSize"]) for number in (1, 2, 3)]
+    assert [size > 200_000_000 for size in sizes] == [False, True, True]
+
+
+def test_contact_plans_keep_the_epoch():
+    assert "\n@ 2030/01/01-00:00:00\n" in export_files(export_ion, has_epoch=True)["contacts.ionrc"]
+    assert export_files(export_ion)["contacts.ionrc"].startswith("@ +0\n")
+    plan = json.loads(export_files(export_hdtn, has_epoch=True)["contacts-unix.json"])
+    assert plan["contacts"][0]["startTime"] == 1_893_456_000
+
+
+def test_hdtn_ducts_of_one_hop_match():
+    files = export_files(export_hdtn, "timers.round_trip=40s")
+    outduct, induct = read_ducts(files, 2, "outduct")[1], read_ducts(files, 3, "induct")[0]
     assert outduct["remotePort"] == induct["boundPort"]
     assert outduct["ltpSenderBoundPort"] == induct["ltpRemoteUdpPort"]
-    timeout = 2 * (outduct["oneWayLightTimeMs"] + outduct["oneWayMarginTimeMs"]) * MILLISECOND
-    assert timeout == settings.hops["a->b"].round_trip + 2 * settings.timers.margin
-    assert sender["storageConfig"]["totalStorageCapacityBytes"] == settings.nodes["a"].storage
+    assert (outduct["oneWayLightTimeMs"], outduct["oneWayMarginTimeMs"]) == (10_000, 12_000)
+    assert outduct["maxNumberOfBundlesInPipeline"] == 40
+    assert outduct["ltpSenderPingSecondsOrZeroToDisable"] > 0
+    storage = json.loads(files["node2.json"])["storageConfig"]
+    assert storage["totalStorageCapacityBytes"] == 10_000 * 4096
+
+
+def test_hdtn_does_not_ping_a_neighbor_that_cannot_answer():
+    files = export_files(export_hdtn, contacts=[("a", "b", 0, 900)])
+    assert read_ducts(files, 1, "outduct")[0]["ltpSenderPingSecondsOrZeroToDisable"] == 0
+
+
+def test_hdtn_nodes_and_applications_can_share_a_machine():
+    files = export_files(export_hdtn)
+    ports = re.findall(r'"\w*[Bb]ound\w*Port\w*": (\d+)', "".join(files.values()))
+    assert len(ports) == len(set(ports)) == 18
+    (sender,) = json.loads(files["send1.json"])["outductVector"]
+    (receiver,) = json.loads(files["receive3.json"])["inductVector"]
+    assert sender["remotePort"] == read_ducts(files, 1, "induct")[-1]["boundPort"]
+    outduct = read_ducts(files, 3, "outduct")[-1]
+    assert (outduct["nextHopNodeId"], outduct["remotePort"]) == (1003, receiver["boundPort"])
+    contacts = json.loads(files["contacts.json"])["contacts"]
+    assert (3, 1003) in [(contact["source"], contact["dest"]) for contact in contacts]
+    assert "flow0,ipn:1001.1,ipn:1003.1,bulk,600,1000000\n" in files["flows.csv"]
+
+
+def test_tuner_writes_the_files_that_the_manual_names(tmp_path):
+    for target, pattern in (("ion", r"node\d|\w+\.ionrc"), ("hdtn", r"\w+\.json")):
+        options = TuningOptions(target=target, is_plan_only=True)
+        tune_scenario(make_scenario(CONTACTS, FLOWS), tmp_path / target, options)
+        names = set(re.findall(pattern, "".join(read_manual_commands(target))))
+        assert len(names) == 3
+        assert all((tmp_path / target / target / name).exists() for name in names)
+        assert "- Lifetimes" in (tmp_path / target / "report.txt").read_text()

@@ -1,9 +1,12 @@
 """Settings regrouped by node and neighbor, as flight software takes them."""
 
+import csv
+import io
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import HopParameters
@@ -13,14 +16,16 @@ from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
 
 HOST: Final = "127.0.0.1"
 COMMON_LOSSES: Final = [
-    "Lifetimes and the maximum bundle size: the sending application must apply them.",
-    "Link policies are not exported.",
+    "Lifetimes and the maximum bundle size: the sending application must apply those of flows.csv.",
+    "Custody: a node releases a bundle when LTP has delivered it to the next hop.",
+    "Link policies, transit = false and plan updates are not exported.",
+    "Hops without a return contact: their LTP sessions never complete.",
     f"Addresses: a plan has none, so every link is UDP on {HOST}.",
 ]
 
 
 class Export(NamedTuple):
-    files: dict[str, str]  # text by file name
+    files: dict[str, str]  # text by relative path
     losses: list[str]
     plan_losses: list[str]
 
@@ -32,12 +37,12 @@ class ExportedSpan:
     peer_index: int
     peer_number: int
     delay: int
-    loss: float
     outbound_rate: int
     inbound_rate: int
     timeout: int
-    custody_timeout: int
+    margin: int
     block_size: int
+    inbound_block_size: int
     checkpoint_interval: int
     max_retries: int
     export_sessions: int
@@ -52,11 +57,6 @@ class ExportedNode:
     services: list[int]
     spans: list[ExportedSpan]
 
-    @property
-    def custody_timeout(self) -> int:
-        timeouts = (span.custody_timeout for span in self.spans if span.outbound_rate)
-        return max(timeouts, default=SECOND)
-
 
 class ExportModel:
     """`settings` must have a session limit for every hop and a budget for every node."""
@@ -65,6 +65,7 @@ class ExportModel:
         self.plan = resolve_plan(plan, settings)
         self.settings = settings
         self.mean_bundle_size = compute_mean_bundle_size(plan, settings.max_bundle_size)
+        self._priority_count = max(1, len({flow.priority for flow in plan.flows}))
         hops = {(hop.source, hop.destination): hop for hop in build_hop_profiles(plan)}
         self.nodes = [
             ExportedNode(index, node.number, node.storage_bytes, [], [])
@@ -81,24 +82,44 @@ class ExportModel:
             span = self._build_span(node, peer, hops.get((node, peer)), hops.get((peer, node)))
             self.nodes[node].spans.append(span)
 
+    def format_flows(self, application_numbers: Sequence[int]) -> str:
+        """Return the values that applications must apply, as CSV. The numbers are by node index."""
+        text = io.StringIO()
+        writer = csv.writer(text, lineterminator="\n")
+        writer.writerow(
+            ["flow", "source", "destination", "priority", "lifetime_s", "max_bundle_size"]
+        )
+        for flow in self.plan.flows:
+            endpoints = (
+                f"ipn:{application_numbers[endpoint.node]}.{endpoint.service}"
+                for endpoint in (flow.source, flow.destination)
+            )
+            limits = -(-flow.lifetime // SECOND), self.settings.max_bundle_size
+            writer.writerow([flow.name, *endpoints, PRIORITY_NAMES[flow.priority], *limits])
+        return text.getvalue()
+
     def _build_span(
         self, node: int, peer: int, outbound: HopProfile | None, inbound: HopProfile | None
     ) -> ExportedSpan:
         parameters = HopParameters(self.plan, self.settings, node, peer)
         peer_parameters = HopParameters(self.plan, self.settings, peer, node)
         hops = [hop for hop in (outbound, inbound) if hop]
+        # `max_sessions` applies to each priority; ION and HDTN have one limit for all of them.
+        factor = self._priority_count
         return ExportedSpan(
             peer_index=peer,
             peer_number=self.plan.nodes[peer].number,
             delay=max(hop.delay for hop in hops),
-            loss=max(hop.loss for hop in hops),
             outbound_rate=outbound.max_rate if outbound else 0,
             inbound_rate=inbound.max_rate if inbound else 0,
             timeout=parameters.fixed_timeout,
-            custody_timeout=parameters.fixed_custody_timeout,
+            margin=parameters.margin,
             block_size=parameters.get_block_size(hops[0].max_rate, hops[0].loss, len(hops) > 1),
+            inbound_block_size=peer_parameters.get_block_size(
+                hops[-1].max_rate, hops[-1].loss, len(hops) > 1
+            ),
             checkpoint_interval=parameters.checkpoint_interval,
             max_retries=parameters.max_retries,
-            export_sessions=parameters.max_sessions if outbound else 1,
-            import_sessions=peer_parameters.max_sessions if inbound else 1,
+            export_sessions=factor * parameters.max_sessions if outbound else 1,
+            import_sessions=factor * peer_parameters.max_sessions if inbound else 1,
         )
