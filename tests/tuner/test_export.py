@@ -22,7 +22,7 @@ FLOWS = [
     make_flow("a", "b", size=100, lifetime=600, priority=BULK),
     make_flow("b", "a", size=100, priority=EXPEDITED),
 ]
-SETTINGS = ["ltp.max_sessions=10", "hops.b->relay.max_sessions=4", "nodes.*.storage=3.56MB"]
+SETTINGS = ["ltp.max_sessions=10", "nodes.*.storage=3.56MB"]
 
 
 def export_files(export, *assignments, contacts=CONTACTS, has_epoch=False):
@@ -40,6 +40,7 @@ def read_ducts(files, number, kind):
 
 def test_ion_span_carries_the_settings_without_custody():
     assignments = ["ltp.block_size=50kB", "hops.relay->b.margin=9s", "ltp.max_retries=1"]
+    assignments.append("hops.b->relay.max_sessions=4")
     commands = export_files(export_ion, *assignments)["node2/node2.rc"].splitlines()
     assert "a span 3 20 8 1400 50000 30 'udplso 127.0.0.1:11115' 17" in commands
     assert {"m ownqtime 3", "m maxseglossrate 0.99", "m span 3 maxretries 3"} <= set(commands)

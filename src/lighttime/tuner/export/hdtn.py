@@ -166,7 +166,7 @@ def _build_node(
             "storageImplementation": "asio_single_threaded",
             "tryToRestoreFromDisk": True,
             "autoDeleteFilesOnExit": False,
-            "totalStorageCapacityBytes": node.storage,
+            "totalStorageCapacityBytes": _compute_storage_capacity(model, node),
             "storageDeletionPolicy": "on_expiration",
             "storageDiskConfigVector": [{"name": name, "storeFilePath": f"./{name}.store"}],
         },
