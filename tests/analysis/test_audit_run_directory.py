@@ -7,9 +7,9 @@ from random import Random
 import polars as pl
 import pytest
 
+from lighttime.analysis.audit import evidence, stages
 from lighttime.analysis.audit import run_directory as run_audit
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.analysis.audit.task_pool import TaskPool
 from lighttime.analysis.summary import read_summary
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
@@ -26,7 +26,7 @@ from tests.support.small_networks import make_random_run_config
 
 
 def write_run(directory, run_config):
-    """Fill `directory` with a run of `replay`, and return its in-memory summary."""
+    """Fill `directory` with a run of `run_config`, and return its in-memory summary."""
     ledgers = run_in_process(run_config)
     audit_cases.write_run_directory(directory, run_config, ledgers)
     return audit_ledgers(run_config, ledgers)
@@ -34,42 +34,51 @@ def write_run(directory, run_config):
 
 @pytest.mark.parametrize("seed", range(40, 52))
 def test_sharding_changes_no_result(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(run_audit, "SHARD_SIZE", [1, 40_000][seed % 2])
+    monkeypatch.setattr(run_audit, "TASK_SIZE", [1, 40_000][seed % 2])
+    monkeypatch.setattr(run_audit, "TASK_ROW_COUNT", 500)
+    monkeypatch.setattr(evidence, "_SEQUENCE_SEGMENT_BITS", 2)
     expected = write_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
+    monkeypatch.setattr(stages, "SECTION_ROW_COUNT", 30)
     assert run_audit.audit_run(tmp_path) == expected == read_summary(tmp_path)
+
+
+def write_store(directory, rows):
+    with closing(DiskStore(directory)) as store:
+        store.recover()
+        store.commit(b"", rows.tobytes(), snapshot=False, wait=True)
+    return directory
 
 
 def test_worker_processes_export_and_audit_stores(tmp_path, monkeypatch):
     monkeypatch.setattr(run_audit, "MIN_SIZE_FOR_PROCESSES", 0)
-    monkeypatch.setattr(run_audit, "MIN_STORES_FOR_PROCESSES", 0)
     editor = audit_cases.LedgerEditor(audit_cases.make_expiry_run_config())
     editor.remove_records(audit_cases.RELAY, schema.SIGNAL, 0)
     save_run_config(editor.run_config, tmp_path / "input")
-    directories = {node: tmp_path / f"store {node}" for node in range(len(editor.rows))}
-    for node, rows in enumerate(editor.rows):
-        with closing(DiskStore(directories[node])) as store:
-            store.recover()
-            store.commit(b"", rows.tobytes(), snapshot=False, wait=True)
-    run_audit.export_stores(directories, tmp_path / "ledger")
-    summary = run_audit.summarize_run(tmp_path)
-    assert summary == editor.audit_ledgers()
+    directories = {
+        node: write_store(tmp_path / f"store {node}", rows) for node, rows in enumerate(editor.rows)
+    }
+    run_audit.export_stores(directories, tmp_path)
+    summary = run_audit.audit_run(tmp_path)
+    assert summary == editor.audit_ledgers() == run_audit.summarize_run(tmp_path)
     audit_cases.assert_violation(summary, "custody.unconfirmed")
     with pytest.raises(StoreError, match="absent"):
-        run_audit.export_stores({0: tmp_path / "absent"}, tmp_path / "ledger")
+        run_audit.export_stores({0: tmp_path / "absent"}, tmp_path)
 
 
-def test_local_stage_needs_only_the_ledgers_of_its_host(tmp_path):
-    expected = write_run(tmp_path / "run", audit_cases.make_expiry_run_config())
-    with closing(TaskPool(uses_processes=False)) as pool:
-        for node in range(3):
-            with pytest.raises(LedgerError, match="does not cover each node"):
-                run_audit.audit_evidence(pool, tmp_path / "run", tmp_path)
-            host = tmp_path / f"host{node}"
-            shutil.copytree(tmp_path / "run" / "input", host / "input")
-            (host / "ledger").mkdir()
-            shutil.move(get_ledger_path(tmp_path / "run" / "ledger", node), host / "ledger")
-            run_audit.audit_nodes(pool, host, [node], tmp_path)
-        assert run_audit.audit_evidence(pool, tmp_path / "run", tmp_path) == expected
+@pytest.mark.parametrize("is_evidence_complete", [True, False])
+def test_each_host_audits_its_own_ledgers(tmp_path, monkeypatch, is_evidence_complete):
+    editor = audit_cases.LedgerEditor(audit_cases.make_expiry_run_config())
+    for node, rows in enumerate(editor.rows):
+        host = tmp_path / f"host{node}"
+        save_run_config(editor.run_config, host / "input")
+        run_audit.export_stores({node: write_store(host / "store", rows)}, host)
+        shutil.copytree(host, tmp_path / "run", dirs_exist_ok=True)
+    if is_evidence_complete:
+        monkeypatch.setattr(run_audit, "summarize_run", pytest.fail)
+    else:
+        next(tmp_path.glob("run/ledger/evidence/*")).write_bytes(b"")
+    assert run_audit.audit_run(tmp_path / "run") == editor.audit_ledgers()
+    assert {path.suffix for path in tmp_path.glob("run/ledger/*")} == {".parquet"}
 
 
 def rewrite_frame(path, transform):

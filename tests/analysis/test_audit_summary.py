@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import astuple
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.analysis.summary import Outcomes, Restart
+from lighttime.analysis.summary import Outcomes, Restart, format_verdict
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
@@ -166,9 +166,47 @@ def test_paced_run_reports_its_wall_clock_delay_error():
     error = editor.audit_ledgers().wall_delay_error
     assert (error.absolute_s.p50, error.absolute_s.max) == (0, 0.5)
     assert error.deep_space_relative.max == pytest.approx(0.05)
+    assert "off by up to 5.0% of the link delay" in format_verdict(editor.audit_ledgers())
     assert run_passing(make_relay_run_config()).wall_delay_error is None
 
 
 def test_plan_without_traffic_passes():
     summary = run_passing(make_relay_run_config([]))
     assert (summary.bundles.offered, summary.flows, summary.latency) == (0, [], {})
+
+
+def test_paths_are_measured_on_delivered_bundles():
+    summary = run_passing(audit_cases.make_fragment_run_config())
+    assert (summary.mean_hops, summary.revisited_bundles) == (2, 0)
+    assert run_passing(audit_cases.make_expiry_run_config()).mean_hops is None
+
+
+def test_bundle_that_a_relay_has_already_forwarded_is_spurious():
+    contacts = [*both_ways("a", "b", 0, 3000, 1e6, 200), *both_ways("b", "c", 0, 3000, 1e8, 0.01)]
+    settings = ["timers.policy=fixed", "timers.round_trip=500s", "timers.custody_timeout=250s"]
+    flows = [make_flow("a", "c", size=200_000)]
+    summary = run_passing(make_run_config(contacts, flows, settings=settings))
+    airtime = summary.links[0].airtime_s
+    assert airtime.repair == 0
+    assert airtime.spurious > 0.99 * airtime.useful
+    assert summary.revisited_bundles == 1
+
+
+def test_flow_counts_deliveries_after_its_deadline():
+    """All bundles arrive between 1000 and 1010 s, and six of them were created by 100 s."""
+    flow = make_flow("rover", "earth", count=10, interval=20, lifetime=1500, deadline=895)
+    summary = run_passing(make_relay_run_config([flow]))
+    assert summary.flows[0].late == 6
+    assert summary.flows[0].latency == summary.latency["normal"]
+    assert "6 bundles arrived after the deadline" in format_verdict(summary)
+
+
+def test_repair_changes_no_digest_and_fails_a_run_without_disks():
+    editor = LedgerEditor(make_relay_run_config())
+    digest = editor.audit_ledgers().digest
+    editor.duplicate_record(RELAY, schema.COMMIT)
+    editor.add_to_fields(RELAY, schema.COMMIT, kind=schema.REPAIR - schema.COMMIT)
+    summary = editor.audit_ledgers()
+    assert (summary.digest, summary.nodes[RELAY].repaired_payloads) == (digest, 1)
+    assert "repaired at relay" in format_verdict(summary)
+    audit_cases.assert_violation(summary, "delivery.corrupt")

@@ -4,6 +4,7 @@ from functools import cache
 from operator import methodcaller
 from random import Random
 
+import numpy as np
 import pytest
 
 from lighttime.analysis.audit.checks import CHECKS
@@ -57,6 +58,18 @@ def relabel_expedited_burst(editor):
     """Turn the first burst of an expedited block into a bulk repair."""
     index = editor.get_values(ROVER, schema.TRANSMIT, "priority").tolist().index(2)
     editor.add_to_fields(ROVER, schema.TRANSMIT, index, priority=-2, use=schema.USE_REPAIR)
+
+
+def hold_expedited_bundle(peer):
+    """Hold the expedited bundle for `peer` from time 0, while the bulk data is transmitted."""
+
+    def insert_hold(editor):
+        hold = editor.rows[ROVER][editor.find_rows(ROVER, schema.QUEUE)[-1]].copy()
+        for name, value in {"time": 0, "peer": peer, "reason": schema.HELD_NO_ROUTE}.items():
+            hold[audit_cases.get_column_index(schema.QUEUE, name)] = value
+        editor.rows[ROVER] = np.vstack([hold, editor.rows[ROVER]])
+
+    return insert_hold
 
 
 def keep_expired_copy(editor):
@@ -119,12 +132,16 @@ EDITS = [
     ("custody.final_holdings", "relay", remove_records(RELAY, schema.RELEASE, 0)),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.RESERVE, size=120_000)),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.END, peak_storage=120_000)),
-    ("storage.dropped", "relay", add_to_fields(RELAY, schema.RELEASE, reason=3)),
+    ("storage.dropped", "relay", add_to_fields(RELAY, schema.RELEASE, reason=4)),
+    ("storage.dropped", "expiry", add_to_fields(RELAY, schema.RELEASE, reason=1)),
+    ("delivery.false_report", "expiry", add_to_fields(RELAY, schema.EXPIRE, is_unforwarded=1)),
     ("storage.accounting", "relay", add_to_fields(RELAY, schema.END, peak_storage=-1)),
     ("storage.accounting", "relay", add_to_fields(ROVER, schema.STORE, length=-1)),
     ("storage.accounting", "relay", remove_records(RELAY, schema.RESERVE, 0)),
     ("priority.bulk_first", "priority", extend_bulk_burst),
     ("priority.bulk_first", "priority", extend_bulk_burst_and_clear_masks),
+    ("priority.bulk_first", "late_expedited", hold_expedited_bundle(RELAY)),
+    ("priority.withheld", "late_expedited", hold_expedited_bundle(-1)),
     ("priority.interleaved", "priority", relabel_expedited_burst),
     ("priority.unqueued", "priority", remove_records(ROVER, schema.QUEUE)),
     ("priority.mislabeled", "priority", add_to_fields(ROVER, schema.TRANSMIT, priority=1)),
@@ -147,10 +164,19 @@ def test_every_check_has_an_edit():
 
 
 @pytest.mark.parametrize(("check", "case", "edit"), EDITS, ids=[edit[0] for edit in EDITS])
-def test_edit_is_detected(check, case, edit):
+def test_edit_is_detected(monkeypatch, check, case, edit):
     editor = LedgerEditor(*run_case(case))
     edit(editor)
     assert_violation(editor.audit_ledgers(), check)
+    audit_cases.divide_ledgers_at_every_commit(monkeypatch)
+    assert_violation(editor.audit_ledgers(), check)
+
+
+@pytest.mark.parametrize("case", sorted({case for _, case, _ in EDITS}))
+def test_sections_change_no_result(monkeypatch, case):
+    expected = audit_ledgers(*run_case(case))
+    audit_cases.divide_ledgers_at_every_commit(monkeypatch)
+    assert audit_ledgers(*run_case(case)) == expected
 
 
 def test_delay_error_of_one_percent_passes_and_keeps_the_digest():

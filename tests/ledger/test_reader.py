@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.ledger import schema
 from lighttime.ledger.columns import LedgerError, convert_rows
-from lighttime.ledger.export import VERSION_KEY, export_ledgers, get_ledger_path
+from lighttime.ledger.export import BATCH_ROW_COUNT, VERSION_KEY, export_ledgers, get_ledger_path
 from lighttime.ledger.reader import open_ledger, read_columns
 from lighttime.plan.errors import InputError
 
@@ -18,7 +18,7 @@ def make_rows(row_count):
 
 def test_exported_rows_are_read_as_named_records(tmp_path):
     directory = tmp_path / "run [1]*" / "node=7"
-    node_rows = [make_rows(row_count) for row_count in (5000, 0, 3)]
+    node_rows = [make_rows(row_count) for row_count in (BATCH_ROW_COUNT + 5000, 0, 3)]
     chunks = [[part.tobytes() for part in np.array_split(rows, 4)] for rows in node_rows]
     export_ledgers(dict(enumerate(chunks)), directory)
     ledger = open_ledger(directory)
@@ -29,6 +29,9 @@ def test_exported_rows_are_read_as_named_records(tmp_path):
             for index in np.flatnonzero(rows[:, 1] == kind)
         ]
         frame = ledger.read_records(kind)
+        if kind == schema.QUEUE:
+            assert frame["reason"].max() < 256
+            frame = frame.with_columns(pl.col("reason") + 256 * pl.col("basis")).drop("basis")
         assert frame.columns == ["node", "row", "time", *fields]
         assert frame.rows() == expected
     for node, rows in enumerate(node_rows):
@@ -52,7 +55,7 @@ def test_unknown_version_and_empty_directory_are_input_errors(tmp_path):
     with pytest.raises(InputError, match="no ledger files"):
         open_ledger(tmp_path)
     pl.DataFrame({"row": [0]}).write_parquet(
-        get_ledger_path(tmp_path, 0), metadata={VERSION_KEY: "2"}
+        get_ledger_path(tmp_path, 0), metadata={VERSION_KEY: "3"}
     )
-    with pytest.raises(InputError, match="format version is 2"):
+    with pytest.raises(InputError, match="format version is 3"):
         open_ledger(tmp_path)

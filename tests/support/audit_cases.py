@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from lighttime.analysis.audit import stages
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
@@ -56,6 +57,15 @@ def make_priority_run_config():
     return make_run_config(contacts, flows, payload_mode="virtual")
 
 
+def make_late_expedited_run_config():
+    """An expedited bundle is submitted after 80 s of bulk data have been transmitted."""
+    flows = [
+        make_flow("rover", "relay", count=10, size=1_000_000, interval=0.1, priority=BULK),
+        make_flow("rover", "relay", size=1000, start=600, priority=EXPEDITED),
+    ]
+    return make_run_config(both_ways("rover", "relay", 10, 900), flows, payload_mode="virtual")
+
+
 def make_duplicate_run_config():
     """Custody timers expire long before a signal can arrive, so bundles arrive repeatedly."""
     settings = ["timers.policy=fixed", "timers.round_trip=30s", "timers.custody_timeout=100s"]
@@ -63,6 +73,11 @@ def make_duplicate_run_config():
     return make_run_config(
         both_ways("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings
     )
+
+
+def divide_ledgers_at_every_commit(monkeypatch):
+    monkeypatch.setattr(stages, "SECTION_ROW_COUNT", 1)
+    monkeypatch.setattr(stages, "SECTION_GROWTH_FACTOR", 0)
 
 
 def run_and_audit(run_config):

@@ -12,6 +12,7 @@ from lighttime.plan.units import describe_size, format_count
 SUMMARY_FILE_NAME: Final = "summary.json"
 Promise = Literal["delivery", "custody", "storage", "priority", "link"]
 PROMISES: Final[tuple[Promise, ...]] = ("delivery", "custody", "storage", "priority", "link")
+MAX_DELAY_ERROR: Final = 0.01
 EXIT_AUDIT_FAILED: Final = 1
 EXIT_UNDELIVERED: Final = 3
 
@@ -75,6 +76,7 @@ class NodeSummary(msgspec.Struct):
     restarts: int  # includes `unscripted_restarts`
     unscripted_restarts: int
     final_storage_bytes: int  # copies and reservations at the end of the run
+    repaired_payloads: int = 0  # stored payloads that failed verification and were restored
 
 
 class Restart(msgspec.Struct):
@@ -84,13 +86,19 @@ class Restart(msgspec.Struct):
 
 
 class FlowSummary(msgspec.Struct):
-    """A flow, or the client submissions from one node to another."""
+    """A flow, a class of listed submissions, or the client submissions from one node to another."""
 
     name: str
-    stream: int
+    stream: int  # the first of `streams`
     bundles: Outcomes
     bytes: Outcomes
     max_latency_s: float | None  # None if nothing was delivered
+    latency: "Distribution | None" = None  # seconds
+    late: int = 0  # submissions delivered after their deadline
+    streams: list[int] = []
+
+    def __post_init__(self) -> None:
+        self.streams = self.streams or [self.stream]
 
 
 class Undelivered(msgspec.Struct):
@@ -133,6 +141,7 @@ class WallDelayError(msgspec.Struct):
 
     absolute_s: Distribution | None  # all links, in wall seconds
     deep_space_relative: Distribution | None  # links with at least 1 minute of delay; 0.01 is 1%
+    short_delay_relative: Distribution | None = None  # other links, relative to 1 minute
 
 
 class Summary(msgspec.Struct, kw_only=True):
@@ -155,6 +164,8 @@ class Summary(msgspec.Struct, kw_only=True):
     violations: list[Violation]
     undelivered: list[Undelivered]  # by descending bytes
     latency: dict[str, Distribution]  # seconds, by the name of each priority with a delivery
+    mean_hops: float | None = None  # links crossed per delivered bundle
+    revisited_bundles: int = 0  # submissions of which one node stored a bundle twice
     airtime_s: Airtime  # the sum over `links`
     wall_delay_error: WallDelayError | None
     restarts: list[Restart]
@@ -177,7 +188,44 @@ class Summary(msgspec.Struct, kw_only=True):
         return EXIT_UNDELIVERED if require_delivery and not self.is_fully_delivered else 0
 
 
+def list_caveats(summary: Summary) -> list[str]:
+    """Return sentences on what qualifies a run's result, including the influence of its hosts."""
+    caveats = []
+    if late_count := sum(flow.late for flow in summary.flows):
+        caveats.append(f"{format_count(late_count, 'bundle')} arrived after the deadline.")
+    if any(
+        group.outcome == "held"
+        and group.cause in ("at_destination", "handed_over")
+        and group.example.startswith("client/")
+        for group in summary.undelivered
+    ):
+        caveats.append("`lighttime recv` or `extract` saves the bundles that no client took.")
+    if error := summary.wall_delay_error:
+        for distribution, unit in (
+            (error.deep_space_relative, "the link delay"),
+            (error.short_delay_relative, "a plan minute"),
+        ):
+            if distribution and distribution.max > MAX_DELAY_ERROR:
+                caveats.append(
+                    f"On the wall clock, delays were off by up to {distribution.max:.1%} of "
+                    f"{unit}, which exceeds {MAX_DELAY_ERROR:.0%}; lower --speed or the load."
+                )
+                break
+    if restart_count := sum(not restart.scripted for restart in summary.restarts):
+        restarts = format_count(restart_count, "unscripted restart")
+        caveats.append(f"{restarts} may have changed the result.")
+    if names := [node.name for node in summary.nodes if node.repaired_payloads]:
+        caveats.append(
+            f"Damaged payloads were repaired at {', '.join(names)}; check the host's disk."
+        )
+    return caveats
+
+
 def format_verdict(summary: Summary) -> str:
+    return " ".join([_format_result(summary), *list_caveats(summary)])
+
+
+def _format_result(summary: Summary) -> str:
     broken = dict.fromkeys(violation.promise for violation in summary.violations)
     if summary.has_passed:
         verdict = "Audit passed: all five promises held."

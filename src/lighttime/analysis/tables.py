@@ -39,6 +39,10 @@ class Table:
     def set_columns(self, **columns: IntArray) -> None:
         self.__dict__.update(columns)
 
+    def copy_columns(self) -> "Table":
+        """Return a table that shares no memory with this one."""
+        return Table(**{name: getattr(self, name).copy() for name in self.column_names})
+
     def select_columns(self, *names: str, **columns: IntArray) -> "Table":
         """Return a table of the existing columns `names` and the new `columns`."""
         return Table(**{name: getattr(self, name) for name in names}, **columns)

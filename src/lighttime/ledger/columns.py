@@ -1,5 +1,6 @@
-"""A node's records in columnar form, sorted by kind and then by row index."""
+"""A node's records as matrices: rows in execution order, or columns sorted by kind."""
 
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 import numpy as np
@@ -20,11 +21,34 @@ class LedgerError(Exception):
     """A node's ledger is missing, truncated or in an unknown format."""
 
 
-def convert_rows(data: bytes) -> IntArray:
-    """Convert raw records to a matrix whose first axis is `COLUMN_NAMES`."""
+def view_rows(data: bytes) -> IntArray:
+    """Return raw records as a matrix with `ROW_WIDTH` values per row, without copying them."""
     if len(data) % ROW_BYTES:
         raise LedgerError(f"{len(data)} bytes are not a multiple of the record size {ROW_BYTES}")
-    rows = np.frombuffer(data, "<i8").reshape(-1, ROW_WIDTH)
+    return np.frombuffer(data, "<i8").reshape(-1, ROW_WIDTH)
+
+
+def batch_rows(chunks: Iterable[IntArray], row_count: int) -> Iterator[IntArray]:
+    """Yield the rows of `chunks` in batches of `row_count`; the last one may be shorter."""
+    parts: list[IntArray] = []
+    missing_count = row_count
+    for rows in chunks:
+        while len(rows) >= missing_count:
+            yield np.concatenate([*parts, rows[:missing_count]])
+            parts, rows, missing_count = [], rows[missing_count:], row_count
+        parts.append(rows)
+        missing_count -= len(rows)
+    if missing_count < row_count:
+        yield np.concatenate(parts)
+
+
+def convert_rows(data: bytes) -> IntArray:
+    """Return `sort_by_kind` of raw records."""
+    return sort_by_kind(view_rows(data))
+
+
+def sort_by_kind(rows: IntArray) -> IntArray:
+    """Return a matrix whose first axis is `COLUMN_NAMES`, sorted by kind and row index."""
     # A stable sort of 8-bit keys is a radix sort.
     order = rows[:, 1].clip(0, 255).astype(np.uint8).argsort(kind="stable")
     columns = np.empty((len(COLUMN_NAMES), len(rows)), np.int64)

@@ -1,15 +1,14 @@
 """Reads a ledger as one Polars frame per record kind."""
 
-import contextlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 
-from lighttime.ledger.checksum import has_valid_checksum
-from lighttime.ledger.columns import COLUMN_NAMES, LedgerError
-from lighttime.ledger.export import FORMAT_VERSION, VERSION_KEY, build_frame, get_ledger_path
-from lighttime.ledger.schema import FIELDS
+from lighttime.ledger.columns import COLUMN_NAMES, LedgerError, sort_by_kind, view_rows
+from lighttime.ledger.row_reader import open_file, read_rows
+from lighttime.ledger.schema import FIELDS, QUEUE
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 
@@ -28,8 +27,13 @@ class Ledger:
         `schema.FIELDS[kind]`. Records whose effect a crash discarded are included.
         """
         fields = [pl.col(f"f{index}").alias(name) for index, name in enumerate(FIELDS[kind])]
+        if kind == QUEUE:  # the last field also holds the basis of the routing decision
+            reason = fields.pop()
+            fields += [reason % 256, (reason // 256).alias("basis")]
         selected = self.nodes if nodes is None else sorted(self._frames.keys() & set(nodes))
-        frames = {node: self._frames[node] for node in selected} or {-1: build_frame([]).lazy()}
+        frames = {node: self._frames[node] for node in selected} or {
+            -1: pl.LazyFrame(schema=dict.fromkeys(COLUMN_NAMES, pl.Int64))
+        }
         return pl.concat(
             frame.filter(pl.col("kind") == kind).select(
                 pl.lit(node, pl.Int64).alias("node"), "row", "time", *fields
@@ -38,7 +42,7 @@ class Ledger:
         )
 
     def scan_node(self, node: int) -> pl.LazyFrame:
-        """Return all records of `node` with `COLUMN_NAMES`, sorted by kind and row."""
+        """Return all records of `node` with `COLUMN_NAMES`; those of one kind are in row order."""
         return self._frames[node]
 
     def read_records(self, kind: int, nodes: Iterable[int] | None = None) -> pl.DataFrame:
@@ -46,28 +50,15 @@ class Ledger:
         return self.scan_records(kind, nodes).collect()
 
 
-@contextlib.contextmanager
-def _scan_file(path: Path, *, verify: bool) -> Iterator[pl.LazyFrame]:
-    """Scan `path`; a read error in the `with` block is raised as `LedgerError`."""
-    try:
-        if verify and not has_valid_checksum(path.read_bytes()):
-            raise LedgerError(f"{path}: the file's checksum is missing or wrong")
-        with path.open("rb") as file:
-            version = pl.read_parquet_metadata(file).get(VERSION_KEY)
-        if version != FORMAT_VERSION:
-            raise LedgerError(f"{path}: format version is {version}, expected {FORMAT_VERSION}")
-        yield pl.scan_parquet(path.absolute(), glob=False, hive_partitioning=False)
-    except (OSError, pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
-        raise LedgerError(f"cannot read {path}: {error}") from error
-
-
 def open_ledger(ledger_directory: Path) -> Ledger:
     """Open the files in a run's `ledger` directory, without reading their records."""
     frames = {}
     try:
         for path in ledger_directory.glob("[0-9]" * 5 + ".parquet"):
-            with _scan_file(path, verify=False) as frame:
-                frames[int(path.stem)] = frame
+            with open_file(path):
+                frames[int(path.stem)] = pl.scan_parquet(
+                    path.absolute(), glob=False, hive_partitioning=False
+                )
     except LedgerError as error:
         raise InputError(str(error)) from error
     if not frames:
@@ -77,7 +68,4 @@ def open_ledger(ledger_directory: Path) -> Ledger:
 
 def read_columns(ledger_directory: Path, node: int) -> IntArray:
     """Return all records of `node` in the form of `columns.convert_rows`."""
-    path = get_ledger_path(ledger_directory, node)
-    with _scan_file(path, verify=True) as scan:
-        frame = scan.select(COLUMN_NAMES).collect()
-    return frame.to_numpy(order="fortran").T
+    return sort_by_kind(np.concatenate([view_rows(b""), *read_rows(ledger_directory, node)]))

@@ -29,7 +29,7 @@ _COMMON_COLUMNS: Final = (
 def _collect_events(shard: Shard) -> Table:
     records = shard.records
     releases, recovered, held = records[RELEASE], records[RECOVER], shard.select_final(HELD)
-    has_predecessor = shard.incarnations.is_final.take(recovered.incarnation - 1) == 0
+    has_predecessor = shard.incarnations.is_last.take(recovered.incarnation - 1) == 0
     shard.findings.require("custody.not_recovered", recovered, has_predecessor)
     survivors = recovered[has_predecessor]
     survivors.set_columns(
@@ -40,7 +40,7 @@ def _collect_events(shard: Shard) -> Table:
     names = (*_COMMON_COLUMNS, "incarnation", "depth")
     tables = [records[STORE], recovered, records[MERGE], records[FORWARD], survivors, held]
     tables.append(releases.select_columns(*names, kind=release_kinds))
-    return concatenate_tables(tables, (*names, "kind"))
+    return shard.prepend_carried("copies", concatenate_tables(tables, (*names, "kind")))
 
 
 def _compute_depths(history: History, is_creation: BoolArray, is_merge: BoolArray) -> IntArray:
@@ -75,10 +75,16 @@ def check_copies(shard: Shard) -> None:
     committed = history.find_latest(is_change & is_durable, inclusive=True).take(last.index)
     is_committed = (committed >= 0) & is_creation.take(committed)
     is_valid = is_committed == is_inventory.take(last.index)
+    if shard.is_continued:
+        is_valid |= shard.is_continuing(last)
+        is_live = is_committed & shard.is_continuing(last)
+        live_depths = depths.take(last.index[is_live])
+        shard.carry_rows("copies", history[committed[is_live]], kind=STORE, depth=live_depths)
     if len(shard.records[RECOVER]):
         depths = _compute_depths(history, is_creation & is_durable, (kind == MERGE) & is_durable)
         is_valid &= (last.kind != _SURVIVE) | (last.depth == depths.take(last.index))
     is_final = shard.incarnations.is_final.take(last.incarnation) > 0
     require("custody.not_recovered", last, is_valid | is_final)
     require("custody.final_holdings", last, is_valid | ~is_final)
-    shard.findings.tally.add_checked("custody", history.count.sum(where=is_creation))
+    is_new = is_creation & (history.position >= 0)
+    shard.findings.tally.add_checked("custody", history.count.sum(where=is_new))

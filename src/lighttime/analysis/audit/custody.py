@@ -6,18 +6,21 @@ import numpy as np
 
 from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
-from lighttime.analysis.audit.ranges import Overlay
+from lighttime.analysis.audit.ranges import Overlay, coalesce_ranges
 from lighttime.analysis.audit.shard import Shard
-from lighttime.analysis.tables import BoolArray, Selection, Table, concatenate_tables
+from lighttime.analysis.metrics.airtime import measure_block_charges
+from lighttime.analysis.tables import BoolArray, Selection, Table, concatenate_tables, sort_table
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER
 
 _TRANSFER_COLUMNS: Final = ("node", "time", *schema.FIELDS[schema.STORE])
 _HOP: Final = ("sender", "receiver")
+_NEIGHBORS: Final = ("node", "peer")
+_ID_COLUMNS: Final = (*_NEIGHBORS, "custody_id", "count")
 
 
-def _check_signals(shard: Shard) -> Table:
-    """Return the durably received transfers, with the time of their accepting signal or NEVER."""
+def _list_receipts(shard: Shard) -> Table:
+    """Return the durably received transfers in execution order."""
     records = shard.records
     merged = concatenate_tables(
         [records[schema.STORE], records[schema.MERGE], records[schema.DUPLICATE]],
@@ -25,41 +28,72 @@ def _check_signals(shard: Shard) -> Table:
     )
     rows = ((merged.peer >= 0) & shard.is_durable(merged)).nonzero()[0]
     receipts = merged[rows.take(merged.position.take(rows).argsort(kind="stable"))]
-    signals = records[schema.SIGNAL][records[schema.SIGNAL].accepted != 0]
+    return shard.prepend_carried("unsignalled_receipts", receipts)
+
+
+def _check_signals(shard: Shard) -> Table:
+    """Return the durably received transfers, with the time of their accepting signal or NEVER."""
+    receipts = _list_receipts(shard)
+    signals = shard.records[schema.SIGNAL][shard.records[schema.SIGNAL].accepted != 0]
+    earlier_ids = shard.carried.get("received_ids", receipts[receipts.time[:0]])
     # A SIGNAL record after the last commit before an unscripted restart may be missing. The killed
     # incarnation need not be the first that received the transfer.
     incarnations = shard.incarnations
     truncated = receipts[incarnations.is_truncated.take(receipts.incarnation) > 0]
     truncated.set_columns(end_time=incarnations.end_time.take(truncated.incarnation))
-    overlay = Overlay([receipts, signals, truncated], ("node", "peer"), "custody_id")
+    overlay = Overlay([receipts, signals, truncated, earlier_ids], _NEIGHBORS, "custody_id")
 
     signalled = overlay.split_records(signals)
     receipt = overlay.find_records(receipts, signalled)
     is_committed = receipt.is_found & (shard.find_next_commits(receipt) < signalled.position)
+    is_committed |= overlay.find_records(earlier_ids, signalled).is_found
     shard.findings.require("custody.premature_signal", signalled, is_committed)
 
     receipts.set_columns(sequence_offset=receipts.first - receipts.custody_id)
     received = overlay.split_records(receipts)
     received.set_columns(first=received.custody_id + received.sequence_offset)
+    is_unique = _is_same_transfer(received, overlay.find_records(receipts, received))
+    shard.findings.require("custody.reused_id", received, is_unique)
     signal = overlay.find_records(signals, received)
     unrecorded = overlay.find_records(truncated, received)
     signal_time = np.minimum(
         np.where(signal.is_found, signal.time, NEVER),
         np.where(unrecorded.is_found, unrecorded.end_time, NEVER),
     )
-    return received.select_columns(*_TRANSFER_COLUMNS, "kind", signal_time=signal_time)
+    received.set_columns(signal_time=signal_time)
+    if shard.is_continued:
+        ids = concatenate_tables([earlier_ids, receipts], _ID_COLUMNS)
+        shard.carry_rows("received_ids", coalesce_ranges(ids, _NEIGHBORS, "custody_id"))
+        shard.carry_rows("unsignalled_receipts", received[signal_time == NEVER])
+        received = received[signal_time < NEVER]
+    return received.select_columns(*_TRANSFER_COLUMNS, "kind", "signal_time")
+
+
+def _check_custody_ids(shard: Shard) -> None:
+    """Check that each custody identifier is sent to a neighbor at most once."""
+    forwards = shard.records[schema.FORWARD].select_columns(*_ID_COLUMNS, "time")
+    ids = sort_table(shard.prepend_carried("sent_ids", forwards), *_NEIGHBORS, "custody_id")
+    is_unique = np.ones(len(ids), bool)
+    is_unique[1:] = (ids.node[1:] != ids.node[:-1]) | (ids.peer[1:] != ids.peer[:-1])
+    is_unique[1:] |= ids.custody_id[1:] >= (ids.custody_id + ids.count)[:-1]
+    shard.findings.require("custody.reused_id", ids, is_unique)
+    if shard.is_continued:
+        shard.carry_rows("sent_ids", coalesce_ranges(ids, _NEIGHBORS, "custody_id"), time=0)
 
 
 def collect_transfers(shard: Shard) -> Evidence:
     """Check that signals follow commits, and return both ends' records of custody transfers."""
+    _check_custody_ids(shard)
     records = shard.records
-    releases = records[schema.RELEASE]
+    forwards, releases = records[schema.FORWARD], records[schema.RELEASE]
     transferred = releases[releases.reason == schema.RELEASED_CUSTODY]
     return {
-        "forwards": records[schema.FORWARD].select_columns(*_TRANSFER_COLUMNS, "session"),
+        "forwards": forwards.select_columns(
+            *_TRANSFER_COLUMNS, "session", block_charge=measure_block_charges(forwards)
+        ),
         "releases": transferred.select_columns(*_TRANSFER_COLUMNS),
         "receipts": _check_signals(shard),
-        "declines": records[schema.DECLINE].select_columns("node", "peer", "custody_id", "count"),
+        "declines": records[schema.DECLINE].select_columns(*_ID_COLUMNS, "stream", "first"),
     }
 
 
@@ -102,8 +136,6 @@ def check_transfers(evidence: Evidence, findings: Findings) -> Table:
     findings.require("custody.unsent", received, is_sent)
 
     sent = overlay.split_records(forwards)
-    is_unique = overlay.find_records(forwards, sent).index == sent.index
-    findings.require("custody.reused_id", sent, is_unique)
     receipt = overlay.find_records(receipts, sent)
     is_declined = overlay.find_records(declines, sent).is_found
     sent.set_columns(result=np.where(receipt.is_found, receipt.kind, is_declined * schema.DECLINE))

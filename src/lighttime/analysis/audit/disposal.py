@@ -4,12 +4,14 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.audit.ranges import History, Overlay
+from lighttime.analysis.audit.evidence import Evidence
+from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.ranges import History, Overlay, coalesce_ranges
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import (
+    FlowTable,
     compute_weights,
     get_stream_kinds,
-    get_stream_nodes,
 )
 from lighttime.analysis.tables import Table, concatenate_tables, join_table
 from lighttime.ledger import schema
@@ -21,14 +23,16 @@ def _check_fragments(shard: Shard) -> None:
     """Check that the destination holds every fragment of a submission when it delivers it."""
     deliveries = shard.records[schema.DELIVER]
     names = (*_RANGE_COLUMNS, "incarnation")
-    required = compute_weights(deliveries.size)
+    required = compute_weights(0, deliveries.size)
     tables = [deliveries.select_columns(*names, change=0 * required, required=required)]
-    for kind, sign in ((schema.STORE, 1), (schema.RECOVER, 1), (schema.RELEASE, -1)):
-        records = shard.records[kind]
-        flow = shard.flows.find_flows(records.stream)
-        destination = np.where(flow.is_found, flow.destination, get_stream_nodes(records.stream)[1])
-        local = records[destination == records.node]
-        change = sign * compute_weights(local.length)
+    stores = shard.records[schema.STORE].select_columns(*names, "offset", "length")
+    for records, sign in (
+        (shard.prepend_carried("copies", stores), 1),
+        (shard.records[schema.RECOVER], 1),
+        (shard.records[schema.RELEASE], -1),
+    ):
+        local = records[shard.flows.find_endpoints(records.stream)[1] == records.node]
+        change = sign * compute_weights(local.offset, local.length)
         tables.append(local.select_columns(*names, change=change, required=0 * change))
     events = concatenate_tables(tables, tables[0].column_names)
     history = History(events, ("incarnation", "stream"))
@@ -49,6 +53,9 @@ def _check_discards(shard: Shard) -> None:
         count=np.ones(len(reports), np.int64),
     )
     deliveries = concatenate_tables([records[schema.DELIVER], delivered_reports], _RANGE_COLUMNS)
+    deliveries = shard.prepend_carried("deliveries", deliveries)
+    if shard.is_continued:
+        shard.carry_rows("deliveries", coalesce_ranges(deliveries, ("node", "stream")), time=0)
     discards = concatenate_tables(
         [releases[releases.reason == schema.RELEASED_DELIVERED], records[schema.DUPLICATE]],
         _RANGE_COLUMNS,
@@ -81,10 +88,28 @@ def _check_expiries(shard: Shard, expired: Table) -> None:
 def check_disposals(shard: Shard) -> None:
     releases = shard.records[schema.RELEASE]
     is_permitted = (releases.reason >= 0) & (releases.reason <= schema.RELEASED_EXPIRED)
+    is_corrupt = np.isin(releases.stream, shard.records[schema.CORRUPT].stream)
+    is_permitted |= is_corrupt & (releases.reason == schema.RELEASED_CORRUPT)
     shard.findings.require("storage.dropped", releases, is_permitted)
     shard.findings.reject_records("delivery.corrupt", shard.records[schema.CORRUPT])
     _check_fragments(shard)
     _check_discards(shard)
-    expired = releases[releases.reason == schema.RELEASED_EXPIRED]
+    expired = releases[is_permitted & (releases.reason >= schema.RELEASED_EXPIRED)]
     if len(expired):
         _check_expiries(shard, expired)
+
+
+def check_unforwarded_claims(flows: FlowTable, evidence: Evidence, findings: Findings) -> None:
+    """Check the reports which state that no copy went on from the reporting node.
+
+    A relay has no record of an earlier copy that it released, so its claim does not cover that.
+    """
+    claims = evidence["expiries"][evidence["expiries"].is_unforwarded > 0]
+    if len(claims):
+        forwards, releases = evidence["forwards"], evidence["releases"]
+        overlay = Overlay([claims, forwards, releases], ("node", "stream", "offset"))
+        claimed = overlay.split_records(claims)
+        is_relay = claimed.node != flows.find_endpoints(claimed.stream)[0]
+        is_valid = ~overlay.find_records(forwards, claimed).is_found
+        is_valid |= is_relay & overlay.find_records(releases, claimed).is_found
+        findings.require("delivery.false_report", claimed, is_valid)

@@ -1,67 +1,111 @@
-"""One shard's evidence on disk, readable one partition at a time.
+"""The result of one audit task on disk, readable a few partitions at a time.
 
-The file holds a zstd frame per partition, a MessagePack footer and the footer's 8-byte size.
+The file holds zstd frames, a MessagePack footer and the footer's 8-byte size. Each shard has a
+frame for each non-empty partition of the bundle tables and of the link tables. A frame holds the
+row count of each table and then each table's columns.
 """
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Final, Literal
+from typing import BinaryIO, Final, Literal
 
 import msgspec
 import numpy as np
 import zstandard
 
 from lighttime.analysis.audit.evidence import (
-    SHARED_TABLES,
+    BUNDLE_TABLES,
+    LINK_TABLES,
+    PARTITION_COUNT,
     Evidence,
-    ShardResult,
-    assign_partitions,
+    StageResult,
+    merge_evidence,
+    partition_bundles,
+    partition_bursts,
 )
 from lighttime.analysis.tables import Table
+from lighttime.plan.model import IntArray
 
 _SIZE_BYTES: Final = 8
+TableGroup = Literal["bundles", "links"]
+_TABLE_NAMES: Final = {"bundles": BUNDLE_TABLES, "links": LINK_TABLES}
 
 
 class _Footer(msgspec.Struct):
-    result: ShardResult
+    result: StageResult
     column_names: dict[str, tuple[str, ...]]  # by table
-    # Frame `i` is partition `i`; the last frame holds the shared tables.
-    frame_offsets: list[int]
-    row_counts: list[dict[str, int]]  # by frame and table
-    format_version: Literal[1] = 1
+    # The following values are int64 arrays.
+    shared_tables: dict[str, bytes]
+    frame_offsets: dict[str, bytes]  # by group: PARTITION_COUNT + 1 offsets per shard
+    row_counts: dict[str, bytes]  # by group and partition
 
 
-def write_evidence(
-    path: Path, result: ShardResult, evidence: Evidence, partition_count: int
-) -> None:
-    """Write `evidence` in at most 254 partitions; with none, all tables are shared."""
-    shared_names = SHARED_TABLES if partition_count else tuple(evidence)
-    matrices = {}
-    for name, table in evidence.items():
-        frames = np.full(len(table), partition_count, np.uint8)
-        if name not in shared_names:
-            frames[:] = assign_partitions(name, table, partition_count)
-        order = frames.argsort(kind="stable")
-        matrix = np.empty((len(table.column_names), len(table)), np.int64)
-        for target, column in zip(matrix, table.get_columns(table.column_names), strict=True):
-            column.take(order, out=target, mode="clip")
-        bounds = frames.take(order).searchsorted(np.arange(partition_count + 2, dtype=np.uint8))
-        matrices[name] = matrix, bounds.tolist()
-    names = {name: table.column_names for name, table in evidence.items()}
-    footer = _Footer(result, names, [0], [])
-    compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
-    with path.open("wb") as file:
-        for frame in range(partition_count + 1):
-            parts = {
-                name: matrix[:, bounds[frame] : bounds[frame + 1]]
-                for name, (matrix, bounds) in matrices.items()
-                if (name in shared_names) == (frame == partition_count)
-            }
-            file.write(compressor.compress(np.concatenate(list(parts.values()), axis=None).data))
-            footer.frame_offsets.append(file.tell())
-            footer.row_counts.append({name: part.shape[1] for name, part in parts.items()})
-        encoded = msgspec.msgpack.encode(footer)
-        file.write(encoded + len(encoded).to_bytes(_SIZE_BYTES, "little"))
+class EvidenceWriter:
+    def __init__(self, file: BinaryIO, plan_end: int) -> None:
+        self._file = file
+        self._plan_end = plan_end
+        self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
+        self._column_names: dict[str, tuple[str, ...]] = {}
+        self._shared: list[Evidence] = []
+        self._frame_offsets: dict[str, list[int]] = {group: [] for group in _TABLE_NAMES}
+        self._row_counts = {group: np.zeros(PARTITION_COUNT, np.int64) for group in _TABLE_NAMES}
+
+    def add_shard(self, evidence: Evidence) -> None:
+        """Write the partitioned tables of `evidence`, and remove them from it."""
+        self._column_names |= {name: table.column_names for name, table in evidence.items()}
+        self._write_frames(
+            "bundles", [partition_bundles(evidence.pop(name)) for name in BUNDLE_TABLES]
+        )
+        self._write_frames(
+            "links", [partition_bursts(evidence.pop(name), self._plan_end) for name in LINK_TABLES]
+        )
+        self.add_shared(evidence)
+
+    def add_shared(self, evidence: Evidence) -> None:
+        self._column_names |= {name: table.column_names for name, table in evidence.items()}
+        self._shared.append({name: table.copy_columns() for name, table in evidence.items()})
+
+    def finish(self, result: StageResult) -> None:
+        footer = _Footer(
+            result,
+            self._column_names,
+            {
+                name: np.array(table.get_columns(table.column_names), np.int64).tobytes()
+                for name, table in merge_evidence(self._shared).items()
+            },
+            {key: np.array(item, np.int64).tobytes() for key, item in self._frame_offsets.items()},
+            {group: counts.tobytes() for group, counts in self._row_counts.items()},
+        )
+        encoded = self._compressor.compress(msgspec.msgpack.encode(footer))
+        self._file.write(encoded + len(encoded).to_bytes(_SIZE_BYTES, "little"))
+
+    def _write_frames(self, group: TableGroup, tables: list[tuple[Table, IntArray]]) -> None:
+        counts = np.array([np.bincount(keys, minlength=PARTITION_COUNT) for _, keys in tables])
+        self._row_counts[group] += counts.sum(axis=0)
+        widths = np.array([len(table.column_names) for table, _ in tables])
+        sizes = len(tables) + widths @ counts
+        starts = sizes.cumsum() - sizes
+        values = np.empty(sizes.sum(), np.int64)
+        values[np.add.outer(np.arange(len(tables)), starts)] = counts
+        table_starts = starts + len(tables)
+        for (table, keys), row_counts in zip(tables, counts, strict=True):
+            # A stable sort of 16-bit keys is a radix sort.
+            order = keys.astype(np.uint16).argsort(kind="stable")
+            first_rows = row_counts.cumsum() - row_counts
+            targets = (table_starts - first_rows).repeat(row_counts) + np.arange(len(table))
+            strides = row_counts.repeat(row_counts)
+            for column in table.get_columns(table.column_names):
+                values[targets] = column.take(order)
+                targets += strides
+            table_starts += row_counts * len(table.column_names)
+        offsets = self._frame_offsets[group]
+        offset = self._file.tell()
+        for start, size in zip(starts.tolist(), sizes.tolist(), strict=True):
+            offsets.append(offset)
+            if size > len(tables):
+                offset += self._file.write(self._compressor.compress(values[start:][:size].data))
+        offsets.append(offset)
 
 
 class EvidenceFile:
@@ -71,21 +115,48 @@ class EvidenceFile:
             file.seek(-_SIZE_BYTES, os.SEEK_END)
             size = int.from_bytes(file.read(), "little")
             file.seek(-_SIZE_BYTES - size, os.SEEK_END)
-            self._footer = msgspec.msgpack.decode(file.read(size), type=_Footer)
+            encoded = zstandard.decompress(file.read(size))
+        self._footer = msgspec.msgpack.decode(encoded, type=_Footer)
         self.result = self._footer.result
+        self.column_names = self._footer.column_names
+
+    def get_row_counts(self, group: TableGroup) -> IntArray:
+        return np.frombuffer(self._footer.row_counts[group], np.int64)
 
     def read_shared(self) -> Evidence:
-        return self.read_partition(len(self._footer.row_counts) - 1)
+        return {
+            name: _build_table(self.column_names[name], [np.frombuffer(data, np.int64)])
+            for name, data in self._footer.shared_tables.items()
+        }
 
-    def read_partition(self, partition: int) -> Evidence:
-        start, end = self._footer.frame_offsets[partition : partition + 2]
-        with self._path.open("rb") as file:
-            file.seek(start)
-            values = np.frombuffer(zstandard.decompress(file.read(end - start)), np.int64)
-        evidence = {}
-        for name, row_count in self._footer.row_counts[partition].items():
-            names = self._footer.column_names[name]
-            matrix = values[: len(names) * row_count].reshape(len(names), row_count)
-            values = values[matrix.size :]
-            evidence[name] = Table(**dict(zip(names, matrix, strict=True)))
-        return evidence
+    def read_frames(self, group: TableGroup, start: int, end: int) -> list[bytes]:
+        """Return the decompressed frames of the partitions `start:end`, shard by shard."""
+        offsets = np.frombuffer(self._footer.frame_offsets[group], np.int64)
+        offsets = offsets.reshape(-1, PARTITION_COUNT + 1)[:, start : end + 1]
+        sizes = np.diff(offsets)
+        ranges = zip(sizes[sizes > 0].tolist(), offsets[:, :-1][sizes > 0].tolist(), strict=True)
+        decompress = zstandard.ZstdDecompressor().decompress
+        with self._path.open("rb", buffering=0) as file:
+            return [decompress(os.pread(file.fileno(), size, offset)) for size, offset in ranges]
+
+
+def _build_table(column_names: tuple[str, ...], parts: list[IntArray]) -> Table:
+    matrices = [part.reshape(len(column_names), -1) for part in parts]
+    return Table(**dict(zip(column_names, np.concatenate(matrices, axis=1), strict=True)))
+
+
+def read_partitions(
+    files: Sequence[EvidenceFile], group: TableGroup, start: int, end: int
+) -> Evidence:
+    """Return the rows of the partitions `start:end`; those of one node and key stay in order."""
+    names, column_names = _TABLE_NAMES[group], files[0].column_names
+    parts = {name: [np.empty(0, np.int64)] for name in names}
+    for file in files:
+        for frame in file.read_frames(group, start, end):
+            values = np.frombuffer(frame, np.int64)
+            offset = len(names)
+            for name, row_count in zip(names, values[:offset].tolist(), strict=True):
+                if size := row_count * len(column_names[name]):
+                    parts[name].append(values[offset : offset + size])
+                    offset += size
+    return {name: _build_table(column_names[name], parts.pop(name)) for name in names}

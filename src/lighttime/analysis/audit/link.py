@@ -56,6 +56,12 @@ def _has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
     return is_exact
 
 
+def _list_bursts(shard: Shard) -> Table:
+    """Return the TRANSMIT records, after each link's last one of the earlier sections."""
+    names = ("node", "time", "incarnation", "link", "start", "end")
+    return shard.prepend_carried("last_bursts", shard.records[TRANSMIT].select_columns(*names))
+
+
 def _check_transmissions(shard: Shard) -> None:
     require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
@@ -71,12 +77,15 @@ def _check_transmissions(shard: Shard) -> None:
 
     # After an unscripted restart a node may transmit in the same plan interval again.
     truncations = shard.incarnations.is_truncated
-    ordered = sort_table(bursts, "link")
+    ordered = sort_table(_list_bursts(shard), "link")
     timeline = (truncations.cumsum() - truncations).take(ordered.incarnation)
     is_disjoint = np.ones(len(ordered), bool)
     is_disjoint[1:] = (ordered.link[1:] != ordered.link[:-1]) | (timeline[1:] != timeline[:-1])
     is_disjoint[1:] |= ordered.start[1:] >= ordered.end[:-1]
     require("link.overlap", ordered, is_disjoint)
+    if shard.is_continued:
+        is_last = np.diff(ordered.link, append=-1) != 0
+        shard.carry_rows("last_bursts", ordered[is_last & (timeline == truncations.sum())])
 
 
 def _check_receptions(shard: Shard) -> None:
@@ -97,11 +106,14 @@ def _find_unrecorded_links(shard: Shard) -> Table:
     """Return the links whose TRANSMIT records may be missing from `time` on."""
     plan, incarnations = shard.run_config.plan, shard.incarnations
     truncated = incarnations[incarnations.is_truncated > 0]
-    if not len(truncated):
-        return Table(link=truncated.index, time=truncated.index)
+    was_truncated = "truncations" in shard.carried
+    if was_truncated or len(truncated):
+        shard.carry_rows("truncations", truncated)
+    if was_truncated or not len(truncated):
+        return Table(link=truncated.index[:0], time=truncated.index[:0])
     first_truncated = np.full(len(plan.nodes), NEVER)
     np.minimum.at(first_truncated, truncated.node, truncated.index)
-    bursts = shard.records[TRANSMIT]
+    bursts = _list_bursts(shard)
     recorded = bursts[bursts.incarnation <= first_truncated.take(bursts.node)]
     links = (first_truncated.take(plan.link_source) < NEVER).nonzero()[0]
     ends = find_maxima(recorded.link, recorded.end, len(plan.link_source)).take(links)
@@ -113,21 +125,16 @@ def check_links(shard: Shard) -> Evidence:
     """Check each end of a link by itself, and return the records that both ends must agree on."""
     _check_transmissions(shard)
     _check_receptions(shard)
-    plan = shard.run_config.plan
     bursts, received = shard.records[TRANSMIT], shard.records[RECEIVE]
     cancellations = shard.records[CANCEL][shard.records[CANCEL].reason == CANCELLED_NO_ROOM]
     shard.findings.tally.add_checked("link", len(bursts) + len(received))
     names = ("node", "link", "start", "end", "size")
     return {
-        "transmissions": bursts.select_columns(
-            *names, "data_size", "use", "session", peer=plan.link_destination.take(bursts.link)
-        ),
-        "receptions": received.select_columns(
-            *names, "first_start", "redundant_size", peer=plan.link_source.take(received.link)
-        ),
+        "transmissions": bursts.select_columns(*names, "data_size", "use", "session"),
+        "receptions": received.select_columns(*names, "first_start", "redundant_size"),
         "cancellations": cancellations.select_columns("node", "peer", "session"),
         "unrecorded_links": _find_unrecorded_links(shard),
-        "wall_delay_errors": measure_wall_delay_errors(received, shard.run_config.speed),
+        "wall_delay_errors": measure_wall_delay_errors(received, shard.run_config),
     }
 
 

@@ -11,7 +11,7 @@ from lighttime.analysis.audit.streams import FlowTable, compute_weights
 from lighttime.analysis.audit.submissions import ACCEPTED
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import BoolArray, Table, search_rows, sum_groups
-from lighttime.ledger.schema import REFUSED_DOWN
+from lighttime.ledger.schema import REFUSED_DOWN, RELEASED_CORRUPT
 from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.plan.model import IntArray
 
@@ -55,6 +55,7 @@ class OutcomeAudit:
         self._offers = offers = evidence["offers"]
         offers.set_columns(origin=offers.created - offers.first * offers.interval)
         self._deliveries = evidence["deliveries"]
+        self._acknowledgements = evidence["acknowledgements"]
         self._reports = evidence["reports"]
         self._expiries = _match_reports(evidence, findings)
         self._held = held = evidence["held"]
@@ -63,7 +64,7 @@ class OutcomeAudit:
             held = held[held.node.argsort(kind="stable")]
             self._held = Overlay([held], ("stream", "offset")).split_distinct(held)
         tables = [offers, self._deliveries, self._reports, self._expiries, self._held]
-        self._overlay = Overlay(tables, ("stream",))
+        self._overlay = Overlay([*tables, self._acknowledgements], ("stream",))
 
     def check_records(self) -> None:
         """Check the deliveries, expiries, reports and held copies against their ACCEPT records."""
@@ -81,7 +82,8 @@ class OutcomeAudit:
         if len(self._expiries):
             expired, offer = self._find_acceptances(self._expiries)
             deadline = _compute_created(offer, expired.first + expired.count - 1) + offer.lifetime
-            require("delivery.early_expiry", expired, expired.time > deadline)
+            is_due = (expired.time > deadline) | (expired.reason == RELEASED_CORRUPT)
+            require("delivery.early_expiry", expired, is_due)
         if len(self._reports):
             reported, offer = self._find_acceptances(self._reports)
             require("delivery.wrong_node", reported, reported.node == offer.report_to)
@@ -99,10 +101,15 @@ class OutcomeAudit:
         fragments = overlay.split_records(self._held)
         held_weights = sum_groups(
             fragments.interval_index,
-            compute_weights(fragments.length),
+            compute_weights(fragments.offset, fragments.length),
             overlay.interval_count,
         ).take(offered.interval_index)
-        is_held = held_weights == compute_weights(offered.size)
+        is_held = held_weights == compute_weights(0, offered.size)
+        is_delivered = delivery.is_found & (
+            self._flows.find_flows(offered.stream).is_found
+            | overlay.find_records(self._acknowledgements, offered).is_found
+        )
+        is_handed_over = is_held & delivery.is_found
         is_reported = expiry.is_found & (expiry.report_time < NEVER)
         refusal = np.where(offered.reason == REFUSED_DOWN, Cause.SOURCE_DOWN, Cause.SOURCE_FULL)
 
@@ -115,21 +122,22 @@ class OutcomeAudit:
 
         override_rows(True, Outcome.LOST, NEVER, Cause.UNACCOUNTED, offered.node, -1)
         override_rows(is_held, Outcome.HELD, NEVER, copy.state, copy.node, copy.peer)
+        override_rows(is_handed_over, Outcome.HELD, NEVER, Cause.HANDED_OVER, delivery.node, -1)
         override_rows(
             expiry.is_found, Outcome.REPORT_PENDING, NEVER, expiry.state, expiry.node, expiry.peer
         )
         override_rows(is_reported, Outcome.EXPIRED, expiry.report_time)
-        override_rows(delivery.is_found, Outcome.DELIVERED, delivery.time, 0, -1, -1)
+        override_rows(is_delivered, Outcome.DELIVERED, delivery.time, 0, -1, -1)
         is_refused = offered.reason != ACCEPTED
         override_rows(is_refused, Outcome.REFUSED, offered.time, refusal, offered.node, -1)
 
         findings.require("delivery.lost", offered, outcome != Outcome.LOST.value)
         created = _compute_created(offered, offered.first)
         deadline = np.maximum(created + offered.lifetime, copy.start_time) + MAX_EXPIRY_DELAY
-        is_overdue = (outcome == Outcome.HELD.value) & (copy.time > deadline)
+        is_overdue = (outcome == Outcome.HELD.value) & (copy.time > deadline) & ~is_handed_over
         findings.require("delivery.overdue", copy, ~is_overdue)
         offered.set_columns(outcome=outcome, time=time, cause=cause, node=node, peer=peer)
-        offered.set_columns(created=created, missing_size=delivery.missing_size * delivery.is_found)
+        offered.set_columns(created=created, missing_size=delivery.missing_size * is_delivered)
         return offered
 
     def _find_acceptances(self, records: Table) -> tuple[Table, Table]:

@@ -4,17 +4,22 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.audit.ranges import History
+from lighttime.analysis.audit.evidence import Evidence
+from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.ranges import History, Overlay
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import get_stream_kinds
+from lighttime.analysis.audit.unrouted import check_unrouted_waits
 from lighttime.analysis.tables import (
     BoolArray,
     Table,
     concatenate_tables,
     expand_ranges,
+    find_maxima,
     join_table,
     search_rows,
     sort_table,
+    sum_groups,
 )
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
@@ -25,7 +30,7 @@ _MAX_HEADER_SIZE: Final = 128
 _UNKNOWN: Final = -1
 _EVENT_COLUMNS: Final = (
     *("kind", "node", "time", "position", "incarnation"),
-    *("stream", "first", "count", "offset", "peer", "priority", "link_mask"),
+    *("stream", "first", "count", "offset", "length", "peer", "priority", "link_mask"),
 )
 
 
@@ -37,9 +42,12 @@ def _find_priorities(shard: Shard, records: Table) -> IntArray:
 
 
 def _find_waits(shard: Shard) -> Table:
-    """Return the intervals `time:end` in which an expedited bundle is queued for `peer`."""
+    """Return the intervals `time:end` in which an expedited bundle waits for `peer`.
+
+    `peer` is -1 if the node names no next hop. The reason that it gives is not read.
+    """
     tables = []
-    for kind in (schema.QUEUE, schema.FORWARD, schema.RELEASE):
+    for kind in (schema.QUEUE, schema.FORWARD, schema.RELEASE, schema.STORE, schema.RECOVER):
         priorities = _find_priorities(shard, shard.records[kind])
         events = shard.records[kind][(priorities == EXPEDITED) | (priorities == _UNKNOWN)]
         priorities = priorities.take(events.index)
@@ -47,12 +55,11 @@ def _find_waits(shard: Shard) -> Table:
             events.set_columns(priority=np.maximum(priorities, events.priority))
         else:
             events.set_columns(priority=priorities, link_mask=0 * priorities)
+        if kind in (schema.STORE, schema.RECOVER):
+            events.set_columns(peer=np.full(len(events), -1))
         tables.append(events)
-    if not any(tables):
-        return tables[0]
-    history = History(
-        concatenate_tables(tables, _EVENT_COLUMNS), ("incarnation", "stream", "offset")
-    )
+    merged = shard.prepend_carried("waits", concatenate_tables(tables, _EVENT_COLUMNS))
+    history = History(merged, ("incarnation", "stream", "offset"))
     is_expedited = history.priority == EXPEDITED
 
     forwards = history[is_expedited & (history.kind == schema.FORWARD)]
@@ -61,10 +68,19 @@ def _find_waits(shard: Shard) -> Table:
     is_queued &= ~history.is_last.take(previous.index)
     shard.findings.require("priority.unqueued", forwards, is_queued)
 
-    waits = history[is_expedited & (history.kind == schema.QUEUE) & (history.peer >= 0)]
-    next_time = history.time.take(waits.index + 1, mode="clip")
+    is_wait = is_expedited & (history.kind != schema.FORWARD) & (history.kind != schema.RELEASE)
+    # Consecutive records without a next hop are one wait.
+    is_unrouted = is_wait & (history.peer < 0)
+    is_repeat = np.zeros(len(history) + 1, bool)
+    is_repeat[1:-1] = is_unrouted[1:] & is_unrouted[:-1] & ~history.is_last[:-1]
+    waits = history[is_wait & ~is_repeat[:-1]]
+    last_rows = (is_wait & ~is_repeat[1:]).nonzero()[0]
+    is_open = history.is_last.take(last_rows)
+    if shard.is_continued:
+        shard.carry_rows("waits", waits[is_open & shard.is_continuing(waits)])
+    next_time = history.time.take(last_rows + 1, mode="clip")
     end_time = shard.incarnations.end_time.take(waits.incarnation)
-    waits.set_columns(end=np.where(history.is_last.take(waits.index), end_time, next_time))
+    waits.set_columns(end=np.where(is_open, end_time, next_time))
     return waits
 
 
@@ -87,9 +103,10 @@ def _find_gaps(first_bursts: Table) -> Table:
     previous = bursts[np.arange(len(bursts)) - 1]
     is_continuation = previous.is_found & (previous.session == bursts.session)
     is_continuation &= previous.incarnation == bursts.incarnation
-    gap_start = np.where(is_continuation, previous.last_start, bursts.forward_time - 1)
+    gap_start = np.where(is_continuation, previous.last_start, bursts.previous_start)
+    previous_link = np.where(is_continuation, previous.link, bursts.previous_link)
     bursts.set_columns(time=gap_start, end=bursts.start)
-    return bursts[~is_continuation | (previous.link == bursts.link)]
+    return bursts[(previous_link < 0) | (previous_link == bursts.link)]
 
 
 def _is_free_of_bulk(shard: Shard, bulk: Table, intervals: Table) -> BoolArray:
@@ -111,26 +128,100 @@ def _is_free_of_bulk(shard: Shard, bulk: Table, intervals: Table) -> BoolArray:
     return is_free
 
 
-def check_priority(shard: Shard) -> None:
-    require = shard.findings.require
-    bursts, forwards = shard.records[schema.TRANSMIT], shard.records[schema.FORWARD]
+def _list_blocks(shard: Shard) -> Table:
+    """Return a row per FORWARD record, after the blocks of earlier sections with data to send."""
+    forwards = shard.records[schema.FORWARD]
+    blocks = forwards.select_columns(
+        "incarnation",
+        "session",
+        priority=_find_priorities(shard, forwards),
+        unsent_size=forwards.count * forwards.length,
+        last_start=forwards.time - 1,
+        link=np.full(len(forwards), -1),
+    )
+    return shard.prepend_carried("blocks", blocks)
+
+
+def _check_blocks(shard: Shard, first_bursts: Table, bulk: Table) -> None:
+    """Check the priority of first transmissions, and that bulk interrupts no expedited one."""
+    blocks = _list_blocks(shard)
+    block = join_table(blocks, incarnation=first_bursts.incarnation, session=first_bursts.session)
+    is_labeled = (block.priority == first_bursts.priority) | (block.priority == _UNKNOWN)
+    # `unsent_size` omits bundle headers, so a burst of that size can outlive its block's row.
+    may_be_tail = (first_bursts.incarnation == 0) & ("blocks" in shard.carried)
+    is_valid = np.where(block.is_found, is_labeled, may_be_tail)
+    shard.findings.require("priority.mislabeled", first_bursts, is_valid)
+    first_bursts.set_columns(previous_start=block.last_start, previous_link=block.link)
+    gaps = _find_gaps(first_bursts[block.is_found & (first_bursts.priority == EXPEDITED)])
+    shard.findings.require("priority.interleaved", gaps, _is_free_of_bulk(shard, bulk, gaps))
+    if shard.is_continued:
+        last_rows = join_table(blocks, incarnation=blocks.incarnation, session=blocks.session).index
+        sizes = sum_groups(last_rows, blocks.unsent_size, len(blocks))
+        sizes -= sum_groups(block.index, first_bursts.data_size, len(blocks) + 1)[:-1]
+        unsent = blocks[(sizes > 0) & shard.is_continuing(blocks)]
+        burst = join_table(first_bursts, incarnation=unsent.incarnation, session=unsent.session)
+        shard.carry_rows(
+            "blocks",
+            unsent,
+            unsent_size=sizes.take(unsent.index),
+            last_start=np.where(burst.is_found, burst.last_start, unsent.last_start),
+            link=np.where(burst.is_found, burst.link, unsent.link),
+        )
+
+
+def _check_routed_waits(shard: Shard, waits: Table, bulk: Table) -> None:
+    plan = shard.run_config.plan
+    shard.findings.tally.add_checked("priority", waits.count.sum(where=waits.position >= 0))
+    names = ("node", "time", "end", "incarnation", "stream", "first", "link")
+    waits = _expand_links(plan, waits[waits.end > waits.time]).select_columns(*names)
+    waits = shard.prepend_carried("recent_waits", waits)
+    is_free = _is_free_of_bulk(shard, bulk, waits)
+    shard.findings.require("priority.bulk_first", waits, is_free)
+    if shard.is_continued:
+        # A burst that is still being radiated has its record in the next section.
+        bursts = shard.records[schema.TRANSMIT]
+        ends = find_maxima(bursts.link, bursts.end, len(plan.link_source))
+        is_recent = (waits.end > ends.take(waits.link)) & (waits.end < shard.times[-1])
+        shard.carry_rows("recent_waits", waits[is_free & is_recent & shard.is_continuing(waits)])
+
+
+def _list_client_labels(shard: Shard, first_bursts: Table) -> Table:
+    """Return the priorities at which client bundles were queued and first transmitted."""
+    queued, forwarded = (
+        records[get_stream_kinds(records.stream) == schema.CLIENT_STREAM]
+        for records in (shard.records[schema.QUEUE], shard.records[schema.FORWARD])
+    )
+    burst = join_table(first_bursts, incarnation=forwarded.incarnation, session=forwarded.session)
+    forwarded.set_columns(priority=burst.priority)
+    names = ("node", "time", "stream", "first", "count", "priority")
+    return concatenate_tables([queued, forwarded[burst.is_found]], names)
+
+
+def check_priority(shard: Shard) -> Evidence:
+    """Check the order of transmissions, and return the labels that only a source can confirm."""
+    bursts = shard.records[schema.TRANSMIT]
     first_bursts = bursts[
         (bursts.use == schema.USE_FIRST) | (bursts.use == schema.USE_CUSTODY_RESEND)
     ]
-    forward = join_table(
-        forwards, incarnation=first_bursts.incarnation, session=first_bursts.session
-    )
-    priorities = _find_priorities(shard, forward)
-    is_labeled = (priorities == first_bursts.priority) | (priorities == _UNKNOWN)
-    require("priority.mislabeled", first_bursts, forward.is_found & is_labeled)
-
+    names = ("incarnation", "link", "start", "end", "last_start", "size")
+    bulk = bursts[(bursts.priority == BULK) & (bursts.size > 0)].select_columns(*names)
+    bulk = shard.prepend_carried("bulk_bursts", bulk)
+    if shard.is_continued:
+        latest = join_table(bulk, link=np.unique(bulk.link))
+        shard.carry_rows("bulk_bursts", latest[shard.is_continuing(latest)])
+    _check_blocks(shard, first_bursts, bulk)
     waits = _find_waits(shard)
-    if not len(waits):
-        return
-    shard.findings.tally.add_checked("priority", waits.count.sum())
-    bulk = bursts[(bursts.priority == BULK) & (bursts.size > 0)]
-    waits = _expand_links(shard.run_config.plan, waits[waits.end > waits.time])
-    require("priority.bulk_first", waits, _is_free_of_bulk(shard, bulk, waits))
-    first_bursts.set_columns(forward_time=forward.time)
-    gaps = _find_gaps(first_bursts[forward.is_found & (first_bursts.priority == EXPEDITED)])
-    require("priority.interleaved", gaps, _is_free_of_bulk(shard, bulk, gaps))
+    _check_routed_waits(shard, waits[waits.peer >= 0], bulk)
+    check_unrouted_waits(shard, waits, bulk)
+    return {"labels": _list_client_labels(shard, first_bursts)}
+
+
+def check_client_labels(evidence: Evidence, findings: Findings) -> None:
+    """Check that every node gave a client bundle the priority with which it was accepted."""
+    offers, labels = evidence["offers"], evidence["labels"]
+    if len(labels):
+        overlay = Overlay([offers, labels], ("stream",))
+        labeled = overlay.split_records(labels)
+        offer = overlay.find_records(offers, labeled)
+        is_valid = ~offer.is_found | (offer.priority == labeled.priority)
+        findings.require("priority.mislabeled", labeled, is_valid)

@@ -35,6 +35,20 @@ def _split_ranges(
     return records, intervals, bounds.take(distinct)
 
 
+def coalesce_ranges(table: Table, group_names: Sequence[str], start_name: str = "first") -> Table:
+    """Return the union of each group's ranges as the fewest ranges."""
+    start = getattr(table, start_name)
+    group = combine_columns(table.get_columns(group_names))
+    bounds = np.concatenate([start, start + table.count])
+    # Starts precede equal ends, so adjacent ranges are joined.
+    order = combine_columns([np.concatenate([group, group]), bounds]).argsort(kind="stable")
+    is_start = order < len(table)
+    open_counts = np.where(is_start, 1, -1).cumsum()
+    heads = table[order[is_start & (open_counts == 1)]]
+    count = bounds.take(order[open_counts == 0]) - getattr(heads, start_name)
+    return heads.select_columns(*group_names, start_name, count=count)
+
+
 class Overlay:
     """Joins `tables` on the columns `group_names` and on the range `start_name`, `count`."""
 

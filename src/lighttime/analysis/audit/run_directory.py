@@ -1,98 +1,141 @@
 """Exports and audits a run directory in parallel, with a bounded number of records in memory."""
 
 import os
+import shutil
 import tempfile
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from contextlib import closing
+from itertools import pairwise
 from pathlib import Path
-from typing import Final
+from typing import Final, get_args
+
+import numpy as np
+from zstandard import ZstdError
 
 from lighttime.analysis.audit import tasks
-from lighttime.analysis.audit.evidence_file import EvidenceFile
+from lighttime.analysis.audit.evidence import PARTITION_COUNT, StageResult
+from lighttime.analysis.audit.evidence_file import TableGroup
 from lighttime.analysis.audit.task_pool import TaskPool
 from lighttime.analysis.audit.verdict import build_summary
 from lighttime.analysis.summary import Summary, write_summary
-from lighttime.ledger.columns import LedgerError
 from lighttime.ledger.export import get_ledger_path
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.layout import ARCHIVE_NAME, CURRENT_NAME
 
-# Parquet bytes per shard, unless it is a single node. A record takes about 20 bytes.
-SHARD_SIZE: Final = 10_000_000
-# Below these limits, starting worker processes takes longer than it saves (journal/audit.md).
-MIN_SIZE_FOR_PROCESSES: Final = 50_000_000
-MIN_STORES_FOR_PROCESSES: Final = 64
-
-
-def export_stores(store_directories: Mapping[int, Path], ledger_directory: Path) -> None:
-    """Export the ledger of each node's closed store; an unreadable one raises `StoreError`."""
-    ledger_directory.mkdir(parents=True, exist_ok=True)
-    uses_processes = len(store_directories) >= MIN_STORES_FOR_PROCESSES
-    with closing(TaskPool(uses_processes=uses_processes)) as pool:
-        pool.run_tasks(
-            tasks.ExportStore(os.fsencode(directory), os.fsencode(ledger_directory), node)
-            for node, directory in store_directories.items()
-        )
-    sync_path(ledger_directory)
+# Compressed bytes of ledgers per task, unless it is a single node. A record takes about 15 bytes.
+TASK_SIZE: Final = 8_000_000
+# Rows of evidence per task, unless it is a single partition.
+TASK_ROW_COUNT: Final = 150_000
+# Below this size, starting worker processes takes longer than it saves (journal/audit.md).
+MIN_SIZE_FOR_PROCESSES: Final = 10_000_000
+# An estimate of the compressed size of the records that a store has not archived.
+_UNARCHIVED_SIZE: Final = 150_000
 
 
-def _measure_ledgers(run_directory: Path, nodes: Iterable[int]) -> dict[int, int]:
-    """Return each node's file size; a missing file has size 0, and its shard reports it."""
-    paths = {node: get_ledger_path(run_directory / "ledger", node) for node in nodes}
-    return {node: path.stat().st_size if path.exists() else 0 for node, path in paths.items()}
+def _get_evidence_directory(run_directory: Path) -> Path:
+    """Return the directory of the hosts' local results, which is collected with the ledgers."""
+    return run_directory / "ledger" / "evidence"
+
+
+def _measure_file(path: Path) -> int:
+    """A missing file has size 0; the task that reads it reports it."""
+    return path.stat().st_size if path.exists() else 0
+
+
+def _create_pool(size: int) -> closing[TaskPool]:
+    worker_count = max(4, size // TASK_SIZE)
+    return closing(TaskPool(worker_count, uses_processes=size >= MIN_SIZE_FOR_PROCESSES))
 
 
 def _group_nodes(sizes: dict[int, int]) -> list[list[int]]:
-    """Return shards of at most SHARD_SIZE bytes, largest nodes first."""
-    shards: list[list[int]] = []
+    """Return groups of at most TASK_SIZE bytes, largest nodes first."""
+    groups: list[list[int]] = []
     free_size = -1
     for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
         if size > free_size:
-            shards.append([])
-            free_size = SHARD_SIZE
-        shards[-1].append(node)
+            groups.append([])
+            free_size = TASK_SIZE
+        groups[-1].append(node)
         free_size -= size
-    return [sorted(shard) for shard in shards]
+    return [sorted(group) for group in groups]
 
 
-def audit_nodes(
-    pool: TaskPool, run_directory: Path, nodes: Iterable[int], evidence_directory: Path
-) -> None:
-    """Run the local stage, which reads the input and only the ledgers of `nodes`."""
+def export_stores(store_directories: Mapping[int, Path], run_directory: Path) -> None:
+    """Export the ledgers of one host's closed stores, and run the audit's local stage on them.
+
+    An unreadable store raises `StoreError`.
+    """
+    ledger_directory = run_directory / "ledger"
+    evidence_directory = _get_evidence_directory(run_directory)
+    shutil.rmtree(evidence_directory, ignore_errors=True)
+    evidence_directory.mkdir(parents=True)
+    sizes = {
+        node: _measure_file(directory / CURRENT_NAME / ARCHIVE_NAME) + _UNARCHIVED_SIZE
+        for node, directory in store_directories.items()
+    }
     directories = os.fsencode(run_directory), os.fsencode(evidence_directory)
-    shards = _group_nodes(_measure_ledgers(run_directory, nodes))
-    pool.run_tasks(tasks.AuditShard(*directories, shard) for shard in shards)
+    pending: list[tasks.Task] = []
+    for nodes in _group_nodes(sizes):
+        stores = {node: os.fsencode(store_directories[node]) for node in nodes}
+        pending.append(tasks.AuditNodes(*directories, nodes, stores))
+        for node, store in stores.items():
+            pending.append(tasks.ExportStore(store, os.fsencode(ledger_directory), node))
+    with _create_pool(sum(sizes.values())) as pool:
+        pool.run_tasks(pending)
+    sync_path(ledger_directory)
 
 
-def audit_evidence(pool: TaskPool, run_directory: Path, evidence_directory: Path) -> Summary:
-    """Run the cross-node stage, which reads the input and the files of `audit_nodes`."""
-    run_config = load_run_config(run_directory / "input")
-    shards, shared = tasks.open_shards(evidence_directory)
-    nodes = sorted(node for shard in shards for node in shard.result.digests)
-    if nodes != list(range(len(run_config.plan.nodes))):
-        raise LedgerError(f"{evidence_directory}: the evidence does not cover each node once")
+def _join_evidence(pool: TaskPool, run_directory: Path, evidence_directory: Path) -> Summary:
+    """Run the cross-node stages on the files of the local stage."""
+    stages = [tasks.open_stage(evidence_directory, tasks.LOCAL_STAGE)]
     directories = os.fsencode(run_directory), os.fsencode(evidence_directory)
-    partitions = range(tasks.count_partitions(run_config))
-    pool.run_tasks(tasks.AuditPartition(*directories, index) for index in partitions)
-    files = [
-        EvidenceFile(tasks.get_partition_path(evidence_directory, index)) for index in partitions
-    ]
-    results = [(file.result.tally, file.read_shared()) for file in files]
-    return build_summary(run_config, [shard.result for shard in shards], shared, results)
+    for group in get_args(TableGroup):
+        row_counts = np.sum([file.get_row_counts(group) for file in stages[0].files], axis=0)
+        task_indexes = (row_counts.cumsum() - row_counts) // TASK_ROW_COUNT
+        bounds = [*np.unique(task_indexes, return_index=True)[1].tolist(), PARTITION_COUNT]
+        pool.run_tasks(tasks.AuditPartitions(*directories, group, *b) for b in pairwise(bounds))
+        stages.append(tasks.open_stage(evidence_directory, group))
+    result, tables = StageResult(), {}
+    for files, shared_tables in stages:
+        tables.update(shared_tables)
+        for file in files:
+            result.merge_result(file.result)
+    return build_summary(load_run_config(run_directory / "input"), result, tables)
+
+
+def _list_nodes(run_directory: Path) -> list[int]:
+    return list(range(len(load_run_config(run_directory / "input").plan.nodes)))
 
 
 def summarize_run(run_directory: Path) -> Summary:
     """Audit RUN/ledger against RUN/input. The run directory is only read."""
-    nodes = range(len(load_run_config(run_directory / "input").plan.nodes))
-    size = sum(_measure_ledgers(run_directory, nodes).values())
+    sizes = {
+        node: _measure_file(get_ledger_path(run_directory / "ledger", node))
+        for node in _list_nodes(run_directory)
+    }
     with (
         tempfile.TemporaryDirectory(prefix="lighttime-audit-") as name,
-        closing(TaskPool(uses_processes=size >= MIN_SIZE_FOR_PROCESSES)) as pool,
+        _create_pool(sum(sizes.values())) as pool,
     ):
-        audit_nodes(pool, run_directory, nodes, Path(name))
-        return audit_evidence(pool, run_directory, Path(name))
+        directories = os.fsencode(run_directory), os.fsencode(name)
+        pool.run_tasks(tasks.AuditNodes(*directories, nodes) for nodes in _group_nodes(sizes))
+        return _join_evidence(pool, run_directory, Path(name))
+
+
+def _complete_audit(run_directory: Path) -> Summary | None:
+    """Audit the results of `export_stores`; return None unless they cover each node once."""
+    directory = _get_evidence_directory(run_directory)
+    try:
+        files = tasks.open_stage(directory, tasks.LOCAL_STAGE).files
+    except (OSError, ValueError, ZstdError):  # a power loss can truncate these unsynced files
+        return None
+    if sorted(node for file in files for node in file.result.digests) != _list_nodes(run_directory):
+        return None
+    with _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool:
+        return _join_evidence(pool, run_directory, directory)
 
 
 def audit_run(
@@ -103,7 +146,8 @@ def audit_run(
     The run began at `time.monotonic()` value `start_time`. `stop_time` is the plan time that all
     nodes had reached, if they were stopped before the plan's end.
     """
-    summary = summarize_run(run_directory)
+    summary = _complete_audit(run_directory) or summarize_run(run_directory)
+    shutil.rmtree(_get_evidence_directory(run_directory), ignore_errors=True)
     if stop_time is not None:
         summary.is_stopped, summary.plan_time_s = True, stop_time / SECOND
     if start_time is not None:

@@ -5,12 +5,13 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
-from lighttime.analysis.audit.node_ledger import ColumnReader, NodeLedger, load_node_ledger
+from lighttime.analysis.audit.sections import Section
 from lighttime.analysis.audit.streams import FlowTable, get_stream_kinds, get_stream_nodes
-from lighttime.analysis.tables import BoolArray, Table, find_maxima
+from lighttime.analysis.tables import BoolArray, Table, concatenate_tables, find_maxima
 from lighttime.ledger import schema
-from lighttime.ledger.columns import COLUMN_NAMES, FIRST_FIELD_COLUMN
+from lighttime.ledger.columns import COLUMN_NAMES, FIRST_FIELD_COLUMN, KIND_COLUMN, sort_by_kind
 from lighttime.plan.constants import CONTROL, EXPEDITED, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
@@ -32,23 +33,29 @@ class Shard:
 
     `position` numbers the records of all the shard's nodes, each node in execution order.
     `incarnation` is a row of `incarnations`: a node's records from one start to the next.
+
+    A shard is either whole ledgers or one section of a ledger. `carried` is the `carry` of the
+    previous section: the state that outlives it, such as the copies that the node still holds.
     """
 
     def __init__(
         self,
         run_config: RunConfig,
         flows: FlowTable,
-        nodes: Sequence[int],
-        read_columns: ColumnReader,
+        sections: Sequence[Section],
+        findings: Findings,
+        carried: Evidence,
     ) -> None:
         plan = run_config.plan
         self.run_config = run_config
         self.flows = flows
-        self.findings = Findings(plan)
-        self.nodes: IntArray = np.array(nodes, np.int64)
+        self.findings = findings
+        self.is_continued = not sections[-1].is_last
+        self.carried = carried
+        self.carry: Evidence = {}
         self._field_ranges = {
             **dict.fromkeys(_QUANTITY_FIELDS, (0, NEVER)),
-            "count": (1, NEVER),
+            "count": (1, 1 << 32),
             "depth": (0, 1 << 30),
             "peer": (-1, len(plan.nodes) - 1),
             "link": (0, len(plan.link_source) - 1),
@@ -58,16 +65,35 @@ class Shard:
             "stream": (0, len(flows) - 1),
             "report_stream": (0, -1),
         }
-        ledgers = [load_node_ledger(node, read_columns, self.findings) for node in nodes]
-        self.digests = [ledger.compute_digest() for ledger in ledgers]
-        self.times = np.concatenate([ledger.times for ledger in ledgers])  # by position
-        row_counts = np.array([len(ledger.times) for ledger in ledgers])
-        self._node_offsets = row_counts.cumsum() - row_counts
-        is_start = np.concatenate([ledger.kinds for ledger in ledgers]) == schema.RESTART
-        is_start[self._node_offsets] = True
+        self._first_row = sections[0].first_row
+        rows = np.concatenate([section.rows for section in sections])
+        self.times = rows[:, 0].copy()  # by position
+        row_counts = np.array([len(section.rows) for section in sections])
+        self._node_by_position = np.repeat([section.node for section in sections], row_counts)
+        is_start = rows[:, 1] == schema.RESTART
+        is_start[row_counts.cumsum() - row_counts] = True
         self.incarnation_by_position: IntArray = is_start.cumsum() - 1
-        self.records = {kind: self._build_table(kind, ledgers) for kind in _AUDITED_KINDS}
+        columns = sort_by_kind(rows)
+        self.records = {kind: self._build_table(kind, columns) for kind in _AUDITED_KINDS}
         self.incarnations = self._build_incarnations(is_start.nonzero()[0])
+
+    def prepend_carried(self, name: str, table: Table) -> Table:
+        """Return the rows that the previous section carried as `name`, followed by `table`."""
+        if name not in self.carried:
+            return table
+        return concatenate_tables([self.carried[name], table], table.column_names)
+
+    def carry_rows(self, name: str, table: Table, **columns: IntArray | int) -> None:
+        """Pass `table`, with `columns` replaced, to the next section, before all its records."""
+        values = {key: getattr(table, key) for key in table.column_names}
+        values |= {"position": -1, "incarnation": 0} | columns
+        self.carry[name] = Table(
+            **{key: np.full(len(table), value, np.int64) for key, value in values.items()}
+        )
+
+    def is_continuing(self, records: Table) -> BoolArray:
+        """Return whether each record's incarnation goes on in the next section."""
+        return self.incarnations.is_continuing.take(records.incarnation) > 0
 
     def is_durable(self, records: Table) -> BoolArray:
         """Return whether a COMMIT of the same incarnation follows each record."""
@@ -83,15 +109,12 @@ class Shard:
         records = self.records[kind]
         return records[self.incarnations.is_final.take(records.incarnation) > 0]
 
-    def _build_table(self, kind: int, ledgers: list[NodeLedger]) -> Table:
-        names = (*COLUMN_NAMES[:FIRST_FIELD_COLUMN], *schema.FIELDS[kind])
-        parts = [ledger.get_columns(kind, len(names)) for ledger in ledgers]
-        counts = [part.shape[1] for part in parts]
-        matrix = np.concatenate(parts, axis=1) if len(parts) > 1 else parts[0]
-        columns = dict(zip(names, matrix, strict=True))
-        position = columns["row"] + self._node_offsets.repeat(counts)
-        columns["incarnation"] = self.incarnation_by_position.take(position)
-        table = Table(node=self.nodes.repeat(counts), position=position, **columns)
+    def _build_table(self, kind: int, matrix: IntArray) -> Table:
+        names = ("position", *COLUMN_NAMES[1:FIRST_FIELD_COLUMN], *schema.FIELDS[kind])
+        start, end = matrix[KIND_COLUMN].searchsorted([kind, kind + 1])
+        columns = dict(zip(names, matrix[:, start:end], strict=False))
+        columns["incarnation"] = self.incarnation_by_position.take(columns["position"])
+        table = Table(node=self._node_by_position.take(columns["position"]), **columns)
         for name in schema.FIELDS[kind]:
             if name in self._field_ranges and len(table):
                 table = self._remove_invalid(kind, table, name)
@@ -118,19 +141,21 @@ class Shard:
         if is_valid.all():
             return table
         index = is_valid.argmin()
-        reason = f"row {table.row[index]} has {name} {values[index]}"
+        node_offset = (self._node_by_position == table.node[index]).argmax()
+        row = self._first_row + table.position[index] - node_offset
+        reason = f"row {row} has {name} {values[index]}"
         self.findings.reject_node("evidence.invalid_field", table.node[index], reason)
         return table[is_valid]
 
     def _build_incarnations(self, starts: IntArray) -> Table:
         commits, restarts = self.records[schema.COMMIT], self.records[schema.RESTART]
-        nodes = self.nodes.take(self._node_offsets.searchsorted(starts, "right") - 1)
+        nodes = self._node_by_position.take(starts)
         last_positions = np.append(starts[1:], len(self.times)) - 1
-        is_final = np.append(nodes[1:] != nodes[:-1], True)
+        is_last = np.append(nodes[1:] != nodes[:-1], True)
         # The incarnation ended in an unscripted restart, so its last records may be missing.
         is_truncated = np.zeros(len(starts), np.int64)
         is_truncated[restarts.incarnation - 1] = restarts.scripted == 0
-        is_truncated[is_final] = 0
+        is_truncated[is_last] = 0
         return Table(
             node=nodes,
             start=starts,
@@ -138,6 +163,8 @@ class Shard:
             start_time=self.times.take(starts),
             end_time=self.times.take(last_positions),
             last_commit=find_maxima(commits.incarnation, commits.position, len(starts)),
-            is_final=is_final.astype(np.int64),
+            is_last=is_last.astype(np.int64),
+            is_final=is_last * np.int64(not self.is_continued),
+            is_continuing=is_last * np.int64(self.is_continued),
             is_truncated=is_truncated,
         )

@@ -1,56 +1,107 @@
-"""The audit's two stages: checks within a shard of nodes, then joins within a partition."""
+"""The audit's stages: checks within a node, then joins by submission, then joins by burst."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+
+import numpy as np
 
 from lighttime.analysis.audit.copies import check_copies
 from lighttime.analysis.audit.custody import check_transfers, collect_transfers
-from lighttime.analysis.audit.disposal import check_disposals
-from lighttime.analysis.audit.evidence import Evidence, ShardResult
-from lighttime.analysis.audit.findings import Findings, Tally
+from lighttime.analysis.audit.disposal import check_disposals, check_unforwarded_claims
+from lighttime.analysis.audit.evidence import Evidence, StageResult
+from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.link import check_links, match_receptions
-from lighttime.analysis.audit.node_ledger import ColumnReader
 from lighttime.analysis.audit.outcomes import OutcomeAudit
-from lighttime.analysis.audit.priority import check_priority
+from lighttime.analysis.audit.priority import check_client_labels, check_priority
+from lighttime.analysis.audit.sections import RowReader, Section, SectionReader
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.storage import check_storage
 from lighttime.analysis.audit.streams import FlowTable
 from lighttime.analysis.audit.submissions import check_submissions
-from lighttime.analysis.metrics.airtime import measure_airtime
+from lighttime.analysis.metrics.airtime import list_wasted_blocks, measure_airtime
 from lighttime.analysis.metrics.latency import measure_latencies
 from lighttime.analysis.metrics.outcomes import aggregate_outcomes
+from lighttime.analysis.metrics.paths import mark_repeated_receipts, measure_paths
 from lighttime.ledger.schema import RESTART
+from lighttime.plan.constants import NEVER
 from lighttime.scenario.run_config import RunConfig
 
+# Records checked at a time. A section grows with the state that it inherits, which keeps the
+# total work linear (journal/audit.md).
+SECTION_ROW_COUNT = 200_000
+SECTION_GROWTH_FACTOR = 2
 
-def audit_shard(
-    run_config: RunConfig, flows: FlowTable, nodes: Sequence[int], read_columns: ColumnReader
-) -> tuple[ShardResult, Evidence]:
-    """Run the checks that need only the ledgers of `nodes`."""
-    shard = Shard(run_config, flows, nodes, read_columns)
+
+def _check_shard(shard: Shard) -> Evidence:
     check_copies(shard)
     check_disposals(shard)
-    check_priority(shard)
-    evidence = check_storage(shard) | check_submissions(shard)
+    evidence = check_priority(shard) | check_storage(shard) | check_submissions(shard)
     evidence |= collect_transfers(shard) | check_links(shard)
     evidence["restarts"] = shard.records[RESTART].select_columns("node", "time", "scripted")
-    digests = dict(zip(nodes, shard.digests, strict=True))
-    return ShardResult(digests, len(shard.times), shard.findings.tally), evidence
+    return evidence
 
 
-def audit_partition(
-    run_config: RunConfig, flows: FlowTable, evidence: Evidence
-) -> tuple[Tally, Evidence]:
-    """Run the cross-node checks on one partition's evidence, and aggregate its metrics."""
+def audit_nodes(
+    run_config: RunConfig,
+    flows: FlowTable,
+    nodes: Sequence[int],
+    read_rows: RowReader,
+    add_evidence: Callable[[Evidence], None],
+) -> StageResult:
+    """Run the checks that need only the ledgers of `nodes`."""
     findings = Findings(run_config.plan)
+    result = StageResult(findings.tally)
+
+    def check_sections(sections: list[Section], carried: Evidence) -> Evidence:
+        shard = Shard(run_config, flows, sections, findings, carried)
+        add_evidence(_check_shard(shard))
+        return shard.carry
+
+    whole_ledgers: list[Section] = []
+    for node in nodes:
+        reader = SectionReader(node, read_rows, findings)
+        section = reader.read_section(SECTION_ROW_COUNT)
+        if section.is_last:
+            row_count = sum(len(item.rows) for item in (*whole_ledgers, section))
+            if whole_ledgers and row_count > SECTION_ROW_COUNT:
+                check_sections(whole_ledgers, {})
+                whole_ledgers = []
+            whole_ledgers.append(section)
+        else:
+            carry = check_sections([section], {})
+            while not section.is_last:
+                row_count = SECTION_GROWTH_FACTOR * sum(map(len, carry.values()))
+                section = reader.read_section(max(SECTION_ROW_COUNT, row_count))
+                carry = check_sections([section], carry)
+        result.digests[node] = reader.digest.hexdigest()
+        result.record_count += reader.row_count
+        if reader.repair_count:
+            result.repair_counts[node] = reader.repair_count
+    if whole_ledgers:
+        check_sections(whole_ledgers, {})
+    return result
+
+
+def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> Evidence:
+    """Join the records of all nodes about some submissions, and return their metrics."""
     outcome_audit = OutcomeAudit(flows, evidence, findings)
     outcome_audit.check_records()
     submissions = outcome_audit.classify_submissions()
-    transfers = check_transfers(evidence, findings)
-    redundant_sizes = match_receptions(evidence, findings)
-    return findings.tally, {
-        "outcomes": aggregate_outcomes(submissions),
+    planned = flows.find_submissions(submissions.stream, submissions.first)
+    deadlines = np.where(planned.is_found, planned.deadline, NEVER)
+    check_unforwarded_claims(flows, evidence, findings)
+    check_client_labels(evidence, findings)
+    receipts = mark_repeated_receipts(evidence["receipts"], flows)
+    transfers = check_transfers(evidence | {"receipts": receipts}, findings)
+    return {
+        "outcomes": aggregate_outcomes(submissions, deadlines),
         "latencies": measure_latencies(submissions),
-        "airtime": measure_airtime(
-            evidence["transmissions"], redundant_sizes, transfers, evidence["cancellations"]
-        ),
+        "paths": measure_paths(receipts, evidence["deliveries"], flows),
+        "wasted_blocks": list_wasted_blocks(transfers, evidence["cancellations"]),
     }
+
+
+def audit_bursts(evidence: Evidence, findings: Findings) -> Evidence:
+    """Join both ends' records of some bursts. `evidence` includes all `wasted_blocks`."""
+    redundant_sizes = match_receptions(evidence, findings)
+    bursts = evidence["transmissions"]
+    return {"airtime": measure_airtime(bursts, redundant_sizes, evidence["wasted_blocks"])}

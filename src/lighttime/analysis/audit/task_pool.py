@@ -18,15 +18,16 @@ from lighttime.analysis.audit import tasks
 from lighttime.analysis.audit.tasks import Task, TaskFailure, TaskRunner
 from lighttime.store.errors import StoreError
 
-MAX_WORKER_COUNT: Final = 16
-_WORKER_ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "POLARS_MAX_THREADS": "1"}
+MAX_WORKER_COUNT: Final = 32
+_WORKER_ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
 
 class TaskPool:
     """Threads start at once but contend for the GIL; large runs need `uses_processes`."""
 
-    def __init__(self, *, uses_processes: bool) -> None:
-        self._executor = ThreadPoolExecutor(min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0))))
+    def __init__(self, worker_count: int, *, uses_processes: bool) -> None:
+        core_count = len(os.sched_getaffinity(0))
+        self._executor = ThreadPoolExecutor(min(worker_count, MAX_WORKER_COUNT, core_count))
         self._run_task = self._run_in_worker if uses_processes else TaskRunner().run_task
         self._workers: dict[int, subprocess.Popen[bytes]] = {}  # by thread identifier
 

@@ -5,24 +5,35 @@ As a program, this module runs the task on each line of its input and answers wi
 
 import os
 import sys
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
-from lighttime.analysis.audit.evidence import Evidence, ShardResult, merge_evidence
-from lighttime.analysis.audit.evidence_file import EvidenceFile, write_evidence
-from lighttime.analysis.audit.stages import audit_partition, audit_shard
+from lighttime.analysis.audit.evidence import Evidence, StageResult, merge_evidence
+from lighttime.analysis.audit.evidence_file import (
+    EvidenceFile,
+    EvidenceWriter,
+    TableGroup,
+    read_partitions,
+)
+from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.stages import audit_bundles, audit_bursts, audit_nodes
 from lighttime.analysis.audit.streams import FlowTable
+from lighttime.ledger.columns import view_rows
 from lighttime.ledger.export import export_ledger
-from lighttime.ledger.reader import read_columns
+from lighttime.ledger.row_reader import read_rows
+from lighttime.plan.file_system import replace_file
+from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.errors import StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
-MAX_PARTITION_COUNT: Final = 127
+LOCAL_STAGE: Final = "nodes"  # the file suffix of `AuditNodes`; `AuditPartitions` uses its group
 
 
 # Paths are `os.fsencode` values, because they need not be UTF-8.
@@ -32,19 +43,22 @@ class ExportStore(msgspec.Struct, tag=True):
     node: int
 
 
-class AuditShard(msgspec.Struct, tag=True):
+class AuditNodes(msgspec.Struct, tag=True):
     run_directory: bytes
     evidence_directory: bytes
     nodes: list[int]
+    store_directories: dict[int, bytes] = {}  # read instead of the exported ledgers
 
 
-class AuditPartition(msgspec.Struct, tag=True):
+class AuditPartitions(msgspec.Struct, tag=True):
     run_directory: bytes
     evidence_directory: bytes
-    partition: int
+    group: TableGroup
+    start: int
+    end: int
 
 
-Task = ExportStore | AuditShard | AuditPartition
+Task = ExportStore | AuditNodes | AuditPartitions
 
 
 class TaskFailure(msgspec.Struct):
@@ -52,18 +66,20 @@ class TaskFailure(msgspec.Struct):
     is_store_error: bool
 
 
-def count_partitions(run_config: RunConfig) -> int:
-    return min(MAX_PARTITION_COUNT, len(run_config.plan.nodes))
+class StageOutput(NamedTuple):
+    files: list[EvidenceFile]
+    shared_tables: Evidence
 
 
-def get_partition_path(evidence_directory: Path, partition: int) -> Path:
-    return evidence_directory / f"{partition:05d}.partition"
+def open_stage(evidence_directory: Path, stage: str) -> StageOutput:
+    files = [EvidenceFile(path) for path in sorted(evidence_directory.glob(f"*.{stage}"))]
+    return StageOutput(files, merge_evidence([file.read_shared() for file in files] or [{}]))
 
 
-def open_shards(evidence_directory: Path) -> tuple[list[EvidenceFile], Evidence]:
-    """Return the files of all shards, and their shared tables."""
-    files = [EvidenceFile(path) for path in sorted(evidence_directory.glob("*.shard"))]
-    return files, merge_evidence([file.read_shared() for file in files]) if files else {}
+@contextmanager
+def _create_output(path: Path, run_config: RunConfig) -> Iterator[EvidenceWriter]:
+    with replace_file(path, sync=False) as temporary_path, temporary_path.open("wb") as file:
+        yield EvidenceWriter(file, run_config.plan.end)
 
 
 def _decode_path(path: bytes) -> Path:
@@ -80,31 +96,44 @@ class TaskRunner:
 
     def __init__(self) -> None:
         self._load_input = cache(_load_input)
-        self._open_shards = cache(open_shards)
+        self._open_stage = cache(open_stage)
 
     def run_task(self, task: Task) -> None:
         if isinstance(task, ExportStore):
             chunks = read_ledger_chunks(_decode_path(task.store_directory))
             export_ledger(chunks, _decode_path(task.ledger_directory), task.node)
-            return
-        run_directory = _decode_path(task.run_directory)
-        evidence_directory = _decode_path(task.evidence_directory)
-        run_config, flows = self._load_input(run_directory)
-        if isinstance(task, AuditShard):
-            result, evidence = audit_shard(
-                run_config,
-                flows,
-                task.nodes,
-                lambda node: read_columns(run_directory / "ledger", node),
-            )
-            path = evidence_directory / f"{task.nodes[0]:05d}.shard"
-            write_evidence(path, result, evidence, count_partitions(run_config))
+        elif isinstance(task, AuditNodes):
+            self._audit_nodes(task)
         else:
-            files, shared = self._open_shards(evidence_directory)
-            evidence = merge_evidence([file.read_partition(task.partition) for file in files])
-            tally, metrics = audit_partition(run_config, flows, evidence | shared)
-            path = get_partition_path(evidence_directory, task.partition)
-            write_evidence(path, ShardResult({}, 0, tally), metrics, partition_count=0)
+            self._audit_partitions(task)
+
+    def _audit_nodes(self, task: AuditNodes) -> None:
+        run_directory = _decode_path(task.run_directory)
+        run_config, flows = self._load_input(run_directory)
+
+        def read_node(node: int) -> Iterable[IntArray]:
+            if directory := task.store_directories.get(node):
+                return map(view_rows, read_ledger_chunks(_decode_path(directory)))
+            return read_rows(run_directory / "ledger", node)
+
+        path = _decode_path(task.evidence_directory) / f"{task.nodes[0]:05d}.{LOCAL_STAGE}"
+        with _create_output(path, run_config) as writer:
+            writer.finish(audit_nodes(run_config, flows, task.nodes, read_node, writer.add_shard))
+
+    def _audit_partitions(self, task: AuditPartitions) -> None:
+        run_config, flows = self._load_input(_decode_path(task.run_directory))
+        directory = _decode_path(task.evidence_directory)
+        files, shared_tables = self._open_stage(directory, LOCAL_STAGE)
+        evidence = read_partitions(files, task.group, task.start, task.end) | shared_tables
+        findings = Findings(run_config.plan)
+        if task.group == "bundles":
+            metrics = audit_bundles(flows, evidence, findings)
+        else:
+            evidence |= self._open_stage(directory, "bundles").shared_tables
+            metrics = audit_bursts(evidence, findings)
+        with _create_output(directory / f"{task.start:05d}.{task.group}", run_config) as writer:
+            writer.add_shared(metrics)
+            writer.finish(StageResult(findings.tally))
 
 
 def main() -> None:

@@ -1,17 +1,17 @@
 """Merges the results of all shards and partitions into the summary."""
 
-from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
 from xxhash import xxh3_128_hexdigest
 
-from lighttime.analysis.audit.evidence import Evidence, ShardResult, merge_evidence
-from lighttime.analysis.audit.findings import Tally
+from lighttime.analysis.audit.evidence import Evidence, StageResult
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.metrics.airtime import summarize_links
+from lighttime.analysis.metrics.flows import summarize_flows
 from lighttime.analysis.metrics.latency import summarize_latencies
-from lighttime.analysis.metrics.outcomes import list_undelivered, sum_outcomes, summarize_flows
+from lighttime.analysis.metrics.outcomes import list_undelivered, sum_outcomes
+from lighttime.analysis.metrics.paths import compute_mean_hops
 from lighttime.analysis.metrics.wall_delay import summarize_wall_delay_errors
 from lighttime.analysis.summary import NodeSummary, Restart, Summary
 from lighttime.analysis.tables import sort_table
@@ -20,8 +20,8 @@ from lighttime.plan.model import Plan
 from lighttime.scenario.run_config import RunConfig
 
 
-def _summarize_nodes(plan: Plan, shared: Evidence) -> list[NodeSummary]:
-    nodes, restarts = sort_table(shared["nodes"], "node"), shared["restarts"]
+def _summarize_nodes(plan: Plan, result: StageResult, tables: Evidence) -> list[NodeSummary]:
+    nodes, restarts = sort_table(tables["nodes"], "node"), tables["restarts"]
     restart_counts = np.bincount(restarts.node, minlength=len(nodes))
     unscripted_counts = np.bincount(restarts.node[restarts.scripted == 0], minlength=len(nodes))
     return [
@@ -32,59 +32,49 @@ def _summarize_nodes(plan: Plan, shared: Evidence) -> list[NodeSummary]:
             restarts=int(restart_counts[index]),
             unscripted_restarts=int(unscripted_counts[index]),
             final_storage_bytes=int(nodes.final_storage[index]),
+            repaired_payloads=result.repair_counts.get(index, 0),
         )
         for index, node in enumerate(plan.nodes)
     ]
 
 
-def build_summary(
-    run_config: RunConfig,
-    shards: Sequence[ShardResult],
-    shared: Evidence,
-    partitions: Sequence[tuple[Tally, Evidence]],
-) -> Summary:
-    """`shards` cover every node once, and `shared` holds their `SHARED_TABLES`."""
-    plan = run_config.plan
-    tally = Tally()
-    digests: dict[int, str] = {}
-    for shard in shards:
-        tally.merge_tally(shard.tally)
-        digests |= shard.digests
-    for partition_tally, _ in partitions:
-        tally.merge_tally(partition_tally)
-    metrics = merge_evidence([partition_metrics for _, partition_metrics in partitions])
-    outcomes = metrics["outcomes"]
-    end_times = sort_table(shared["nodes"], "node").end_time
+def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) -> Summary:
+    """`result` is that of all stages, and `tables` holds their small tables and metrics."""
+    plan, tally = run_config.plan, result.tally
+    outcomes = tables["outcomes"]
+    end_times = sort_table(tables["nodes"], "node").end_time
     end_time = int(end_times.max())
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
-    links, airtime = summarize_links(run_config, metrics["airtime"], end_times)
-    restarts = sort_table(shared["restarts"], "time", "node")
+    links, airtime = summarize_links(run_config, tables["airtime"], end_times)
+    restarts = sort_table(tables["restarts"], "time", "node")
     return Summary(
         scenario=run_config.name,
         seed=run_config.seed,
         digest=xxh3_128_hexdigest(
-            "".join(digests[node] for node in range(len(plan.nodes))).encode()
+            "".join(result.digests[node] for node in range(len(plan.nodes))).encode()
         ),
         payload_mode=run_config.payload_mode,
         plan_time_s=(outcome_time if outcome_time < NEVER else end_time) / SECOND,
         end_time_s=end_time / SECOND,
-        record_count=sum(shard.record_count for shard in shards),
+        record_count=result.record_count,
         bundles=sum_outcomes(outcomes, outcomes.count),
         bytes=sum_outcomes(outcomes, outcomes.size),
         green_missing_bytes=int(outcomes.missing_size.sum()),
         promises=tally.summarize_promises(),
         violations=tally.list_violations(),
         undelivered=list_undelivered(plan, outcomes, partial(format_stream, plan)),
-        latency=summarize_latencies(metrics["latencies"]),
+        latency=summarize_latencies(tables["latencies"]),
+        mean_hops=compute_mean_hops(tables["paths"]),
+        revisited_bundles=int(tables["paths"].revisited_count.sum()),
         airtime_s=airtime,
-        wall_delay_error=summarize_wall_delay_errors(shared["wall_delay_errors"], run_config.speed),
+        wall_delay_error=summarize_wall_delay_errors(tables["wall_delay_errors"], run_config.speed),
         restarts=[
             Restart(plan.nodes[node].name, int(time) / SECOND, bool(scripted))
             for node, time, scripted in zip(
                 restarts.node, restarts.time, restarts.scripted, strict=True
             )
         ],
-        flows=summarize_flows(plan, outcomes, partial(format_stream, plan)),
+        flows=summarize_flows(plan, outcomes, tables["latencies"], partial(format_stream, plan)),
         links=links,
-        nodes=_summarize_nodes(plan, shared),
+        nodes=_summarize_nodes(plan, result, tables),
     )

@@ -7,7 +7,9 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.outcomes import OutcomeAudit
+from lighttime.analysis.audit.sections import Section
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import FlowTable, format_stream
 from lighttime.analysis.audit.submissions import check_submissions
@@ -15,11 +17,9 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_plan_time
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
-from lighttime.analysis.tables import Table, rank_values, sort_table
+from lighttime.analysis.tables import Table, sort_table
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.ledger import schema
-from lighttime.ledger.columns import ROW_COLUMN
-from lighttime.plan.model import IntArray
 from lighttime.plan.units import describe_size
 
 _OUTCOME_KINDS: Final = (
@@ -30,40 +30,49 @@ GROUP_COLUMNS: Final = ("stream", "outcome", "cause", "node", "peer")
 _COLUMNS: Final = (
     *GROUP_COLUMNS, "first", "count", "size", "created", "interval", "lifetime", "destination",
 )  # fmt: skip
+_DELIVERY_COLUMNS: Final = (*_COLUMNS, "priority", "time")
 _THREAD_COUNT: Final = 4
 
 
-@lru_cache(maxsize=1)
-def find_undelivered(run: FinishedRun) -> Table:
-    """Return ranges of submissions, sorted by `stream` and `first`; `node` is the custodian."""
-    flows = run.summary.flows
-    streams = [flow.stream for flow in flows if flow.bundles.delivered < flow.bundles.offered]
+def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
+    """Return the ranges of submissions of `streams`, sorted by `stream` and `first`.
+
+    `node` is the custodian, and `time` is that of the delivery, or -1.
+    """
     if not streams:
-        return Table(**dict.fromkeys(_COLUMNS, np.empty(0, np.int64)))
+        return Table(**dict.fromkeys(_DELIVERY_COLUMNS, np.empty(0, np.int64)))
     kind, stream = pl.col("kind"), pl.col("f0")
     is_report = stream >= schema.REPORT_STREAM << schema.STREAM_KIND_SHIFT
     # Equality tests let the reader skip row groups by their statistics.
     is_needed = pl.any_horizontal(kind == value for value in _OUTCOME_KINDS + _INCARNATION_KINDS)
     is_needed &= kind.is_in(_INCARNATION_KINDS) | stream.is_in(streams) | is_report
+    client_streams = [item for item in streams if item >= len(run.plan.flows)]
+    if client_streams:
+        is_needed |= (kind == schema.RELEASE) & stream.is_in(client_streams)
 
-    def read_columns(node: int) -> IntArray:
+    def read_section(node: int) -> Section:
         records = run.ledger.scan_node(node)
         frame = run.collect_frame(records.filter(is_needed))
         if schema.EXPIRE in frame["kind"]:  # only a committed expiry counts
             commits = run.collect_frame(records.filter(kind == schema.COMMIT))
-            frame = frame.merge_sorted(commits, "kind")
-        columns = frame.to_numpy().T.copy()
-        columns[ROW_COLUMN] = rank_values(columns[ROW_COLUMN])[0]
-        return columns
+            frame = frame.vstack(commits)
+        return Section(node, frame.sort("row").drop("row").to_numpy(order="c"))
 
-    nodes = run.ledger.nodes
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        columns = dict(zip(nodes, executor.map(read_columns, nodes), strict=True))
-    shard = Shard(run.run_config, FlowTable(run.plan), nodes, columns.pop)
+        sections = list(executor.map(read_section, run.ledger.nodes))
+    shard = Shard(run.run_config, FlowTable(run.plan), sections, Findings(run.plan), {})
     audit = OutcomeAudit(shard.flows, check_submissions(shard), shard.findings)
     ranges = audit.classify_submissions()
-    ranges = ranges[ranges.outcome != Outcome.DELIVERED.value]
-    return sort_table(ranges, "stream", "first").select_columns(*_COLUMNS)
+    ranges.set_columns(time=np.where(ranges.outcome == Outcome.DELIVERED.value, ranges.time, -1))
+    return sort_table(ranges, "stream", "first").select_columns(*_DELIVERY_COLUMNS)
+
+
+@lru_cache(maxsize=1)
+def find_undelivered(run: FinishedRun) -> Table:
+    """Return the rows of `classify_submissions` that were not delivered."""
+    flows = [flow for flow in run.summary.flows if flow.bundles.delivered < flow.bundles.offered]
+    ranges = classify_submissions(run, [stream for flow in flows for stream in flow.streams])
+    return ranges[ranges.outcome != Outcome.DELIVERED.value].select_columns(*_COLUMNS)
 
 
 def _merge_adjacent(ranges: Table) -> Table:

@@ -21,45 +21,53 @@ _SIZE_COLUMNS: Final = (
 )
 
 
-def _find_block_fractions(bursts: Table, transfers: Table) -> tuple[FloatArray, FloatArray]:
-    """Return the fractions of each burst's block that the receiver already had, and declined."""
-    is_duplicate = (transfers.result == schema.MERGE) | (transfers.result == schema.DUPLICATE)
-    is_declined = transfers.result == schema.DECLINE
-    if not (is_duplicate | is_declined).any():
-        return np.zeros(len(bursts)), np.zeros(len(bursts))
-    groups, rows = rank_values(combine_columns([transfers.node, transfers.session]))
-    charges = transfers.count * (transfers.length + BUNDLE_STORAGE_OVERHEAD)
-    blocks = transfers[rows].select_columns(
+def _compute_charges(forwards: Table) -> IntArray:
+    return forwards.count * (forwards.length + BUNDLE_STORAGE_OVERHEAD)
+
+
+def measure_block_charges(forwards: Table) -> IntArray:
+    """Return the storage charge of each FORWARD record's whole block."""
+    groups, rows = rank_values(combine_columns([forwards.node, forwards.session]))
+    return sum_groups(groups, _compute_charges(forwards), len(rows)).take(groups)
+
+
+def _sum_blocks(parts: Table) -> Table:
+    groups, rows = rank_values(combine_columns([parts.node, parts.session]))
+    return parts[rows].select_columns(
         "node",
         "session",
-        total=sum_groups(groups, charges, len(rows)),
-        duplicate=sum_groups(groups, charges * is_duplicate, len(rows)),
-        declined=sum_groups(groups, charges * is_declined, len(rows)),
+        "block_charge",
+        duplicate=sum_groups(groups, parts.duplicate, len(rows)),
+        declined=sum_groups(groups, parts.declined, len(rows)),
     )
-    block = join_table(
-        blocks[blocks.duplicate + blocks.declined > 0], node=bursts.node, session=bursts.session
-    )
-    scale = block.is_found / np.maximum(block.total, 1)
-    return block.duplicate * scale, block.declined * scale
 
 
-def measure_airtime(
-    bursts: Table, redundant_sizes: IntArray, transfers: Table, cancellations: Table
-) -> Table:
+def list_wasted_blocks(transfers: Table, cancellations: Table) -> Table:
+    """Return the charge of each block that the receiver already had, and that it declined.
+
+    `transfers` holds the receiver's `result` for each forwarded range, and `cancellations` are the
+    sessions that receivers cancelled for lack of storage.
+    """
+    parts = transfers[transfers.result != schema.STORE]
+    is_duplicate = (parts.result == schema.MERGE) | (parts.result == schema.DUPLICATE)
+    # A receiver also cancels a session whose bundles it has taken, if no acknowledgement comes.
+    is_cancelled = join_table(cancellations, peer=parts.node, session=parts.session).is_found
+    is_declined = (parts.result == schema.DECLINE) | is_cancelled & (parts.result == 0)
+    charges = _compute_charges(parts)
+    parts.set_columns(duplicate=charges * is_duplicate, declined=charges * is_declined)
+    return _sum_blocks(parts[is_duplicate | is_declined])
+
+
+def measure_airtime(bursts: Table, redundant_sizes: IntArray, wasted_blocks: Table) -> Table:
     """Return the nanoseconds and the bytes of each category, by link.
 
-    `redundant_sizes` is each burst's block data that the receiver already had, `transfers` holds
-    the receiver's `result` for each forwarded range, and `cancellations` are the receivers'.
+    `redundant_sizes` is each burst's block data that the receiver already had.
     """
     is_control = bursts.use >= schema.USE_CONTROL
     is_first = bursts.use == schema.USE_FIRST
-    duplicate, declined = _find_block_fractions(bursts, transfers)
-    cancellation = join_table(cancellations, peer=bursts.node, session=bursts.session)
-    if len(cancellations):
-        # A receiver also cancels a session whose bundles it has taken, if no acknowledgement comes.
-        answered = transfers[transfers.result != 0]
-        is_answered = join_table(answered, node=bursts.node, session=bursts.session).is_found
-        declined[cancellation.is_found & ~is_answered] = 1
+    block = join_table(_sum_blocks(wasted_blocks), node=bursts.node, session=bursts.session)
+    scale = block.is_found / np.maximum(block.block_charge, 1)
+    duplicate, declined = block.duplicate * scale, block.declined * scale
     redundant = (redundant_sizes / np.maximum(bursts.data_size, 1)).clip(0, 1) * ~is_control
     novel = ~is_control - redundant
     spurious = redundant + novel * duplicate

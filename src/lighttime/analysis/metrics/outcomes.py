@@ -5,7 +5,7 @@ from enum import IntEnum, auto
 
 import numpy as np
 
-from lighttime.analysis.summary import FlowSummary, Outcomes, Undelivered
+from lighttime.analysis.summary import Outcomes, Undelivered
 from lighttime.analysis.tables import (
     Table,
     combine_columns,
@@ -15,7 +15,6 @@ from lighttime.analysis.tables import (
     sum_groups,
 )
 from lighttime.ledger import schema
-from lighttime.plan.constants import SECOND
 from lighttime.plan.model import IntArray, Plan
 
 StreamFormatter = Callable[[int], str]
@@ -46,7 +45,14 @@ class Cause(IntEnum):
     UNACCOUNTED = auto()
 
 
-def aggregate_outcomes(submissions: Table) -> Table:
+def _count_late(submissions: Table, deadlines: IntArray) -> IntArray:
+    """Return the number of submissions in each range that were delivered after their deadline."""
+    excess = submissions.time - submissions.created - deadlines
+    counts = np.minimum(-(-excess // np.maximum(submissions.interval, 1)), submissions.count)
+    return np.where((excess > 0) & (submissions.outcome == Outcome.DELIVERED.value), counts, 0)
+
+
+def aggregate_outcomes(submissions: Table, deadlines: IntArray) -> Table:
     """Group classified ranges by stream, outcome, cause and custodian."""
     names = ("stream", "outcome", "cause", "node", "peer")
     groups, rows = rank_values(combine_columns(submissions.get_columns(names)))
@@ -57,48 +63,25 @@ def aggregate_outcomes(submissions: Table) -> Table:
         size=sum_groups(groups, count * submissions.size, len(rows)),
         missing_size=sum_groups(groups, count * submissions.missing_size, len(rows)),
         time=find_maxima(groups, submissions.time, len(rows)),
-        latency=find_maxima(groups, submissions.time - submissions.created, len(rows)),
+        late_count=sum_groups(groups, _count_late(submissions, deadlines), len(rows)),
         last_sequence=find_maxima(groups, submissions.first + count - 1, len(rows)),
     )
 
 
-def _build_outcomes(totals: list[int]) -> Outcomes:
+def build_outcomes(totals: list[int]) -> Outcomes:
     refused, *accepted = totals
     return Outcomes(sum(totals), refused, sum(accepted), *accepted)
 
 
 def sum_outcomes(outcomes: Table, values: IntArray) -> Outcomes:
-    return _build_outcomes(sum_groups(outcomes.outcome, values, len(Outcome)).tolist())
-
-
-def summarize_flows(
-    plan: Plan, outcomes: Table, format_stream: StreamFormatter
-) -> list[FlowSummary]:
-    streams = sorted({*range(len(plan.flows)), *outcomes.stream.tolist()})
-    flows = np.array(streams, np.int64).searchsorted(outcomes.stream)
-    cells = flows * len(Outcome) + outcomes.outcome
-    counts, sizes = (
-        sum_groups(cells, values, len(streams) * len(Outcome)).reshape(-1, len(Outcome)).tolist()
-        for values in (outcomes.count, outcomes.size)
-    )
-    latencies = np.where(outcomes.outcome == Outcome.DELIVERED.value, outcomes.latency, -1)
-    maxima = find_maxima(flows, latencies, len(streams)).tolist()
-    return [
-        FlowSummary(
-            name=format_stream(stream),
-            stream=stream,
-            bundles=_build_outcomes(count),
-            bytes=_build_outcomes(size),
-            max_latency_s=latency / SECOND if latency >= 0 else None,
-        )
-        for stream, count, size, latency in zip(streams, counts, sizes, maxima, strict=True)
-    ]
+    return build_outcomes(sum_groups(outcomes.outcome, values, len(Outcome)).tolist())
 
 
 def list_undelivered(
     plan: Plan, outcomes: Table, format_stream: StreamFormatter
 ) -> list[Undelivered]:
     names = ("outcome", "cause", "node", "peer", "stream")
+    outcomes = outcomes[(-outcomes.last_sequence).argsort()]
     rows = sort_table(outcomes[outcomes.outcome != Outcome.DELIVERED.value], *names)
     columns = rows.get_columns((*names, "last_sequence", "count", "size"))
     groups: dict[tuple[int, ...], Undelivered] = {}

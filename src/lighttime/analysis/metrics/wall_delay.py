@@ -8,23 +8,27 @@ from lighttime.analysis.metrics.histogram import build_histogram, summarize_hist
 from lighttime.analysis.summary import WallDelayError
 from lighttime.analysis.tables import Table
 from lighttime.plan.constants import MINUTE, SECOND
+from lighttime.scenario.run_config import RunConfig
 
 MIN_DEEP_SPACE_DELAY: Final = MINUTE
 _ABSOLUTE_SERIES: Final = 0
-_RELATIVE_SERIES: Final = 1
+_DEEP_SPACE_SERIES: Final = 1
+_SHORT_SERIES: Final = 2
 _RELATIVE_UNIT: Final = 10**9
 
 
-def measure_wall_delay_errors(received: Table, speed: float | None) -> Table:
-    """Return a histogram of the errors of RECEIVE records; it is empty if `speed` is None."""
+def measure_wall_delay_errors(received: Table, run_config: RunConfig) -> Table:
+    """Return a histogram of the errors of the RECEIVE records that were sent under pacing."""
+    speed = run_config.speed
     if speed is None:
         empty = received.time[:0]
         return build_histogram(empty, empty, empty)
+    received = received[received.end >= run_config.fast_forward]
     delay = received.arrival - received.end
     absolute = np.abs(received.wall_delay - delay / speed)
-    is_deep_space = delay >= MIN_DEEP_SPACE_DELAY
-    relative = absolute[is_deep_space] * speed / delay[is_deep_space] * _RELATIVE_UNIT
-    series = np.repeat([_ABSOLUTE_SERIES, _RELATIVE_SERIES], [len(absolute), len(relative)])
+    relative = absolute * speed / delay.clip(MIN_DEEP_SPACE_DELAY) * _RELATIVE_UNIT
+    relative_series = np.where(delay >= MIN_DEEP_SPACE_DELAY, _DEEP_SPACE_SERIES, _SHORT_SERIES)
+    series = np.append(np.full(len(absolute), _ABSOLUTE_SERIES), relative_series)
     values = np.concatenate([absolute, relative]).astype(np.int64)
     return build_histogram(series, values, np.ones(len(values), np.int64))
 
@@ -32,7 +36,10 @@ def measure_wall_delay_errors(received: Table, speed: float | None) -> Table:
 def summarize_wall_delay_errors(histogram: Table, speed: float | None) -> WallDelayError | None:
     if speed is None:
         return None
+    absolute = summarize_histogram(histogram, histogram.series, SECOND)
+    relative = summarize_histogram(histogram, histogram.series, _RELATIVE_UNIT)
     return WallDelayError(
-        summarize_histogram(histogram, _ABSOLUTE_SERIES, SECOND),
-        summarize_histogram(histogram, _RELATIVE_SERIES, _RELATIVE_UNIT),
+        absolute.get(_ABSOLUTE_SERIES),
+        relative.get(_DEEP_SPACE_SERIES),
+        relative.get(_SHORT_SERIES),
     )

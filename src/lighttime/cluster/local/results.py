@@ -7,7 +7,7 @@ from lighttime.store.errors import StoreError
 
 
 def export_results(state: HostState) -> None:
-    """Write the ledgers as Parquet, and delete the logs to which nothing was written."""
+    """Write the ledgers as Parquet, audit them locally, and delete the empty logs."""
     assignment = state.read_assignment()
     assert assignment is not None
     stores = {
@@ -15,7 +15,7 @@ def export_results(state: HostState) -> None:
         for node in assignment.get_nodes()
     }
     try:
-        export_stores(stores, state.ledger_directory)
+        export_stores(stores, state.directory)
     except StoreError as error:
         raise RunError(str(error)) from error
     for path in state.log_directory.iterdir():
