@@ -71,13 +71,11 @@ def test_search_finds_the_earliest_arrival_with_the_fewest_hops(seed):
             assert not costs or (destination, arrival, rows) in routes
 
 
-def add_cost_tables(tables, hop_cost, epoch_duration, sources):
-    """Give every destination cost tables that are exact for `sources`."""
-    nodes = range(tables["nodes"].shape[1] - 1)
-    targets = [(node, hop_cost, epoch_duration, 0, len(sources)) for node in nodes]
+def add_cost_tables(tables, hop_cost, epoch_duration, sources, min_entry_count=1000):
+    target = (epoch_duration, min_entry_count, 0, len(sources))
     return tables | {
-        "targets": np.array(targets).T.copy(),
-        "target_offsets": np.arange(len(nodes) + 1),
+        "hop_costs": np.array([hop_cost, hop_cost]),
+        "targets": np.array([target] * 2 * tables["nodes"].shape[1]).T.copy(),
         "target_sources": np.array(sources),
     }
 
@@ -102,13 +100,16 @@ def test_cost_tables_and_search_give_the_least_cost(seed):
             assert arrival + hop_cost * len(rows) == min(costs, default=NEVER)
 
 
-def test_cost_tables_change_no_earliest_arrival_or_hop_count():
+@pytest.mark.parametrize("min_entry_count", [0, 10, 1000])
+def test_cost_tables_change_no_earliest_arrival_or_hop_count(min_entry_count):
     random = Random(0)
     plans = [generate_stress(0, nodes=30, days=0.1).plan, *(draw_plan(random) for _ in range(40))]
     for plan in plans:
         tables = graph.build_graph_tables(plan, plan.contacts.rate)
         ends = tables["windows"][graph.END]
-        guided = RouteSearch(add_cost_tables(tables, 1, ends.max() // 9, [0, 1]), SECOND)
+        guided = RouteSearch(
+            add_cost_tables(tables, 1, ends.max() // 9, [0, 1], min_entry_count), SECOND
+        )
         unguided = RouteSearch(tables, SECOND)
         for node_pair in itertools.product(range(len(plan.nodes)), repeat=2):
             time, size = random.randrange(ends.max() // 2), random.choice((0, 1000))

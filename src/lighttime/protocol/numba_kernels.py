@@ -1,13 +1,13 @@
 """The decorators of Numba kernels.
 
-Numba invalidates a cache only when the kernel's own file changes, so touch that file after
-changing a constant that it imports.
+Numba invalidates a cache only when the kernel's own file changes, so edit that file after
+changing a constant or kernel that it imports.
 """
 
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, ParamSpec, TypeVar, cast
+from typing import Any, ParamSpec, TypeVar, cast
 
 from numba import njit
 
@@ -24,14 +24,14 @@ def _remove_empty_files(cache_directory: Path) -> None:
 
 
 def compile_kernel(
-    function: Callable[_Parameters, _Result], *, inline: Literal["never", "always"] = "never"
+    function: Callable[_Parameters, _Result], **options: Any
 ) -> Callable[_Parameters, _Result]:
     """Compile `function` at its first call, and cache the machine code on disk if possible."""
     try:
-        kernel = njit(cache=True, inline=inline)(function)
+        kernel = njit(cache=True, **options)(function)
         _remove_empty_files(Path(str(kernel.stats.cache_path)))
     except RuntimeError:  # neither the installation nor the home directory is writable
-        kernel = njit(inline=inline)(function)
+        kernel = njit(**options)(function)
     return cast("Callable[_Parameters, _Result]", kernel)
 
 
@@ -39,3 +39,10 @@ def compile_inline_kernel(
     function: Callable[_Parameters, _Result],
 ) -> Callable[_Parameters, _Result]:
     return compile_kernel(function, inline="always")
+
+
+def compile_borrowing_kernel(
+    function: Callable[_Parameters, _Result],
+) -> Callable[_Parameters, _Result]:
+    """Compile a kernel that allocates nothing, without atomic reference counts on its arrays."""
+    return compile_kernel(function, _nrt=False, forceinline=True, no_cfunc_wrapper=True)

@@ -8,23 +8,23 @@ import numpy as np
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.cost_tables import DESTINATION, count_max_targets
 from lighttime.protocol.routing.graph import MAX_VOLUME, MIN_HOP_COST
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
 
 _LATENCY_SAMPLE_COUNT: Final = 200
 _LATENCY_QUANTILE: Final = 0.9
-_HOP_COST_SHARE: Final = 0.15  # of the typical latency
-_HOP_COST_RANGE: Final = (MINUTE, 10 * MINUTE)
+_HOP_COST_SHARE: Final = 0.5  # of the typical latency
+_HOP_COST_RANGE: Final = (MINUTE, 5 * MINUTE)
 _MAX_EXPEDITED_HOP_COST: Final = 50 * SECOND
 _EXPEDITED_DIVISOR: Final = 4
 
 # With fewer nodes, a search without a cost table is as fast.
 _MIN_TABLE_NODE_COUNT: Final = 32
 _EPOCH_WINDOWS_PER_NODE: Final = 6
-# A table costs as much as the unguided searches for about this many submissions.
-_MIN_SUBMISSIONS_PER_EPOCH: Final = 1
+# Larger cost tables shorten each search, but building one delays the nodes that wait for this one.
+_ENTRIES_PER_SUBMISSION: Final = 15
+_MAX_ENTRY_COUNT: Final = 1200
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
 _LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
@@ -62,7 +62,7 @@ def choose_hop_costs(settings: Settings, typical_latency: int) -> list[int]:
     """Return the cost of a hop for bulk and normal bundles, and for expedited ones."""
     if settings.routing.algorithm in ("cgr", "sabr"):
         return [MIN_HOP_COST, MIN_HOP_COST]
-    cost = getattr(settings.routing, "hop_cost", None)
+    cost = settings.routing.hop_cost
     if cost is None:
         cost = int(np.clip(_HOP_COST_SHARE * typical_latency, *_HOP_COST_RANGE)) // SECOND * SECOND
     expedited_cost = min(cost // _EXPEDITED_DIVISOR, _MAX_EXPEDITED_HOP_COST)
@@ -72,31 +72,27 @@ def choose_hop_costs(settings: Settings, typical_latency: int) -> list[int]:
 def choose_targets(
     plan: Plan, window_count: int, hop_costs: list[int], typical_latency: int
 ) -> dict[str, IntArray]:
-    """Return the tables that list the busiest destinations, which get cost tables."""
+    """Return "targets" and "target_sources", which size each destination's cost tables."""
     node_count = len(plan.nodes)
     if node_count < _MIN_TABLE_NODE_COUNT or not window_count:
         return {}
     duration = _EPOCH_WINDOWS_PER_NODE * node_count * plan.end // window_count
     duration = min(max(duration, typical_latency), plan.end) + 1
-    counts: Counter[tuple[int, int]] = Counter()
+    counts = [0] * (2 * node_count)
     sources = defaultdict(set)
     for flow in _list_active_flows(plan):
-        target = flow.destination.node, hop_costs[flow.priority == EXPEDITED]
+        target = 2 * flow.destination.node + hop_costs.index(hop_costs[flow.priority == EXPEDITED])
         counts[target] += flow.count_submissions(plan.end)
         sources[target].add(flow.source.node)
     columns = []
     all_sources: list[int] = []
-    for target, count in sorted(counts.most_common(count_max_targets(node_count))):
-        if count * duration >= _MIN_SUBMISSIONS_PER_EPOCH * plan.end:
-            first_source = len(all_sources)
-            all_sources += sorted(sources[target])
-            columns.append((*target, duration, first_source, len(all_sources)))
-    if not columns:
-        return {}
-    targets = np.array(columns, dtype=np.int64).T.copy()
+    for target, count in enumerate(counts):
+        entry_count = min(_ENTRIES_PER_SUBMISSION * count * duration // plan.end, _MAX_ENTRY_COUNT)
+        first_source = len(all_sources)
+        all_sources += sorted(sources[target])
+        columns.append((duration, entry_count, first_source, len(all_sources)))
     return {
-        "targets": targets,
-        "target_offsets": targets[DESTINATION].searchsorted(np.arange(node_count + 1)),
+        "targets": np.array(columns, dtype=np.int64).T.copy(),
         "target_sources": np.array(all_sources, dtype=np.int64),
     }
 

@@ -12,35 +12,35 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.model import IntArray
-from lighttime.protocol.routing.cost_kernel import ENTRY_LENGTH, build_cost_table
+from lighttime.protocol.routing.cost_kernel import (
+    build_cost_table,
+    compute_table_length,
+    has_perimeter,
+)
 from lighttime.protocol.routing.graph import view_read_only
 from lighttime.protocol.routing.primitives import WORKSPACE_WIDTH, fence_memory
 
-# Fields of the "targets" table, which lists the destinations and hop costs that have cost tables.
-# It is sorted by destination.
-DESTINATION: Final = 0
-HOP_COST: Final = 1
-EPOCH_DURATION: Final = 2
-FIRST_SOURCE: Final = 3  # in "target_sources"
-END_SOURCE: Final = 4
+# A target is a destination and a hop cost: target `2 * destination + i` has `hop_costs[i]`.
+# Fields of the "targets" table, which has one column per target:
+EPOCH_DURATION: Final = 0
+MIN_ENTRY_COUNT: Final = 1  # a table gains hops until it has this many entries
+FIRST_SOURCE: Final = 2  # in "target_sources"
+END_SOURCE: Final = 3
 
 NO_TABLE: Final = np.empty(0, dtype=np.int64)
 _ELEMENT_SIZE: Final = 8
-_MAX_CACHE_SIZE: Final = 1 << 29
-_CACHE_SIZE_PER_NODE: Final = 256  # and target
-_MAX_LABELS_PER_NODE: Final = 64
-_MIN_NODE_COUNT: Final = 16
+_MAX_RING_LENGTH: Final = (256 << 20) // _ELEMENT_SIZE
+_TABLES_PER_TARGET: Final = 3  # that the ring holds, at twice their least entry count
+_LABELS_PER_ENTRY: Final = 16
+_MIN_LABEL_COUNT: Final = 2048
 _EPOCHS_PER_TARGET: Final = 32  # directory entries, for nodes that are at different plan times
+_PHASE_COUNT: Final = 89
+_PHASE_STEP: Final = 55
 _HEADER_LENGTH: Final = 2  # epoch and length
 
 
-def count_max_targets(node_count: int) -> int:
-    """Return for how many targets the cache holds a table of typical size."""
-    return _MAX_CACHE_SIZE // (_CACHE_SIZE_PER_NODE * max(_MIN_NODE_COUNT, node_count))
-
-
-def _count_max_labels(nodes: IntArray) -> int:
-    return _MAX_LABELS_PER_NODE * max(_MIN_NODE_COUNT, len(nodes[0]))
+def _count_max_labels(min_entry_count: int) -> int:
+    return _MIN_LABEL_COUNT + _LABELS_PER_ENTRY * min_entry_count
 
 
 def _map_array(length: int, flags: int) -> IntArray:
@@ -58,10 +58,12 @@ class TableRing:
     def __init__(
         self, tables: dict[str, IntArray], lock: AbstractContextManager[object] | None
     ) -> None:
-        target_count, node_count = tables["targets"].shape[1], tables["nodes"].shape[1]
-        size = min(_MAX_CACHE_SIZE, 4 * target_count * node_count * _CACHE_SIZE_PER_NODE)
-        max_length = (ENTRY_LENGTH + 1) * _count_max_labels(tables["nodes"])
-        self._capacity: int = max(size // _ELEMENT_SIZE, 4 * max_length)
+        entry_counts, node_count = tables["targets"][MIN_ENTRY_COUNT], tables["nodes"].shape[1] - 1
+        target_count = len(entry_counts)
+        mean_length = compute_table_length(node_count, 2 * int(entry_counts.mean()))
+        max_length = compute_table_length(node_count, _count_max_labels(int(entry_counts.max())))
+        length = min(_MAX_RING_LENGTH, _TABLES_PER_TARGET * target_count * mean_length)
+        self._capacity: int = max(length, _TABLES_PER_TARGET * max_length)
         self._base: int = 1 + target_count * _EPOCHS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
         flags = mmap.MAP_PRIVATE if lock is None else mmap.MAP_SHARED
@@ -121,43 +123,52 @@ class CostTables:
         self._tables = tables
         self._targets = tables["targets"]
         self._processing_delay = processing_delay
-        self._offsets = tables["target_offsets"].data  # each destination's first target
-        self._hop_costs = self._targets[HOP_COST].data
+        self._hop_costs: list[int] = tables["hop_costs"].tolist()
         self._durations = self._targets[EPOCH_DURATION].data
 
     def get_table(self, destination: int, hop_cost: int, time: int) -> tuple[IntArray, int]:
         """Return the table for `time` and its position in `ring`, or (NO_TABLE, 0)."""
-        for target in range(self._offsets[destination], self._offsets[destination + 1]):
-            if self._hop_costs[target] == hop_cost:
-                # The targets' epochs are staggered, so that their tables are not all due at once.
-                duration = self._durations[target]
-                phase = duration // len(self._durations) * target
-                epoch = (time + phase) // duration
-                while True:
-                    table, position = self.ring.find_table(target, epoch)
-                    if position:
-                        return table, position
-                    table = self._build_table(target, epoch * duration - phase)
-                    self.ring.add_table(target, epoch, table)
-        return NO_TABLE, 0
+        index = 0 if hop_cost == self._hop_costs[0] else 1
+        if hop_cost != self._hop_costs[index]:
+            return NO_TABLE, 0
+        target = 2 * destination + index
+        # The targets' epochs are staggered, so that their tables are not all due at once.
+        duration = self._durations[target]
+        phase = duration * (target * _PHASE_STEP % _PHASE_COUNT) // _PHASE_COUNT
+        epoch = (time + phase) // duration
+        while True:
+            table, position = self.ring.find_table(target, epoch)
+            if position:
+                return table, position
+            self.ring.add_table(target, epoch, self._build_table(target, epoch * duration - phase))
 
     def _build_table(self, target: int, epoch_start: int) -> IntArray:
         fields: list[int] = self._targets[:, target].tolist()
-        nodes = view_read_only(self._tables["nodes"])
-        sources = self._tables["target_sources"][fields[FIRST_SOURCE] : fields[END_SOURCE]]
-        label_count = _count_max_labels(nodes)
-        table = _map_array((ENTRY_LENGTH + 1) * label_count, mmap.MAP_PRIVATE)
-        length = build_cost_table(
-            nodes,
+        nodes, inbound = (
+            view_read_only(self._tables["nodes"]),
             view_read_only(self._tables["inbound"]),
-            view_read_only(sources),
-            _map_array(label_count * WORKSPACE_WIDTH, mmap.MAP_PRIVATE).reshape(label_count, -1),
-            np.empty(2 * nodes.shape[1], dtype=np.int64),
-            table,
-            fields[DESTINATION],
-            max(0, epoch_start),
-            epoch_start + fields[EPOCH_DURATION],
-            self._processing_delay,
-            fields[HOP_COST],
         )
-        return table[:length]
+        sources = view_read_only(self._tables["target_sources"])
+        node_count, label_count = nodes.shape[1] - 1, _count_max_labels(fields[MIN_ENTRY_COUNT])
+        table = _map_array(compute_table_length(node_count, label_count), mmap.MAP_PRIVATE)
+        labels = _map_array(label_count * WORKSPACE_WIDTH, mmap.MAP_PRIVATE)
+        min_length = compute_table_length(node_count, fields[MIN_ENTRY_COUNT])
+        max_hops = 0
+        while True:
+            max_hops += 1 + max_hops // 5
+            length = build_cost_table(
+                nodes,
+                inbound,
+                sources[fields[FIRST_SOURCE] : fields[END_SOURCE]],
+                labels.reshape(label_count, -1),
+                np.empty(2 * nodes.shape[1], dtype=np.int64),
+                table,
+                target // 2,
+                max(0, epoch_start),
+                epoch_start + fields[EPOCH_DURATION],
+                self._processing_delay,
+                self._hop_costs[target % 2],
+                max_hops,
+            )
+            if length >= min_length or not has_perimeter(table):
+                return table[:length]

@@ -72,6 +72,7 @@ def warm_up() -> None:
     """Load or compile the search kernels, so that forked processes share them."""
     names = ("windows", "links", "nodes", "outbound", "inbound")
     tables: dict[str, IntArray] = dict.fromkeys(names, np.zeros((TAIL + 1, 2), dtype=np.int64))
-    tables["targets"] = np.array([[0], [MIN_HOP_COST], [SECOND], [0], [0]])
-    tables["target_offsets"] = tables["target_sources"] = np.arange(2)
+    tables["hop_costs"] = np.full(2, MIN_HOP_COST)
+    tables["targets"] = np.array([[SECOND], [0], [0], [0]])
+    tables["target_sources"] = np.arange(2)
     RouteSearch(tables, SECOND).find_route(0, 0, 0)

@@ -74,9 +74,6 @@ class RouteRequest:
         return min(NEVER, self.expiry + (self.count - 1) * self.expiry_step)
 
 
-Demand = RouteRequest
-
-
 class Decision:
     """The next hop for the first `count` (at least 1) bundles of a request.
 

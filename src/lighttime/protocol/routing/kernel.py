@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.protocol.numba_kernels import compile_borrowing_kernel
 from lighttime.protocol.routing.cost_kernel import estimate_cost
 from lighttime.protocol.routing.graph import (
     BYTE_TIME,
@@ -55,13 +55,13 @@ _CURSOR: Final = 9  # the next row of "outbound" to scan; -1 until the label is 
 _NEXT_SETTLED: Final = 10  # of the same node
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def _get_ready_time(ready_times: IntArray, key: int) -> int:
     index = find_first_above(ready_times, np.int64(0), len(ready_times), key) - 1  # type: ignore[arg-type]
     return int(ready_times[index, 1]) if index >= 0 and ready_times[index, 0] == key else 0
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> bool:
     """Return whether the list from `label` on has one with at most `arrival` and `penalty`."""
     while label >= 0 and (labels[label, _ARRIVAL] > arrival or labels[label, _PENALTY] > penalty):
@@ -69,7 +69,7 @@ def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> b
     return label >= 0
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def search_route(
     windows: IntArray,
     links: IntArray,
@@ -92,7 +92,7 @@ def search_route(
 ) -> tuple[int, int]:
     """Return (arrival, hop count) of the cheapest route, (NEVER, 0), or (0, WORKSPACE_FULL).
 
-    The search is A* over labels that are not dominated in (arrival, penalty), guided by
+    The search is A* over the labels that are not dominated in (arrival, penalty), guided by
     `cost_table`. A label scans its node's windows in time order, and returns to the heap whenever
     waiting longer costs more than another label. Ties prefer the earliest arrival at each node,
     then the latest termination, then the lowest next hop.

@@ -6,7 +6,7 @@ from numba import types
 from numba.extending import intrinsic
 
 from lighttime.plan.model import IntArray
-from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.protocol.numba_kernels import compile_borrowing_kernel
 
 # A label is a row of a workspace. Labels are ordered by their leading columns, and the last column
 # of the workspace is a binary heap of row indexes.
@@ -16,7 +16,7 @@ HEAP: Final = WORKSPACE_WIDTH - 1
 WORKSPACE_FULL: Final = -1
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def find_previous_greater(values: IntArray, indexes: IntArray) -> None:
     """Write to `indexes` the nearest lower index with a greater value, or -1."""
     for index in range(len(values)):
@@ -26,7 +26,7 @@ def find_previous_greater(values: IntArray, indexes: IntArray) -> None:
         indexes[index] = previous
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def find_first_above(table: IntArray, low: int, high: int, value: int) -> int:
     """Return the first row of `low:high` whose sorted column 0 exceeds `value`, or `high`."""
     while low < high:
@@ -38,7 +38,7 @@ def find_first_above(table: IntArray, low: int, high: int, value: int) -> int:
     return low
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def is_before(labels: IntArray, first: int, second: int) -> bool:
     column = 0
     while column < _ORDER_COLUMN_COUNT - 1 and labels[first, column] == labels[second, column]:
@@ -46,7 +46,7 @@ def is_before(labels: IntArray, first: int, second: int) -> bool:
     return bool(labels[first, column] < labels[second, column])
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def push_label(labels: IntArray, heap_size: int, label: int) -> None:
     """Add `label` to a heap that has `heap_size` entries before the call."""
     index = heap_size
@@ -56,7 +56,7 @@ def push_label(labels: IntArray, heap_size: int, label: int) -> None:
     labels[index, HEAP] = label
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def pop_label(labels: IntArray, heap_size: int) -> int:
     """Remove the first label of a heap that has `heap_size` entries after the call."""
     first: int = labels[0, HEAP]
@@ -82,7 +82,7 @@ def _define_fence(typing_context: object) -> tuple[Any, Any]:
 _emit_fence: Any = intrinsic(_define_fence)
 
 
-@compile_kernel
+@compile_borrowing_kernel
 def fence_memory() -> None:
     """Keep the processor from reordering two loads, or two stores, across this call."""
     _emit_fence()
