@@ -9,7 +9,6 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW
 from lighttime.plan.constants import SECOND
-from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.header import Header, fragment_header, make_stream
 from verification.fault_scenarios import FAULT_PHASE_END
@@ -28,24 +27,23 @@ def store_submission(
         for fragment in fragment_header(header, fragment_size)
     ]
     assert node.payloads.create_bundles(fragments, sequence, 1, payload)
-    for run in node.agent.accept_submissions(fragments, sequence, 1):
+    for run in node.agent.admission.accept_submissions(fragments, sequence, 1):
         run.move_to(node.agent.schedule_dispatch(dispatch_time, QUEUED_NEW))
 
 
 def _offer_submission(node: EmulatedNode, flow: Flow, random: Random) -> None:
     """Submit at most `flow.size` bytes to the node of `flow.destination`, if they fit."""
-    custodian = node.agent.custodian
+    admission = node.agent.admission
     size = random.choice([flow.size, random.randint(0, flow.size), random.randint(0, 100)])
     lifetime = random.randint(5, FAULT_PHASE_END) * SECOND if random.random() < 0.25 else None
     stream = make_stream(CLIENT_STREAM, node.index, flow.destination.node)
     endpoints = (node.index, SERVICE, flow.destination.node, SERVICE, node.index, SERVICE)
     timing = (node.now, 0, lifetime or node.context.plan.end + SECOND)
     header = Header(stream, *endpoints, flow.priority, *timing, size, 0, size)
-    fragment_size = custodian.choose_fragment_size(header)
-    charge = compute_charge(size, fragment_size)
-    if custodian.budget.count_submittable(flow.priority, charge, min(size, fragment_size)):
-        sequence = node.agent.allocate_sequence(stream)
-        store_submission(node, header, sequence, fragment_size, node.now + 1)
+    fragments = admission.fragment_submission(header)
+    if admission.count_admissible(fragments):
+        sequence = admission.allocate_sequence(stream)
+        store_submission(node, header, sequence, max(1, fragments[0].length), node.now + 1)
 
 
 def drive_clients(simulation: Simulation, node: EmulatedNode, random: Random) -> None:
@@ -56,7 +54,7 @@ def drive_clients(simulation: Simulation, node: EmulatedNode, random: Random) ->
     for _ in range(MAX_READ_COUNT if is_draining else random.choice([0, 0, 2])):
         delivery.hand_over(SERVICE)
     if is_draining or random.random() < 0.5:
-        last_number = delivery.get_bundle_mailbox(SERVICE).get_last_number()
+        last_number = delivery.get_mailbox("bundles", SERVICE).get_last_number()
         delivery.acknowledge_bundles(SERVICE, last_number)
     flows = [flow for flow in node.context.plan.flows if flow.source.node == node.index]
     if flows and not is_draining and random.random() < 0.5:

@@ -14,6 +14,7 @@ from lighttime.client import (
     RunEndedError,
     StorageFullError,
     Submission,
+    upload,
 )
 from lighttime.client.connection import NodeConnection
 from lighttime.client.endpoints import connect_to_node
@@ -124,6 +125,8 @@ def test_each_expired_submission_has_one_report(client, endpoint):
         receiver.acknowledge(reports[-1])
         assert receiver.receive_many(timeout=0.2) == []
     assert {report.bundle_id for report in reports} == {receipt.bundle_id for receipt in receipts}
+    outcomes = {r.bundle_id: (r.reporter, r.may_be_forwarded, r.may_be_delivered) for r in reports}
+    assert outcomes[receipts[0].bundle_id] == ("rover", False, False)
     with client.open_receiver(endpoint) as receiver:
         assert receiver.receive_many(timeout=0) == []
 
@@ -161,12 +164,46 @@ def test_full_node_refuses_until_an_acknowledgement_frees_storage(client, endpoi
         (1, {"key": ""}, "key must have"),
         (1, {"name": "n" * 256}, "name must have"),
         (20_000_000, {}, "cannot reassemble"),
-        (MAX_PAYLOAD_SIZE + 1, {}, "exceeds the limit of 250 MB"),
     ],
 )
 def test_invalid_submission_is_rejected(client, size, options, message):
     with pytest.raises(InputError, match=message):
         client.submit("rover", payload=bytes(size), **{"destination": "earth", **options})
+
+
+def test_file_above_the_size_limit_is_rejected_unread(client, tmp_path):
+    with (tmp_path / "sparse").open("wb") as file:
+        file.truncate(MAX_PAYLOAD_SIZE + 1)
+    with pytest.raises(InputError, match="exceeds the limit of 100 GB"):
+        client.submit("rover", "earth", tmp_path / "sparse")
+
+
+def test_upload_in_chunks_survives_a_kill_of_the_source(
+    live_run, client, endpoint, tmp_path, monkeypatch
+):
+    payload = Random(0).randbytes(2 * client_protocol.CHUNK_SIZE + 1)
+    path = tmp_path / "product"
+    path.write_bytes(payload)
+    read_chunks = upload.read_chunks
+
+    def kill_after_first_chunk(*arguments):
+        monkeypatch.setattr(upload, "read_chunks", read_chunks)
+        chunks = read_chunks(*arguments)
+        yield next(chunks)
+        live_run.kill_node("rover")
+        yield from chunks
+
+    monkeypatch.setattr(upload, "MAX_PIPELINE_CHUNKS", 1)
+    monkeypatch.setattr(upload, "read_chunks", kill_after_first_chunk)
+    assert not client.submit("rover", endpoint, path, key="product").is_duplicate
+    assert client.submit("rover", endpoint, payload, key="product").is_duplicate
+    with pytest.raises(KeyConflictError):
+        client.submit("rover", endpoint, payload[::-1], key="product")
+    with client.open_receiver(endpoint, stream=True) as receiver:
+        bundle = receiver.receive(TIMEOUT_S)
+        assert (bundle.size, bundle.payload) == (len(payload), b"")
+        assert b"".join(receiver.read_chunks(bundle)) == payload
+        receiver.acknowledge(bundle)
 
 
 def test_node_answers_mutated_requests(client):
@@ -218,9 +255,9 @@ def test_down_node_and_ended_run_have_distinct_errors(tmp_path):
         receiver = client.open_receiver("earth")
         assert receiver.receive(TIMEOUT_S).payload == b"after the restart"
         run.stop()
-        assert read_summary(run.directory)["bundles"]["delivered"] == 1
+        assert read_summary(run.directory)["bundles"]["held"] == 1  # it is not acknowledged
         assert list(receiver) == []
         with pytest.raises(RunEndedError):
             client.submit("relay", "earth", b"")
         with pytest.raises(RunEndedError):
-            Client(run.directory)
+            Client(run.directory).open_receiver("earth").receive()

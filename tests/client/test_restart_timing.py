@@ -1,10 +1,12 @@
 import os
 import re
+import shutil
 import signal
+import time
 
 import pytest
 
-from lighttime.client import Client
+from lighttime.client import Client, Submission
 from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
@@ -63,3 +65,36 @@ def test_idle_node_restarts_after_its_last_event_time(tmp_path):
         run.wait_for_nodes("rover")
         (restart,) = run.stop()["restarts"]
     assert restart["plan_time_s"] > 1500
+
+
+def test_waiting_receiver_misses_nothing_when_its_node_is_paused_or_killed(
+    live_run, client, endpoint
+):
+    with client.open_receiver(endpoint) as receiver:
+        for ending_signal in (signal.SIGCONT, signal.SIGKILL):
+            assert receiver.receive_many(timeout=0) == []
+            pid = get_node_pids(wait_for_status(live_run.directory, "running"))["earth"]
+            receipts = client.submit_many("earth", [Submission(endpoint, b"", lifetime=500)] * 300)
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(1)  # twice the lifetime
+            os.kill(pid, ending_signal)
+            bundles = [receiver.receive(10) for _ in receipts]
+            receiver.acknowledge(bundles[-1])
+            assert {bundle.bundle_id for bundle in bundles} == {r.bundle_id for r in receipts}
+
+
+def test_restored_backup_reuses_no_bundle_id(tmp_path):
+    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), end=PLAN_END)
+    with start_live_run(tmp_path, scenario) as run:
+        bundle_ids = set()
+        for index in range(3):
+            command = run.testbed.start_command("resume", "run") if index else run.command
+            with Client(run.directory) as client:
+                bundle_ids.add(client.submit("rover", "earth", b"").bundle_id)
+            command.kill()
+            find_local_hosts(run.directory)[0].kill_processes()
+            if not index:
+                shutil.copytree(run.directory, tmp_path / "backup")
+            shutil.rmtree(run.directory)
+            shutil.copytree(tmp_path / "backup", run.directory)
+    assert len(bundle_ids) == 3

@@ -3,12 +3,15 @@ import resource
 import shutil
 import time
 from contextlib import closing, suppress
+from functools import partial
 
 import msgspec
 import pytest
 
 from lighttime.emulator.mirror import protocol
-from lighttime.store.errors import FencedError, StoreError
+from lighttime.store import file_io
+from lighttime.store.disk import DiskStore
+from lighttime.store.errors import DiskFullError, FencedError, StoreError
 from lighttime.store.layout import FileRange
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.log_format import Frame
@@ -16,7 +19,15 @@ from lighttime.transport import framing
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.gateway import create_route
 from tests.support.mirror_host import KEY, MirrorHost
-from tests.support.stores import DAMAGE_ERRORS, Workload, create_damaged_store, wait_until_durable
+from tests.support.stores import (
+    DAMAGE_ERRORS,
+    PAYLOAD_DAMAGES,
+    Workload,
+    create_damaged_store,
+    damage_payload,
+    flip_byte,
+    wait_until_durable,
+)
 
 
 @pytest.fixture(scope="module")
@@ -51,16 +62,45 @@ def test_random_workload_survives_loss_or_rollback_of_either_disk(host, tmp_path
     host.verify_mirror(workload)
 
 
-@pytest.mark.parametrize("damage", DAMAGE_ERRORS)
+@pytest.mark.parametrize("damage", [*DAMAGE_ERRORS, *PAYLOAD_DAMAGES])
 @pytest.mark.parametrize("side", ["primary", "mirror"])
 def test_damaged_replica_is_repaired_from_other(host, tmp_path, side, damage):
     directory = tmp_path / "store"
     damaged = directory if side == "primary" else host.directory / "0"
     workload = create_damaged_store(lambda: host.create_store(directory), damaged, damage)
     with closing(host.create_store(directory)) as store:
-        assert workload.verify_recovery(store) == (side == "primary")
+        assert workload.verify_recovery(store) == (side == "primary" and damage != "payload")
     assert b"".join(read_ledger_chunks(directory)) == workload.rows
     host.verify_mirror(workload)
+
+
+@pytest.mark.parametrize("lost_log", [None, "store", "mirror"])
+def test_replicas_with_different_damage_repair_each_other(host, tmp_path, lost_log):
+    directories = {"store": tmp_path / "store", "mirror": host.directory / "0"}
+    create_store = partial(host.create_store, directories["store"])
+    workload = create_damaged_store(create_store, directories["store"], "payload")
+    damage_payload(directories["mirror"], list(workload.extents.values())[-1][0])
+    if lost_log:
+        (directories[lost_log] / "current/log-1").unlink()
+    with closing(create_store()) as store:
+        workload.verify_recovery(store)
+    host.verify_mirror(workload)
+
+
+@pytest.mark.parametrize("name", ["payload", "log-1", "ledger", "directory"])
+def test_store_that_is_damaged_while_open_is_whole_after_close(host, tmp_path, name):
+    directory = tmp_path / "store"
+    workload = create_damaged_store(lambda: host.create_store(directory), directory, "none")
+    with closing(host.create_store(directory)) as store:
+        workload.verify_recovery(store)
+        if name == "directory":
+            shutil.rmtree(directory)
+        else:
+            flip_byte(directory / "current" / name, 30)
+        workload.commit_record(store)
+    assert b"".join(read_ledger_chunks(directory)) == workload.rows
+    with closing(DiskStore(directory)) as store:
+        workload.verify_recovery(store)
 
 
 def test_close_mirrors_payload_written_after_last_commit(host, tmp_path):
@@ -127,17 +167,20 @@ def test_successor_fences_running_incarnation(host, tmp_path, epoch):
         assert workload.verify_recovery(returned)
 
 
-def test_commits_continue_on_reserve_of_full_mirror(tmp_path):
+def test_commits_continue_on_reserve_of_full_mirror(tmp_path, monkeypatch):
     with closing(MirrorHost(tmp_path / "mirrors")) as host:
         resource.prlimit(host.server.pid, resource.RLIMIT_FSIZE, (1280 << 10, 1280 << 10))
         with closing(host.create_store(tmp_path / "store")) as store:
             store.recover()
-            assert not store.is_disk_full()
+            assert not store.describe_full_disk(0)
             for _ in range(200):
                 snapshot = store.needs_snapshot()
                 records = bytes(300_000 if snapshot else 20_000)
                 store.commit(records, b"", snapshot=snapshot, wait=True)
-            assert store.is_disk_full()
+            assert str(host.directory) in store.describe_full_disk(0)
+            monkeypatch.setattr(file_io, "DISK_FULL_TIMEOUT_SECONDS", 0)
+            with pytest.raises(DiskFullError, match=str(host.directory)):
+                store.allocate_extent(10)
 
 
 def test_mirror_moves_to_another_host(host, tmp_path):

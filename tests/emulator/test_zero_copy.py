@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.pattern import generate_payloads
 from lighttime.emulator.synchronizer import Synchronizer
 from lighttime.store.disk import DiskStore
 from lighttime.transport.event_loop import EventLoop
@@ -57,7 +58,7 @@ def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
     (run,) = node.agent.neighbors[1].list_outbound_ranges()
     header = run.holding.header
     data = b"".join(os.pread(part.fd, part.size, part.position) for part in parts)
-    assert bytes(first_segment) + data == node.payloads.read_bundle(header, run.first, ())
+    assert bytes(first_segment) + data == b"".join(generate_payloads(header, run.first, 1))
     node.payloads.close_export(frame.batch.session)
     node.payloads.release_bundles(header, run.first, 1)
     assert not node.payloads.index.retired_extents

@@ -158,7 +158,7 @@ def receive_at_crashing_sink(headers):
             for service in (1, 2):
                 for _ in range(generator.randrange(15)):
                     delivery.hand_over(service)
-                number = delivery.get_bundle_mailbox(service).get_last_number()
+                number = delivery.get_mailbox("bundles", service).get_last_number()
                 delivery.acknowledge_bundles(service, number - generator.randrange(10))
                 observations.append((number, sink.agent.custodian.budget.get_stored_size()))
             sink.commit_if_requested()

@@ -10,10 +10,17 @@ from contextlib import closing
 
 import pytest
 
+from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
-from lighttime.store.errors import CorruptStoreError, StoreError, StoreLockedError
+from lighttime.store.errors import DiskFullError, StoreError, StoreLockedError
 from lighttime.store.ledger_archive import MIN_COMPRESSED_SIZE, read_ledger_chunks
-from tests.support.stores import DAMAGE_ERRORS, Workload, create_damaged_store, wait_until_durable
+from tests.support.stores import (
+    DAMAGE_ERRORS,
+    PAYLOAD_DAMAGES,
+    Workload,
+    create_damaged_store,
+    wait_until_durable,
+)
 
 FORK = multiprocessing.get_context("fork")
 
@@ -54,13 +61,24 @@ def test_damage_without_mirror_names_what_is_missing(tmp_path, damage):
         assert "no mirror" in str(error.value)
 
 
+@pytest.mark.parametrize("damage", PAYLOAD_DAMAGES)
+def test_payload_damage_without_mirror_is_confined_to_its_ranges(tmp_path, damage):
+    directory = tmp_path / "store"
+    workload = create_damaged_store(lambda: DiskStore(directory), directory, damage)
+    first, _, last = workload.extents
+    with closing(DiskStore(directory)) as store:
+        assert store.recover().records == workload.records
+        store.repair_payload(first, 5000)
+        assert not store.verify_payload(first, 5000)
+        assert store.verify_payload(last, 5000) == (damage == "payload")
+
+
 def test_truncated_generated_payload_is_detected(store, tmp_path):
     Workload(1).add_extent(store, 100, mirrored=False)
     store.commit(b"", b"", snapshot=False, wait=True)
     store.close()
     os.truncate(tmp_path / "current/payload", 99)
-    with pytest.raises(CorruptStoreError, match="has 99 bytes; expected 100"):
-        store.recover()
+    assert store.recover().restored
 
 
 def test_expect_existing_refuses_empty_directory(tmp_path):
@@ -124,13 +142,16 @@ def commit_beyond_file_size_limit(directory):
         store.recover()
         limits = resource.getrlimit(resource.RLIMIT_FSIZE)
         resource.setrlimit(resource.RLIMIT_FSIZE, (1280 << 10, limits[1]))
-        assert store.allocate_extent(2 << 20) == -1
+        file_io.DISK_FULL_TIMEOUT_SECONDS = 0.1
+        with pytest.raises(DiskFullError, match=f"on host .* free for {directory}.* is full"):
+            store.allocate_extent(2 << 20)
         for _ in range(500):
             store.commit(bytes(9000), os.urandom(960), snapshot=store.needs_snapshot(), wait=True)
-        assert store.is_disk_full()
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-        assert not store.is_disk_full()
+        assert str(directory) in store.describe_full_disk(0)
+        file_io.DISK_FULL_TIMEOUT_SECONDS = 60
+        threading.Timer(0.1, resource.setrlimit, (resource.RLIMIT_FSIZE, limits)).start()
         assert store.allocate_extent(2 << 20) >= 0
+        assert not store.describe_full_disk(0)
 
 
 def test_commits_continue_on_reserve_when_files_cannot_grow(tmp_path):

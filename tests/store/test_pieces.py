@@ -3,8 +3,7 @@ import random
 import pytest
 from xxhash import xxh3_64_intdigest
 
-from lighttime.store.errors import CorruptStoreError
-from lighttime.store.pieces import REMOVED, PieceTable, verify_pieces
+from lighttime.store.pieces import REMOVED, PieceTable, find_damaged_pieces
 
 
 def test_piece_table_matches_a_list():
@@ -31,8 +30,7 @@ def test_corruption_of_any_piece_is_detected(tmp_path, position):
     path = tmp_path / "payload"
     path.write_bytes(data)
     with path.open("rb") as file:
-        verify_pieces(file.fileno(), stored)
+        assert not find_damaged_pieces(file.fileno(), stored)
         data[position + 9] ^= 1
         path.write_bytes(data)
-        with pytest.raises(CorruptStoreError, match=f"at offset {position} fail"):
-            verify_pieces(file.fileno(), stored)
+        assert find_damaged_pieces(file.fileno(), stored) == [stored[starts.index(position)]]

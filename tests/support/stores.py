@@ -62,6 +62,13 @@ def wait_until_durable(store, ticket):
         assert select.select([store.get_notification_descriptor()], [], [], 30)[0]
 
 
+def damage_payload(store_directory, content):
+    """Flip a bit in the first occurrence of `content` in the payload file of an open store."""
+    with (store_directory / "current/payload").open("r+b") as file:
+        file.seek(file.read().index(content))
+        file.write(bytes([content[0] ^ 1]))
+
+
 def flip_byte(path, offset):
     data = bytearray(path.read_bytes())
     data[offset] ^= 1
@@ -75,10 +82,10 @@ DAMAGE_ERRORS = {
     "log header": "segment header",
     "log frame": "follows it",
     "ledger": "ledger chunk",
-    "payload": "payload bytes",
     "missing file": "is missing",
-    "truncated payload": "truncated|payload file has",
 }
+# These affect only the bundles whose bytes they change.
+PAYLOAD_DAMAGES = ["payload", "truncated payload"]
 
 
 def create_damaged_store(create_store, directory, damage):

@@ -3,64 +3,79 @@
 import os
 import stat
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
-from lighttime.client import MAX_PAYLOAD_SIZE, Client, ClientError, Submission
+from lighttime.client import Client, ClientError, Submission
 from lighttime.client.api import DEFAULT_TIMEOUT_SECONDS
 from lighttime.client.conversion import check_payload_size, convert_lifetime
 from lighttime.client.model import Priority
+from lighttime.emulator.client_protocol import CHUNK_SIZE
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import parse_size
+from lighttime.plan.units import describe_size, parse_size
+
+# The size of a pipe or device is unknown until it is read, so it is read into memory.
+MAX_PIPE_SIZE: Final = 250_000_000
 
 
-def check_files(paths: list[Path]) -> None:
-    """Raise `InputError` with a problem for each path that cannot be sent."""
+def check_files(paths: list[str]) -> list[int]:
+    """Return the sizes, or raise `InputError` with a problem for each path that cannot be sent."""
     problems = []
+    sizes = []
     for path in paths:
         try:
-            status = path.stat()
+            status = os.stat(path)
             if stat.S_ISDIR(status.st_mode):
                 raise InputError("is a directory; name the files in it")
             if not os.access(path, os.R_OK):
                 raise InputError("is not readable")
             check_payload_size(status.st_size)
+            sizes.append(status.st_size)
         except OSError as error:
             problems.append(f"{path}: {error.strerror}")
         except InputError as error:
             problems.append(f"{path}: {error}")
     if problems:
         raise InputError(*problems)
+    return sizes
+
+
+def read_file(path: str, size: int) -> bytes:
+    """Read a small regular file or, if `size` is 0, any other kind of file."""
+    try:
+        with open(path, "rb", buffering=0 if size else -1) as file:
+            payload: bytes = file.read() if size else file.read(MAX_PIPE_SIZE + 1)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    if len(payload) > MAX_PIPE_SIZE:
+        limit = describe_size(MAX_PIPE_SIZE)
+        raise InputError(f"{path}: a pipe or device may have at most {limit}; save it as a file")
+    return payload
 
 
 def read_submissions(
-    paths: list[Path],
+    files: Iterable[tuple[str, int]],
     create_submission: Callable[..., Submission],
     key: str | None,
     green_size: int,
 ) -> Iterator[Submission]:
-    for path in paths:
-        try:
-            with path.open("rb") as file:
-                # The size of a pipe or device is unknown until it is read.
-                payload = file.read() if path.is_file() else file.read(MAX_PAYLOAD_SIZE + 1)
-        except OSError as error:
-            raise InputError(f"{path}: {error.strerror}") from error
+    for path, size in files:
+        payload = Path(path) if size > CHUNK_SIZE else read_file(path, size)
         yield create_submission(
             payload,
-            key=None if key is None else f"{key}\0{path}",
-            green_size=min(green_size, len(payload)),
-            name=path.name,
+            key=None if key is None else f"{key}\0{Path(path)}",
+            green_size=min(green_size, len(payload) if isinstance(payload, bytes) else size),
+            name=path.rpartition("/")[2],
         )
 
 
 def send_command(
     run_directory: Annotated[Path, typer.Argument(metavar="RUN", help="A paced run's directory.")],
-    paths: Annotated[list[Path], typer.Argument(metavar="FILE...", help="At most 250 MB each.")],
+    paths: Annotated[list[str], typer.Argument(metavar="FILE...", help="At most 100 GB each.")],
     source: Annotated[
         str, typer.Option("--from", metavar="EID", help="ipn:NODE.SERVICE, NAME:SERVICE or NAME.")
     ],
@@ -86,11 +101,11 @@ def send_command(
 ) -> None:
     """Submit files to a paced run, and exit once the source node has stored them durably."""
     convert_lifetime(lifetime)
-    check_files(paths)
+    files = zip(paths, check_files(paths), strict=True)
     create_submission = partial(
         Submission, destination, priority=priority, lifetime=lifetime, report_to=report_to
     )
-    submissions = read_submissions(paths, create_submission, key, parse_size(green))
+    submissions = read_submissions(files, create_submission, key, parse_size(green))
     problems: list[str] = []
     failure_count = 0
     try:

@@ -4,6 +4,8 @@ from lighttime.client.api import Client
 from lighttime.client.endpoints import RunEndedError
 from lighttime.client.errors import (
     ClientError,
+    CorruptPayloadError,
+    DiskFullError,
     EndpointBusyError,
     KeyConflictError,
     NodeDownError,
@@ -19,6 +21,8 @@ __all__ = [
     "Bundle",
     "Client",
     "ClientError",
+    "CorruptPayloadError",
+    "DiskFullError",
     "EndpointBusyError",
     "ExpiryReport",
     "KeyConflictError",

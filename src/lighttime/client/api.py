@@ -10,9 +10,17 @@ from weakref import WeakSet
 
 from lighttime.client.connection import NodeConnection, sleep_before_retry
 from lighttime.client.conversion import Converter
-from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, RunEndedError, read_endpoints
-from lighttime.client.model import Bundle, ExpiryReport, Lifetime, Priority, Receipt, Submission
-from lighttime.client.receiver import Receiver
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
+from lighttime.client.mailbox_connection import MailboxConnection
+from lighttime.client.model import (
+    ExpiryReport,
+    Lifetime,
+    Payload,
+    Priority,
+    Receipt,
+    Submission,
+)
+from lighttime.client.receiver import BundleReceiver, Receiver
 from lighttime.client.start_marker import is_run_starting
 from lighttime.client.submitter import SubmitResult, Submitter
 from lighttime.plan.errors import InputError
@@ -53,8 +61,6 @@ def _wait_for_run(run_directory: Path, timeout: float) -> RunConfig:
         )
     if not _wait_for_path(run_directory / ENDPOINTS_FILE_NAME, start_time, timeout):
         raise timeout_error
-    if read_endpoints(run_directory).has_ended:
-        raise RunEndedError(f"{run_directory}: the run has ended")
     return run_config
 
 
@@ -63,7 +69,8 @@ class Client:
 
     An endpoint is "ipn:NODE.SERVICE", "NAME:SERVICE", or a node name, which means service 1.
     `timeout` is how many wall seconds a call waits for a run that is starting or a node that is
-    restarting. Several threads may share a client.
+    restarting.
+    Several threads may share a client. Receivers also work after the run has ended.
     """
 
     def __init__(
@@ -89,7 +96,7 @@ class Client:
         self,
         source: str,
         destination: str,
-        payload: bytes | bytearray | memoryview,
+        payload: Payload,
         *,
         key: str | None = None,
         priority: Priority = "normal",
@@ -100,6 +107,7 @@ class Client:
     ) -> Receipt:
         """Submit `payload`, and return once the node of `source` has stored it durably.
 
+        A `Path` as `payload` is read in chunks, so its file need not fit in memory.
         A repeated call with the same `source` and idempotency `key` returns the first receipt.
         `lifetime` defaults to the rest of the plan, and `report_to` to `source`. The last
         `green_size` bytes are best-effort. `name` is the file name that `lighttime recv` uses.
@@ -138,11 +146,14 @@ class Client:
         finally:
             idle.append(submitter)
 
-    def open_receiver(self, endpoint: str) -> Receiver[Bundle]:
-        """Start reading the bundles that are addressed to `endpoint`."""
+    def open_receiver(self, endpoint: str, *, stream: bool = False) -> BundleReceiver:
+        """Start reading the bundles that are addressed to `endpoint`.
+
+        With `stream`, the caller reads payloads with `BundleReceiver.read_chunks`.
+        """
         found = self._converter.find_endpoint(endpoint)
         connection = self._create_connection(found.node)
-        return Receiver(connection, "bundles", found.service, self._converter.build_bundles)
+        return BundleReceiver(connection, found.service, self._converter.build_bundles, stream)
 
     def open_report_receiver(self, endpoint: str) -> Receiver[ExpiryReport]:
         """Start reading the expiry reports of the submissions whose `report_to` is `endpoint`."""
@@ -158,8 +169,8 @@ class Client:
         for connection in self._connections:
             connection.close()
 
-    def _create_connection(self, node: int) -> NodeConnection:
+    def _create_connection(self, node: int) -> MailboxConnection:
         node_name = self._converter.nodes[node].name
-        connection = NodeConnection(self.run_directory, node, node_name, self._timeout)
+        connection = MailboxConnection(self.run_directory, node, node_name, self._timeout)
         self._connections.add(connection)
         return connection

@@ -63,7 +63,7 @@ class NodeConnection:
 
     def receive_reply(self, reply_type: type[ReplyT]) -> tuple[ReplyT, memoryview]:
         """Return the reply to the oldest unanswered request and its payloads, or raise."""
-        reply, payloads = decode_message(memoryview(self._receive_message()), REPLY_DECODER)
+        reply, payloads = decode_message(self._receive_message(), REPLY_DECODER)
         self._unanswered.popleft()
         if isinstance(reply, Failure):
             raise create_error(reply)
@@ -80,11 +80,11 @@ class NodeConnection:
         self._unanswered.clear()
         self._disconnect()
 
-    def _receive_message(self) -> bytes:
+    def _receive_message(self) -> memoryview:
         start_time = time.monotonic()
         while True:
             try:
-                return (self._connection or self._reconnect()).receive()
+                return (self._connection or self._reconnect()).receive_view()
             except (AuthenticationError, PermissionError) as error:
                 self.close()
                 raise InputError(f"no access to node {self._node_name}: {error}") from error

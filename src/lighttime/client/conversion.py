@@ -9,6 +9,7 @@ from typing import Final
 
 from lighttime.client.model import Bundle, ExpiryReport, Lifetime, Receipt, Submission
 from lighttime.emulator.client_protocol import (
+    CHUNK_SIZE,
     MAX_KEY_SIZE,
     MAX_PAYLOAD_SIZE,
     Accepted,
@@ -17,12 +18,13 @@ from lighttime.emulator.client_protocol import (
     Offer,
     ReportEntry,
 )
+from lighttime.emulator.mailbox_reader import get_stream_nodes
 from lighttime.emulator.tcpcl.addressing import map_external_nodes
-from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint
 from lighttime.plan.units import describe_size, parse_duration
+from lighttime.protocol.bp.encoder import REPORT_CORRUPT, REPORT_UNFORWARDED
 from lighttime.protocol.bp.metadata import Metadata, decode_metadata, encode_metadata
 from lighttime.scenario.nodes import NodeResolver, format_endpoint
 from lighttime.scenario.run_config import RunConfig
@@ -111,25 +113,29 @@ class Converter:
         )
 
     def build_receipt(self, accepted: Accepted) -> Receipt:
-        bundle_id = self._format_bundle_id(accepted.stream, accepted.sequence)
+        bundle_id = self.format_bundle_id(accepted.stream, accepted.sequence)
         return Receipt(bundle_id, accepted.created / SECOND, accepted.is_duplicate)
 
     def build_bundles(self, entries: Entries, payloads: memoryview) -> list[Bundle]:
+        """A bundle above `CHUNK_SIZE` has an empty `payload`."""
         bundles = []
+        end = 0
         for entry in entries.bundles:
-            bundles.append(self._build_bundle(entry, bytes(payloads[: entry.size])))
-            payloads = payloads[entry.size :]
+            start = end
+            if entry.size <= CHUNK_SIZE and not entry.is_corrupt:
+                end += entry.size
+            bundles.append(self.build_bundle(entry, bytes(payloads[start:end])))
         return bundles
 
     def build_reports(self, entries: Entries, payloads: memoryview) -> list[ExpiryReport]:
-        return [self._build_report(entry) for entry in entries.reports]
+        return [self.build_report(entry) for entry in entries.reports]
 
-    def _build_bundle(self, entry: BundleEntry, payload: bytes) -> Bundle:
+    def build_bundle(self, entry: BundleEntry, payload: bytes) -> Bundle:
         metadata = decode_metadata(entry.metadata)
         source = format_endpoint(self.nodes, Endpoint(entry.source, entry.source_service))
         return Bundle(
             number=entry.number,
-            bundle_id=self._format_bundle_id(entry.stream, entry.sequence),
+            bundle_id=self.format_bundle_id(entry.stream, entry.sequence),
             source=metadata.source or source,
             name=os.fsdecode(metadata.name),
             payload=payload,
@@ -138,15 +144,23 @@ class Converter:
             priority=PRIORITY_NAMES[entry.priority],
             creation_time=entry.created / SECOND,
             delivery_time=entry.delivered / SECOND,
+            size=entry.size,
         )
 
-    def _build_report(self, entry: ReportEntry) -> ExpiryReport:
-        bundle_id = self._format_bundle_id(entry.stream, entry.sequence)
+    def build_report(self, entry: ReportEntry) -> ExpiryReport:
+        source, destination = get_stream_nodes(entry.stream)
+        may_be_forwarded = not entry.flags & REPORT_UNFORWARDED and entry.reporter != destination
         return ExpiryReport(
-            entry.number, bundle_id, self.nodes[entry.reporter].name, entry.time / SECOND
+            number=entry.number,
+            bundle_id=self.format_bundle_id(entry.stream, entry.sequence),
+            reporter=self.nodes[entry.reporter].name,
+            expiry_time=entry.time / SECOND,
+            is_corrupt=bool(entry.flags & REPORT_CORRUPT),
+            may_be_forwarded=may_be_forwarded,
+            # After a lost custody signal, an earlier hop may have sent a copy around a relay.
+            may_be_delivered=may_be_forwarded or entry.reporter not in (source, destination),
         )
 
-    def _format_bundle_id(self, stream: int, sequence: int) -> str:
-        mask = (1 << STREAM_NODE_BITS) - 1
-        source = self.nodes[stream >> STREAM_NODE_BITS & mask]
-        return f"client/{source.name}/{self.nodes[stream & mask].name}:{sequence}"
+    def format_bundle_id(self, stream: int, sequence: int) -> str:
+        source, destination = get_stream_nodes(stream)
+        return f"client/{self.nodes[source].name}/{self.nodes[destination].name}:{sequence}"

@@ -15,6 +15,10 @@ class StorageFullError(ClientError):
     """The source node has no space. It did not accept the submission."""
 
 
+class DiskFullError(StorageFullError):
+    """The disk of the source's host or mirror is full, whatever the node's storage budget."""
+
+
 class NodeDownError(ClientError):
     """The node is down after a scripted crash. The request had no effect."""
 
@@ -27,6 +31,10 @@ class EndpointBusyError(ClientError):
     """Another receiver is reading the endpoint."""
 
 
+class CorruptPayloadError(Exception):
+    """A host's disk has damaged a payload beyond repair."""
+
+
 class KeyConflictError(InputError):
     """The idempotency key was already used with another payload or other options."""
 
@@ -35,6 +43,8 @@ _ERROR_TYPES: Final[dict[FailureReason, type[ClientError] | type[InputError]]] =
     "invalid": InputError,
     "key_conflict": KeyConflictError,
     "storage_full": StorageFullError,
+    "disk_full": DiskFullError,
+    "interrupted": NodeUnreachableError,
     "starting": NodeUnreachableError,
     "down": NodeDownError,
     "ended": RunEndedError,

@@ -2,11 +2,14 @@
 
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import timedelta
+from pathlib import Path
 from typing import Literal
 
 Priority = Literal["bulk", "normal", "expedited"]
 # Seconds, or text with a unit such as "6 h".
 Lifetime = float | str | timedelta
+# Bytes, or the path of a regular file, which is read in chunks.
+Payload = bytes | bytearray | memoryview | Path
 
 
 @dataclass(frozen=True, slots=True)
@@ -14,7 +17,7 @@ class Submission:
     """A payload for the endpoint `destination`. `Client.submit` describes the options."""
 
     destination: str
-    payload: bytes | bytearray | memoryview = field(repr=False)
+    payload: Payload = field(repr=False)
     _: KW_ONLY
     key: str | None = None
     priority: Priority = "normal"
@@ -43,10 +46,11 @@ class Bundle:
     name: str
     payload: bytes = field(repr=False)
     missing_ranges: list[tuple[int, int]]  # lost green bytes as (start, end); they read as zeros
-    is_corrupt: bool  # the payload does not match its checksum, which also fails the audit
+    is_corrupt: bool  # the payload was damaged beyond repair and is empty; this fails the audit
     priority: str
     creation_time: float
     delivery_time: float
+    size: int  # of the submitted payload
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,3 +61,6 @@ class ExpiryReport:
     bundle_id: str
     reporter: str
     expiry_time: float
+    is_corrupt: bool  # the copy did not expire, but was damaged beyond repair
+    may_be_forwarded: bool  # a copy may have gone on from `reporter`
+    may_be_delivered: bool  # False if it is certain that no copy reaches the application

@@ -5,26 +5,31 @@ atomic and never replaces a file. The staging name stays until the node has the 
 so if the bundle is received again, a link count above 1 shows that it was already saved.
 """
 
+import ctypes
 import hashlib
 import itertools
 import os
 import re
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Final
 
 from lighttime.client.conversion import MAX_NAME_SIZE
+from lighttime.client.errors import CorruptPayloadError
 from lighttime.client.model import Bundle
-from lighttime.plan.file_system import sync_path
-from lighttime.store.file_io import create_directory
+from lighttime.store.file_io import create_directory, start_writeback
 
 STAGING_PREFIX: Final = ".lighttime-"
-SYNC_THREAD_COUNT: Final = 32
-MAX_OPEN_FILE_COUNT: Final = 128
+# From this many files on, one sync of the file system is faster than one per file.
+MIN_SYNCFS_COUNT: Final = 32
 _MAX_EXTENSION_SIZE: Final = 32
 _UNSAFE_CHARACTERS: Final = re.compile(r"[/\x00-\x1f\x7f-\x9f]")
+_libc: Final = ctypes.CDLL(None, use_errno=True)
+
+ChunkReader = Callable[[Bundle], Iterable[bytes | memoryview]]
+# A file name, None if an earlier process saved the bundle, or why it was not saved.
+SaveResult = str | CorruptPayloadError | None
 
 
 def choose_file_name(bundle: Bundle) -> str:
@@ -36,8 +41,7 @@ def choose_file_name(bundle: Bundle) -> str:
 
 
 def _generate_candidates(name: str) -> Iterator[str]:
-    """Yield `name`, then "STEM.1.EXTENSION", "STEM.2.EXTENSION" and so on."""
-    yield name
+    """Yield "STEM.1.EXTENSION", "STEM.2.EXTENSION" and so on."""
     stem, extension = os.path.splitext(os.fsencode(name))
     if len(extension) > _MAX_EXTENSION_SIZE:
         stem, extension = stem + extension, b""
@@ -46,78 +50,101 @@ def _generate_candidates(name: str) -> Iterator[str]:
         yield os.fsdecode(stem[: MAX_NAME_SIZE - len(suffix)] + suffix)
 
 
-class OutputDirectory:
+def _sync_file_system(fd: int) -> None:
+    """Call syncfs, which reports the writeback errors since `fd` was opened."""
+    if _libc.syncfs(fd):
+        number = ctypes.get_errno()
+        raise OSError(number, os.strerror(number))
+
+
+class OutputDirectory(AbstractContextManager["OutputDirectory"]):
     """Files in `directory`. `mailbox_name` identifies the run and the endpoint."""
 
     def __init__(self, directory: Path, mailbox_name: str) -> None:
         create_directory(directory)
-        self._directory = directory
-        self._pool = ThreadPoolExecutor(SYNC_THREAD_COUNT)  # its threads end with this object
+        self.path = directory
+        self._fd = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         digest = hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()
         self._prefix = f"{STAGING_PREFIX}{digest[:16]}-"
         self._candidates: dict[str, Iterator[str]] = {}  # for the names that have collided
 
+    def __exit__(self, *exception: object) -> None:
+        os.close(self._fd)
+
     def remove_acknowledged(self, acknowledged_number: int) -> None:
         """Remove the staging names that a killed process left after its acknowledgement."""
-        for path in self._directory.glob(f"{self._prefix}*"):
+        for path in self.path.glob(f"{self._prefix}*"):
             match = re.fullmatch(r"(\d+)-[\d.]+", path.name.removeprefix(self._prefix))
             if match and int(match[1]) <= acknowledged_number:
                 path.unlink()
 
-    def save_bundles(self, bundles: list[Bundle]) -> list[Path | None]:
-        """Save durably. Return each bundle's path, or None if an earlier process saved it."""
-        staged = [bundle for bundle in bundles if self._prepare_staging_path(bundle)]
-        for start in range(0, len(staged), MAX_OPEN_FILE_COUNT):
-            self._stage_bundles(staged[start : start + MAX_OPEN_FILE_COUNT])
-        paths = {bundle.number: self._link_bundle(bundle) for bundle in staged}
-        sync_path(self._directory)
-        return [paths.get(bundle.number) for bundle in bundles]
+    def save_bundles(self, bundles: list[Bundle], read_chunks: ChunkReader) -> list[SaveResult]:
+        """Save durably, and return the result for each bundle."""
+        syncs_each_file = len(bundles) < MIN_SYNCFS_COUNT
+        results: dict[int, SaveResult] = {}
+        staged: list[Bundle] = []
+        try:
+            for bundle in bundles:
+                try:
+                    if self._stage_bundle(bundle, read_chunks, syncs_each_file):
+                        staged.append(bundle)
+                except CorruptPayloadError as error:
+                    results[bundle.number] = error
+            if not syncs_each_file:
+                _sync_file_system(self._fd)
+        except Exception:
+            self.remove_staged(staged)
+            raise
+        results |= {bundle.number: self._link_bundle(bundle) for bundle in staged}
+        os.fsync(self._fd)
+        return [results.get(bundle.number) for bundle in bundles]
 
     def remove_staged(self, bundles: list[Bundle]) -> None:
         """Finish saved bundles that cannot be received again."""
         for bundle in bundles:
-            self._get_staging_path(bundle).unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
 
-    def _get_staging_path(self, bundle: Bundle) -> Path:
+    def _get_staging_name(self, bundle: Bundle) -> str:
         # The creation time differs between runs that used the same run directory.
-        return self._directory / f"{self._prefix}{bundle.number}-{bundle.creation_time:.9f}"
+        return f"{self._prefix}{bundle.number}-{bundle.creation_time:.9f}"
 
-    def _prepare_staging_path(self, bundle: Bundle) -> bool:
-        """Remove an incomplete staged file. Return False if `bundle` is already saved."""
-        path = self._get_staging_path(bundle)
-        if os.path.lexists(path):
-            if path.lstat().st_nlink > 1:
+    def _stage_bundle(self, bundle: Bundle, read_chunks: ChunkReader, syncs: bool) -> bool:
+        """Write the staged file. Return False if `bundle` is already saved."""
+        name = self._get_staging_name(bundle)
+        try:
+            fd = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=self._fd)
+        except FileExistsError:
+            if os.lstat(name, dir_fd=self._fd).st_nlink > 1:
                 return False
-            path.unlink()
+            os.unlink(name, dir_fd=self._fd)
+            return self._stage_bundle(bundle, read_chunks, syncs)
+        try:
+            offset = 0
+            for chunk in read_chunks(bundle):
+                size = 0
+                while size < len(chunk):
+                    size += os.write(fd, chunk[size:])
+                if size < bundle.size:
+                    start_writeback(fd, offset, size)
+                offset += size
+            if syncs:
+                os.fsync(fd)
+        except BaseException:
+            os.unlink(name, dir_fd=self._fd)
+            raise
+        finally:
+            os.close(fd)
         return True
 
-    def _stage_bundles(self, bundles: list[Bundle]) -> None:
-        """Write all files, then sync them concurrently, so that they share journal commits."""
-        try:
-            with ExitStack() as stack:
-                descriptors = [self._stage_bundle(bundle, stack) for bundle in bundles]
-                # A descriptor that is opened after a writeback error may not report it.
-                for future in wait([self._pool.submit(os.fsync, fd) for fd in descriptors]).done:
-                    future.result()
-        except OSError:
-            self.remove_staged(bundles)
-            raise
-
-    def _stage_bundle(self, bundle: Bundle, stack: ExitStack) -> int:
-        """Write the staged file, and return its descriptor, which `stack` closes."""
-        file = stack.enter_context(self._get_staging_path(bundle).open("xb"))
-        file.write(bundle.payload)
-        file.flush()
-        return file.fileno()
-
-    def _link_bundle(self, bundle: Bundle) -> Path:
-        name = choose_file_name(bundle)
-        candidates = self._candidates.get(name) or _generate_candidates(name)
+    def _link_bundle(self, bundle: Bundle) -> str:
+        staging_name = self._get_staging_name(bundle)
+        name = original_name = choose_file_name(bundle)
         while True:
-            path = self._directory / next(candidates)
             try:
-                path.hardlink_to(self._get_staging_path(bundle))
+                os.link(staging_name, name, src_dir_fd=self._fd, dst_dir_fd=self._fd)
             except FileExistsError:
-                self._candidates[name] = candidates
+                candidates = _generate_candidates(original_name)
+                name = next(self._candidates.setdefault(original_name, candidates))
             else:
-                return path
+                return name

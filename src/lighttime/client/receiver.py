@@ -4,18 +4,22 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from typing import Final, Generic, Self, TypeVar
 
-from lighttime.client.connection import NodeConnection, sleep_before_retry
+from lighttime.client.connection import sleep_before_retry
 from lighttime.client.endpoints import RunEndedError
-from lighttime.client.errors import EndpointBusyError, NodeDownError
+from lighttime.client.errors import CorruptPayloadError, EndpointBusyError, NodeDownError
+from lighttime.client.mailbox_connection import MailboxConnection
 from lighttime.client.model import Bundle, ExpiryReport
 from lighttime.emulator.client_protocol import (
     MAX_BATCH_COUNT,
     MAX_WAIT_SECONDS,
     Acknowledge,
+    Download,
     Entries,
     MailboxKind,
+    MailboxRequest,
     Receive,
 )
 from lighttime.plan.errors import InputError
@@ -35,7 +39,7 @@ class Receiver(Generic[ItemT]):
 
     def __init__(
         self,
-        connection: NodeConnection,
+        connection: MailboxConnection,
         kind: MailboxKind,
         service: int,
         convert_entries: Callable[[Entries, memoryview], list[ItemT]],
@@ -59,7 +63,7 @@ class Receiver(Generic[ItemT]):
         self.close()
 
     def __iter__(self) -> Iterator[ItemT]:
-        """Yield items until the run ends. The caller acknowledges them."""
+        """Yield items until the run has ended and has no more. The caller acknowledges them."""
         try:
             while True:
                 yield from self.receive_many(1)
@@ -99,13 +103,13 @@ class Receiver(Generic[ItemT]):
         self._is_closed = True
         self._connection.close()
 
-    def _call_node(self, request: Receive | Acknowledge) -> tuple[Entries, memoryview]:
+    def _call_node(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
         if self._is_closed:
             raise ValueError("the receiver is closed")
         start_time = time.monotonic()
         while True:
             try:
-                entries, payloads = self._connection.call(request, Entries)
+                entries, payloads = self._connection.call_mailbox(request)
             except (EndpointBusyError, NodeDownError) as error:
                 is_busy = isinstance(error, EndpointBusyError)
                 timeout = BUSY_TIMEOUT_SECONDS if is_busy else self._connection.timeout
@@ -115,3 +119,40 @@ class Receiver(Generic[ItemT]):
             else:
                 self.acknowledged_number = entries.acknowledged_number
                 return entries, payloads
+
+
+class BundleReceiver(Receiver[Bundle]):
+    """With `stream`, a large bundle's `payload` is empty, and only `read_chunks` has its bytes."""
+
+    def __init__(
+        self,
+        connection: MailboxConnection,
+        service: int,
+        build_bundles: Callable[[Entries, memoryview], list[Bundle]],
+        stream: bool,
+    ) -> None:
+        def load_bundles(entries: Entries, payloads: memoryview) -> list[Bundle]:
+            return list(map(self._load_payload, build_bundles(entries, payloads)))
+
+        super().__init__(connection, "bundles", service, build_bundles if stream else load_bundles)
+
+    def read_chunks(self, bundle: Bundle) -> Iterator[bytes | memoryview]:
+        """Yield the verified payload of an unacknowledged bundle, or raise CorruptPayloadError."""
+        is_intact = not bundle.is_corrupt
+        if offset := len(bundle.payload):
+            yield bundle.payload
+        while is_intact and offset < bundle.size:
+            _, chunk = self._call_node(Download(*self._mailbox, bundle.number, offset))
+            if is_intact := bool(chunk):
+                offset += len(chunk)
+                yield chunk
+        if not is_intact:
+            raise CorruptPayloadError(f"the payload of {bundle.bundle_id} is damaged beyond repair")
+
+    def _load_payload(self, bundle: Bundle) -> Bundle:
+        if len(bundle.payload) == bundle.size:
+            return bundle
+        try:
+            return replace(bundle, payload=b"".join(self.read_chunks(bundle)))
+        except CorruptPayloadError:
+            return replace(bundle, is_corrupt=True)

@@ -2,15 +2,19 @@
 
 from collections import deque
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Final
 
 from lighttime.client.connection import NodeConnection
 from lighttime.client.conversion import Converter
 from lighttime.client.errors import ClientError, create_error
-from lighttime.client.model import Receipt, Submission
+from lighttime.client.model import Payload, Receipt, Submission
+from lighttime.client.upload import UnreadableFileError, measure_file, read_chunks, upload_payload
 from lighttime.emulator.client_protocol import (
+    CHUNK_SIZE,
     MAX_BATCH_COUNT,
     MAX_BATCH_SIZE,
+    Accepted,
     Failure,
     Offer,
     Submit,
@@ -32,6 +36,17 @@ class _Batch:
         self.items: list[tuple[Offer, bool] | InputError] = []
         self.payloads: list[bytes] = []
         self.size = 0
+        self.upload: memoryview | Path | None = None  # the large payload of the only item
+
+
+def _prepare_payload(payload: Payload) -> tuple[bytes | memoryview | Path, int]:
+    """Return the payload, as `bytes` only if it fits in one chunk, and its size."""
+    if isinstance(payload, Path):
+        size = measure_file(payload)
+        return payload if size > CHUNK_SIZE else b"".join(read_chunks(payload, size)), size
+    # The caller may reuse a mutable buffer for its next submission.
+    data = payload if isinstance(payload, bytes) else memoryview(payload).tobytes()
+    return memoryview(data) if len(data) > CHUNK_SIZE else data, len(data)
 
 
 class Submitter:
@@ -47,6 +62,11 @@ class Submitter:
         self._connection.discard_unanswered()
         unanswered: deque[_Batch] = deque()
         for batch in self._build_batches(source, submissions):
+            if batch.upload is not None:
+                while unanswered:
+                    yield from self._receive_results(unanswered.popleft())
+                yield from self._upload_batch(batch, batch.upload)
+                continue
             self._send_batch(batch)
             unanswered.append(batch)
             while (
@@ -68,18 +88,21 @@ class Submitter:
     ) -> Iterator[_Batch]:
         batch = _Batch()
         for submission in submissions:
-            payload = submission.payload
-            view = memoryview(payload)
             try:
-                offer = self._converter.build_offer(source, submission, view.nbytes)
+                payload, size = _prepare_payload(submission.payload)
+                item = self._converter.build_offer(source, submission, size), submission.key is None
             except InputError as error:
                 batch.items.append(error)
             else:
-                batch.items.append((offer, submission.key is None))
-                # The caller may reuse a mutable buffer for its next submission.
-                batch.payloads.append(payload if isinstance(payload, bytes) else view.tobytes())
-                batch.size += offer.size
-            view.release()
+                if size > CHUNK_SIZE and batch.items:
+                    yield batch
+                    batch = _Batch()
+                batch.items.append(item)
+                batch.size += size
+                if isinstance(payload, bytes):
+                    batch.payloads.append(payload)
+                else:
+                    batch.upload = payload
             if len(batch.items) == MAX_BATCH_COUNT or batch.size >= MAX_BATCH_SIZE:
                 yield batch
                 batch = _Batch()
@@ -91,8 +114,22 @@ class Submitter:
         self._connection.send_request(Submit(offers, self._released_keys), *batch.payloads)
         self._released_keys = []
 
+    def _upload_batch(self, batch: _Batch, payload: memoryview | Path) -> list[SubmitResult]:
+        (item,) = batch.items
+        assert not isinstance(item, InputError)
+        try:
+            reply = upload_payload(self._connection, item[0], payload)
+        except UnreadableFileError as error:
+            return [error]
+        return self._convert_replies(batch, iter([reply]))
+
     def _receive_results(self, batch: _Batch) -> list[SubmitResult]:
-        replies = iter(self._connection.receive_reply(Submitted)[0].results)
+        replies = self._connection.receive_reply(Submitted)[0].results
+        return self._convert_replies(batch, iter(replies))
+
+    def _convert_replies(
+        self, batch: _Batch, replies: Iterator[Accepted | Failure]
+    ) -> list[SubmitResult]:
         results: list[SubmitResult] = []
         for item in batch.items:
             if isinstance(item, InputError):

@@ -1,33 +1,38 @@
 """What live applications can do at a node of a paced run: submit, read and acknowledge."""
 
 from collections.abc import Callable
-from time import monotonic_ns
+from time import monotonic_ns, time_ns
+from typing import Final
 
 import msgspec
 from crc32c import crc32c
 from xxhash import xxh3_64
 
 from lighttime.emulator.client_protocol import (
-    MAX_BATCH_SIZE,
     Accepted,
-    BundleEntry,
     Failure,
     MailboxKind,
     Offer,
-    ReportEntry,
+    Upload,
 )
+from lighttime.emulator.client_upload import StagedSubmission
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
+from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW, REFUSED_STORAGE, STATE_NO_ROUTE
 from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.protocol.agent import Agent
-from lighttime.protocol.bp.header import Header, fragment_header, make_stream
+from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
 from lighttime.protocol.custody.holdings import RangeList
-from lighttime.protocol.mailbox import Mailbox
-from lighttime.protocol.ranges import add_range
+from lighttime.protocol.mailbox import Mailbox, get_active_services, set_active_services
+
+# A receiver is active until this many checks, a second apart, find no request since its last one.
+# A count instead of a deadline, which would expire while the node is paused.
+MAX_IDLE_CHECKS: Final = 5
+_IDLE_CHECK_SECONDS: Final = 1.0
 
 
 def _get_key_name(service: int, key: bytes) -> str:
@@ -45,7 +50,7 @@ def _add_checksum(fragment: Header, payload: memoryview) -> Header:
     return msgspec.structs.replace(fragment, checksum=crc32c(payload[fragment.offset : red_end]))
 
 
-class ApplicationPort:
+class ApplicationPort(MailboxReader):
     """A request is `begin_request`, any number of operations, and then `finish_request`."""
 
     def __init__(self, context: NodeContext, node_loop: NodeLoop) -> None:
@@ -61,10 +66,18 @@ class ApplicationPort:
         self._observed_agent: Agent | None = None
         self._observed_arrival_count = 0
         self._claims: dict[tuple[MailboxKind, int], tuple[bytes, object]] = {}
+        self._idle_counts = dict.fromkeys(get_active_services(node_loop.node.agent.journal), 0)
+        self._uploads: dict[object, StagedSubmission] = {}  # by connection
+        self._used_streams: set[int] = set()
+        # The store of a restarted process may be a backup that lacks the latest sequence numbers.
+        # A node allocates less than one per microsecond, so the clock exceeds them all.
+        self._min_sequence = time_ns() // 1000 if node_loop.node.context.incarnation else 0
         self.node_name = self._plan.nodes[context.node].name
         # Called when a mailbox may have new entries.
         self.arrival_callbacks: list[Callable[[], None]] = []
         node_loop.after_events = self._notify_arrivals
+        self._has_idle_timer = False
+        self._schedule_idle_check()
 
     def begin_request(self) -> Failure | None:
         """Advance the node's clock, or return why the node cannot change its state."""
@@ -94,18 +107,27 @@ class ApplicationPort:
         self, offer: Offer, payload: memoryview, failure: Failure | None
     ) -> Accepted | Failure:
         """Store a submission. With a `failure` from `begin_request`, only look up its key."""
-        journal = self._node_loop.node.agent.journal
-        name = _get_key_name(offer.source_service, offer.key)
         digest = _compute_digest(offer, payload)
-        if name in journal.values:
-            stream, sequence, created, stored_digest = journal.values[name]
-            if digest == stored_digest:
-                return Accepted(stream, sequence, created, True)
-            text = "the idempotency key was already used with another payload or other options"
-            return Failure("key_conflict", text)
-        result = failure or self._check_offer(offer) or self._store_submission(offer, payload)
-        if isinstance(result, Accepted):
-            journal.set_value(name, (result.stream, result.sequence, result.created, digest))
+        result = self._find_receipt(offer, digest) or failure or self._check_offer(offer)
+        if result is not None:
+            return result
+        fragments = self._build_fragments(offer, self._allocate_creation_time())
+        result = self._check_space(fragments) or self._check_disk(offer.size)
+        if result is not None:
+            return result
+        sequence = self._allocate_sequence(fragments[0].stream)
+        fragments = [_add_checksum(fragment, payload) for fragment in fragments]
+        self._node_loop.node.payloads.create_bundles(fragments, sequence, 1, payload)
+        return self._accept_submission(offer, digest, fragments, sequence)
+
+    def upload_chunk(
+        self, connection: object, request: Upload, chunk: memoryview, failure: Failure | None
+    ) -> Accepted | Failure | None:
+        """Like `submit_offer` for a part of a payload. Return None if more chunks must follow."""
+        refusal = None if request.offset else self._begin_upload(connection, request.offer, failure)
+        result = refusal or self._continue_upload(connection, request, chunk, failure)
+        if result is not None:
+            self._close_upload(connection)
         return result
 
     def release_key(self, service: int, key: bytes) -> None:
@@ -122,44 +144,42 @@ class ApplicationPort:
         if claim is not None and claim[0] != receiver_id:
             return False
         self._claims[kind, service] = (receiver_id, connection)
+        if kind == "bundles":
+            self._idle_counts[service] = 0
+            self._store_active_services()
+            self._schedule_idle_check()
         return True
 
-    def release_mailboxes(self, connection: object) -> None:
-        self._claims = {
-            key: claim for key, claim in self._claims.items() if claim[1] is not connection
-        }
+    def release_connection(self, connection: object) -> None:
+        """Release the mailboxes and the incomplete upload of a closed `connection`."""
+        self._close_upload(connection)
+        for key, claim in list(self._claims.items()):
+            if claim[1] is connection:
+                del self._claims[key]
+                if key[0] == "bundles":
+                    self._idle_counts.pop(key[1], 0)
+                    # The caller may be a durability callback, which must not start a request.
+                    self._node_loop.loop.call_later(0, self._commit_active_services)
 
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
-        delivery = self._node_loop.node.agent.delivery
-        if kind == "bundles":
-            return delivery.get_bundle_mailbox(service)
-        return delivery.get_report_mailbox(service)
+        return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
 
-    def read_bundles(
-        self, service: int, after: int, max_count: int
-    ) -> tuple[list[BundleEntry], list[memoryview]]:
-        """Hand over submissions; return the entries above `after` and their fragments' bytes."""
-        delivery = self._node_loop.node.agent.delivery
-        mailbox = delivery.get_bundle_mailbox(service)
-        number = max(after, mailbox.get_acknowledged_number())
-        entries: list[BundleEntry] = []
-        parts: list[memoryview] = []
-        size = 0
-        while len(entries) < max_count and size < MAX_BATCH_SIZE:
-            if number == mailbox.get_last_number():
-                delivery.hand_over(service)
-            number += 1
-            if number > mailbox.get_last_number():
-                break
-            entries.append(self._read_bundle(number, mailbox.get_entry(number), parts))
-            size += entries[-1].size
-        return entries, parts
+    def hand_over(self, service: int) -> bool:
+        return self._node_loop.node.agent.delivery.hand_over(service)
 
-    def read_reports(self, service: int, after: int, max_count: int) -> list[ReportEntry]:
-        mailbox = self.get_mailbox("reports", service)
-        first = max(after, mailbox.get_acknowledged_number()) + 1
-        numbers = range(first, mailbox.get_last_number() + 1)[:max_count]
-        return [ReportEntry(number, *mailbox.get_entry(number)) for number in numbers]
+    def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:
+        ranges = self._node_loop.node.agent.delivery.list_handed_over(stream, sequence)
+        return [(bundle_range.holding.header, bundle_range.gaps) for bundle_range in ranges]
+
+    def read_fragment(self, fragment: Fragment, sequence: int) -> memoryview | None:
+        node = self._node_loop.node
+        header, gaps = fragment
+        payload = node.payloads.read_bundle(header, sequence, gaps)
+        if payload is None:
+            self._schedule_admission()
+            for bundle_range in node.agent.delivery.list_handed_over(header.stream, sequence):
+                node.agent.expiry.discard_corrupt(bundle_range).move_to(self._deferred_ranges)
+        return payload
 
     def acknowledge_entries(self, kind: MailboxKind, service: int, number: int) -> None:
         if kind == "reports":
@@ -199,43 +219,147 @@ class ApplicationPort:
             )
         return None
 
-    def _store_submission(self, offer: Offer, payload: memoryview) -> Accepted | Failure:
+    def _schedule_idle_check(self) -> None:
+        if not self._has_idle_timer and get_active_services(self._node_loop.node.agent.journal):
+            self._has_idle_timer = True
+            self._node_loop.loop.call_later(_IDLE_CHECK_SECONDS, self._check_idle_receivers)
+
+    def _check_idle_receivers(self) -> None:
+        self._has_idle_timer = False
+        if self._node_loop.node.has_started and self._context.status[STATUS_WALL_ORIGIN]:
+            self._idle_counts = {
+                service: count + 1
+                for service, count in self._idle_counts.items()
+                if count < MAX_IDLE_CHECKS
+            }
+            self._commit_active_services()
+        self._schedule_idle_check()
+
+    def _commit_active_services(self) -> None:
+        stored = get_active_services(self._node_loop.node.agent.journal)
+        if stored != tuple(self._idle_counts) and self.begin_request() is None:
+            self._store_active_services()
+            self.finish_request(lambda: None)
+
+    def _store_active_services(self) -> None:
+        if self._admission_time >= 0:
+            set_active_services(self._node_loop.node.agent.journal, tuple(self._idle_counts))
+
+    def _begin_upload(
+        self, connection: object, offer: Offer, failure: Failure | None
+    ) -> Failure | None:
         node = self._node_loop.node
-        agent = node.agent
+        fragments: list[Header] = []
+        if _get_key_name(offer.source_service, offer.key) not in node.agent.journal.values:
+            if failure := failure or self._check_offer(offer):
+                return failure
+            fragments = self._build_fragments(offer, self._allocate_creation_time())
+            if failure := self._check_space(fragments) or self._check_disk(offer.size):
+                return failure
+        self._close_upload(connection)
+        self._uploads[connection] = StagedSubmission(node.payloads, offer, fragments)
+        return None
+
+    def _continue_upload(
+        self, connection: object, request: Upload, chunk: memoryview, failure: Failure | None
+    ) -> Accepted | Failure | None:
+        node = self._node_loop.node
+        offer = request.offer
+        if not 0 < len(chunk) <= offer.size - request.offset:
+            text = f"{len(chunk)} bytes at offset {request.offset} are no chunk of {offer.size}"
+            return Failure("invalid", text)
+        staged = self._uploads.get(connection)
+        interruption = Failure("interrupted", f"node {self.node_name} lacks the earlier chunks")
+        if staged is None or staged.payloads is not node.payloads:
+            return interruption
+        if staged.size != request.offset or staged.offer != offer:
+            return interruption
+        if staged.fragments:
+            if failure := failure or self._check_disk(len(chunk)):
+                return failure
+            node.agent.journal.request_sync()  # limits the client to the speed of disk and mirror
+        staged.append_chunk(chunk)
+        if staged.size < offer.size:
+            return None
+        digest = staged.digest.intdigest()
+        result = self._find_receipt(offer, digest)
+        if result is not None or not staged.fragments:
+            return result or interruption
+        created = self._allocate_creation_time()
+        staged.fragments[0] = msgspec.structs.replace(staged.fragments[0], origin=created)
+        if failure := self._check_space(staged.fragments):
+            return failure
+        sequence = self._allocate_sequence(staged.fragments[0].stream)
+        fragments = staged.adopt_fragments(sequence, created)
+        return self._accept_submission(offer, digest, fragments, sequence)
+
+    def _close_upload(self, connection: object) -> None:
+        staged = self._uploads.pop(connection, None)
+        node = self._node_loop.node
+        if staged is not None and staged.payloads is node.payloads and not node.has_crashed:
+            staged.close()
+
+    def _find_receipt(self, offer: Offer, digest: int) -> Accepted | Failure | None:
+        journal = self._node_loop.node.agent.journal
+        receipt = journal.values.get(_get_key_name(offer.source_service, offer.key))
+        if receipt is None:
+            return None
+        stream, sequence, created, stored_digest = receipt
+        if digest == stored_digest:
+            return Accepted(stream, sequence, created, True)
+        text = "the idempotency key was already used with another payload or other options"
+        return Failure("key_conflict", text)
+
+    def _check_space(self, fragments: list[Header]) -> Failure | None:
+        """Refuse a submission that the node's storage budget does not admit."""
+        agent = self._node_loop.node.agent
+        if agent.admission.count_admissible(fragments):
+            return None
+        header = fragments[0]
+        sequence = self._allocate_sequence(header.stream)
+        agent.admission.refuse_submissions(header, sequence, 1, REFUSED_STORAGE)
+        agent.journal.request_sync()
         budget = agent.custodian.budget
-        header = self._build_header(offer)
-        fragment_size = agent.custodian.choose_fragment_size(header)
-        sequence = agent.allocate_sequence(header.stream)
-        charge = compute_charge(offer.size, fragment_size)
-        if not budget.count_submittable(offer.priority, charge, min(offer.size, fragment_size)):
-            usage = f"{describe_size(budget.used)} of {describe_size(budget.capacity)}"
-            return self._refuse_submission(header, sequence, f"it uses {usage} and keeps a reserve")
-        fragments = [
-            _add_checksum(fragment, payload) for fragment in fragment_header(header, fragment_size)
-        ]
-        if offer.metadata:
-            fragments[0] = msgspec.structs.replace(fragments[0], metadata=offer.metadata)
-        if not node.payloads.create_bundles(fragments, sequence, 1, payload):
-            return self._refuse_submission(header, sequence, "its disk is full")
+        return Failure(
+            "storage_full",
+            f"node {self.node_name} has no storage for {describe_size(header.total_length)}: it "
+            f"uses {describe_size(budget.used)} of {describe_size(budget.capacity)} and keeps a "
+            "reserve",
+        )
+
+    def _check_disk(self, size: int) -> Failure | None:
+        """Fail without a ledger record: a host's disk is no part of the emulated network."""
+        disk = self._node_loop.node.committer.store.describe_full_disk(size)
+        if not disk:
+            return None
+        return Failure("disk_full", f"{disk} has no space for {describe_size(size)}")
+
+    def _allocate_sequence(self, stream: int) -> int:
+        agent = self._node_loop.node.agent
+        if stream not in self._used_streams:
+            self._used_streams.add(stream)
+            if agent.journal.get_counter(f"sequence/{stream}") < self._min_sequence:
+                agent.journal.set_value(f"sequence/{stream}", (self._min_sequence,))
+        return agent.admission.allocate_sequence(stream)
+
+    def _accept_submission(
+        self, offer: Offer, digest: int, fragments: list[Header], sequence: int
+    ) -> Accepted:
+        agent = self._node_loop.node.agent
         self._schedule_admission()
-        for bundle_range in agent.accept_submissions(fragments, sequence, 1):
+        for bundle_range in agent.admission.accept_submissions(fragments, sequence, 1):
             bundle_range.move_to(self._deferred_ranges)
             # An expiry report is a transmission too.
             if bundle_range.holding.deadline < self._admission_time:
                 agent.context.set_timer(bundle_range.holding, self._admission_time)
+        header = fragments[0]
+        name = _get_key_name(offer.source_service, offer.key)
+        agent.journal.set_value(name, (header.stream, sequence, header.origin, digest))
         return Accepted(header.stream, sequence, header.origin, False)
 
-    def _refuse_submission(self, header: Header, sequence: int, cause: str) -> Failure:
-        agent = self._node_loop.node.agent
-        agent.refuse_submissions(header, sequence, 1, REFUSED_STORAGE)
-        agent.journal.request_sync()
-        size = describe_size(header.total_length)
-        return Failure("storage_full", f"node {self.node_name} has no storage for {size}: {cause}")
-
-    def _build_header(self, offer: Offer) -> Header:
+    def _build_fragments(self, offer: Offer, created: int) -> list[Header]:
         source = self._context.node
-        created = self._allocate_creation_time()
-        return Header(
+        header = Header(
             stream=make_stream(CLIENT_STREAM, source, offer.destination),
             source=source,
             source_service=offer.source_service,
@@ -252,6 +376,10 @@ class ApplicationPort:
             length=offer.size,
             green_length=offer.green_size,
         )
+        fragments = self._node_loop.node.agent.admission.fragment_submission(header)
+        if offer.metadata:
+            fragments[0] = msgspec.structs.replace(fragments[0], metadata=offer.metadata)
+        return fragments
 
     def _allocate_creation_time(self) -> int:
         """Return a unique time, so that no two submissions share a header and an expiry timer.
@@ -273,37 +401,3 @@ class ApplicationPort:
             self._deferred_agent = agent
             self._deferred_until = self._admission_time
             self._deferred_ranges = agent.schedule_dispatch(self._admission_time, QUEUED_NEW)
-
-    def _read_bundle(
-        self, number: int, entry: tuple[int, ...], parts: list[memoryview]
-    ) -> BundleEntry:
-        node = self._node_loop.node
-        stream, sequence, delivered, is_corrupt = entry
-        ranges = node.agent.delivery.get_assembly(stream, sequence).list_ranges()
-        ranges.sort(key=lambda bundle_range: bundle_range.holding.offset)
-        gaps: list[int] = []
-        for bundle_range in ranges:
-            offset = bundle_range.holding.offset
-            parts.append(
-                node.payloads.read_bundle(bundle_range.holding.header, sequence, bundle_range.gaps)
-            )
-            for index in range(0, len(bundle_range.gaps), 2):
-                add_range(
-                    gaps, offset + bundle_range.gaps[index], offset + bundle_range.gaps[index + 1]
-                )
-        header = ranges[0].holding.header
-        return BundleEntry(
-            number=number,
-            stream=stream,
-            sequence=sequence,
-            source=header.source,
-            source_service=header.source_service,
-            priority=header.priority,
-            created=header.origin,
-            lifetime=header.lifetime,
-            delivered=delivered,
-            size=header.total_length,
-            gaps=gaps,
-            metadata=header.metadata,
-            is_corrupt=bool(is_corrupt),
-        )

@@ -13,14 +13,16 @@ from msgspec import Meta
 
 from lighttime.plan.constants import BULK, EXPEDITED, NEVER
 
-PROTOCOL_VERSION: Final = 1
+PROTOCOL_VERSION: Final = 2
 CLIENT_SERVICE_PREFIX: Final = "client-"
-MAX_PAYLOAD_SIZE: Final = 250_000_000
+MAX_PAYLOAD_SIZE: Final = 100_000_000_000
+# A larger payload travels in parts of this size, with `Upload` and `Download`.
+CHUNK_SIZE: Final = 4_000_000
 MAX_KEY_SIZE: Final = 512
 MAX_METADATA_SIZE: Final = 4096
 MAX_SERVICE: Final = (1 << 32) - 1
 # A batch ends once it reaches either limit.
-MAX_BATCH_COUNT: Final = 128
+MAX_BATCH_COUNT: Final = 256
 MAX_BATCH_SIZE: Final = 2_000_000
 MAX_WAIT_SECONDS: Final = 1.0
 
@@ -30,7 +32,15 @@ Natural = Annotated[int, Meta(ge=0, le=NEVER)]
 Service = Annotated[int, Meta(ge=0, le=MAX_SERVICE)]
 MailboxKind = Literal["bundles", "reports"]
 FailureReason = Literal[
-    "invalid", "key_conflict", "storage_full", "starting", "down", "ended", "busy"
+    "invalid",
+    "key_conflict",
+    "storage_full",
+    "disk_full",
+    "interrupted",
+    "starting",
+    "down",
+    "ended",
+    "busy",
 ]
 MessageT = TypeVar("MessageT")
 
@@ -66,6 +76,16 @@ class Submit(Message):
     released_keys: list[tuple[Service, bytes]]  # keys that the client will never send again
 
 
+class Upload(Message):
+    """The next chunk of one submission. `Submitted` has no result until it is decided.
+
+    The failure "interrupted" means that the node lacks the earlier chunks.
+    """
+
+    offer: Offer
+    offset: Natural
+
+
 class Receive(Message):
     """Read unacknowledged mailbox entries with numbers above `after`."""
 
@@ -86,6 +106,16 @@ class Acknowledge(Message):
     number: Natural
 
 
+class Download(Message):
+    """Read a chunk of a bundle. The reply is `Entries`, with no bytes if the bundle is corrupt."""
+
+    receiver_id: bytes
+    kind: MailboxKind
+    service: Service
+    number: Natural
+    offset: Natural
+
+
 class Failure(Message):
     reason: FailureReason
     text: str
@@ -103,6 +133,8 @@ class Submitted(Message):
 
 
 class BundleEntry(Message):
+    """The payload accompanies it, unless it is corrupt or exceeds `CHUNK_SIZE`."""
+
     number: int
     stream: int
     sequence: int
@@ -124,6 +156,7 @@ class ReportEntry(Message):
     sequence: int
     reporter: int
     time: int
+    flags: int = 0  # as in `ReportSubject`
 
 
 class Entries(Message):
@@ -132,7 +165,8 @@ class Entries(Message):
     reports: list[ReportEntry] = []
 
 
-Request = Hello | Submit | Receive | Acknowledge
+MailboxRequest = Receive | Download | Acknowledge
+Request = Hello | Submit | Upload | MailboxRequest
 Reply = Hello | Submitted | Entries | Failure
 
 REQUEST_DECODER: Final[msgspec.msgpack.Decoder[Request]] = msgspec.msgpack.Decoder(Request)

@@ -13,15 +13,16 @@ from lighttime.emulator.client_protocol import (
     PROTOCOL_VERSION,
     REQUEST_DECODER,
     Accepted,
-    Acknowledge,
     Entries,
     Failure,
     Hello,
+    MailboxRequest,
     Receive,
     Reply,
     Request,
     Submit,
     Submitted,
+    Upload,
     decode_message,
     encode_message,
 )
@@ -60,7 +61,7 @@ class ClientConnection(Connection):
 
     def on_close(self, error: OSError | None) -> None:
         self._service.waiting.pop(self, None)
-        self._port.release_mailboxes(self)
+        self._port.release_connection(self)
 
     def handle_request(
         self, request: Request, payloads: memoryview | None = None, *, may_wait: bool
@@ -73,19 +74,21 @@ class ClientConnection(Connection):
             self._send_reply(Hello(PROTOCOL_VERSION))
         elif isinstance(request, Submit):
             self._send_reply(self._submit_offers(request, payloads or memoryview(b""), failure))
+        elif isinstance(request, Upload):
+            result = self._port.upload_chunk(self, request, payloads or memoryview(b""), failure)
+            self._send_reply(Submitted([] if result is None else [result]))
         elif not self._port.claim_mailbox(request.kind, request.service, request.receiver_id, self):
             endpoint = f"{self._port.node_name}:{request.service}"
             text = f"another receiver is reading the {request.kind} of {endpoint}"
             self._send_reply(Failure("busy", text))
-        elif isinstance(request, Acknowledge):
-            self._send_reply(failure or self._acknowledge_entries(request))
-        elif failure is not None and failure.reason == "ended":
+        elif failure is None:
+            reply, parts = self._port.answer_request(request)
+            self._reply_or_wait(request, reply, parts, may_wait)
+        elif failure.reason == "ended" or not isinstance(request, Receive):
             self._send_reply(failure)
-        elif failure is None and (mismatch := self._check_number(request, request.after)):
-            # The receiver read from another store, and would silently skip this one's entries.
-            self._send_reply(mismatch)
         else:
-            self._read_entries(request, failure is None, may_wait)
+            mailbox = self._port.get_mailbox(request.kind, request.service)
+            self._reply_or_wait(request, Entries(mailbox.get_acknowledged_number()), [], may_wait)
 
     def _submit_offers(
         self, request: Submit, payloads: memoryview, failure: Failure | None
@@ -102,29 +105,11 @@ class ClientConnection(Connection):
             payloads = payloads[offer.size :]
         return Submitted(results)
 
-    def _acknowledge_entries(self, request: Acknowledge) -> Reply:
-        if failure := self._check_number(request, request.number):
-            return failure
-        self._port.acknowledge_entries(request.kind, request.service, request.number)
-        mailbox = self._port.get_mailbox(request.kind, request.service)
-        return Entries(mailbox.get_acknowledged_number())
-
-    def _check_number(self, request: Receive | Acknowledge, number: int) -> Failure | None:
-        last_number = self._port.get_mailbox(request.kind, request.service).get_last_number()
-        if number <= last_number:
-            return None
-        return Failure("invalid", f"number {number} exceeds the last received number {last_number}")
-
-    def _read_entries(self, request: Receive, is_up: bool, may_wait: bool) -> None:
-        port = self._port
-        reply = Entries(port.get_mailbox(request.kind, request.service).get_acknowledged_number())
-        parts: list[memoryview] = []
-        selection = (request.service, request.after, request.max_count)
-        if is_up and request.kind == "bundles":
-            reply.bundles, parts = port.read_bundles(*selection)
-        elif is_up:
-            reply.reports = port.read_reports(*selection)
-        if reply.bundles or reply.reports or not may_wait or not request.wait_seconds:
+    def _reply_or_wait(
+        self, request: MailboxRequest, reply: Reply, parts: list[memoryview], may_wait: bool
+    ) -> None:
+        is_empty = isinstance(reply, Entries) and not reply.bundles and not reply.reports
+        if not (isinstance(request, Receive) and is_empty and may_wait and request.wait_seconds):
             self._send_reply(reply, *parts)
         elif self not in self._service.waiting:
             self._service.waiting[self] = request

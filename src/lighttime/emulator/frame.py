@@ -12,6 +12,9 @@ class PayloadPieces(msgspec.Struct, array_like=True, gc=False):
     total_size: int
     ranges: list[int]
     is_mirrored: bool  # the block has client payloads, which cannot be recomputed
+    is_damaged: bool = (
+        False  # the sender could not repair these bytes of a bundle with a green part
+    )
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):

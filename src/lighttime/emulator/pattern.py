@@ -16,7 +16,7 @@ def get_pad() -> bytes:
     return Random(0).randbytes(PAD_SIZE)
 
 
-def _locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, int]]:
+def locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, int]]:
     """Return the pad ranges whose concatenation is the payloads of `count` bundles."""
     size = header.length
     if size == header.total_length:
@@ -35,14 +35,4 @@ def _locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, 
 
 def generate_payloads(header: Header, first: int, count: int) -> list[memoryview]:
     pad = memoryview(get_pad())
-    return [pad[start:end] for start, end in _locate_payloads(header, first, count)]
-
-
-def match_payloads(header: Header, first: int, count: int, data: memoryview) -> bool:
-    pad = get_pad()
-    position = 0
-    for start, end in _locate_payloads(header, first, count):
-        if not pad.startswith(data[position : position + end - start], start):
-            return False
-        position += end - start
-    return True
+    return [pad[start:end] for start, end in locate_payloads(header, first, count)]

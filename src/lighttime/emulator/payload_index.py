@@ -119,11 +119,6 @@ class PayloadIndex:
         for removed in self._table.remove_placements(header, first, count):
             self.unpin_extent(removed.extent_position, removed.extent_size, removed.count)
 
-    def read_placement(self, placement: Placement) -> memoryview:
-        data = allocate_buffer(placement.count * placement.length)
-        self._store.read_payload(placement.position, data)
-        return data
-
     def build_snapshot(self) -> list[Record]:
         return [*self._table.list_placements()]
 

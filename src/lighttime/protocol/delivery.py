@@ -1,13 +1,12 @@
 """Reassembly and exactly-once delivery at the destination."""
 
-from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
+from operator import attrgetter
 from typing import Final
 
 from lighttime.ledger.schema import (
     CLIENT_STREAM,
-    CORRUPT,
-    DELIVER,
     RELEASED_DELIVERED,
     REPORT,
     STATE_AT_DESTINATION,
@@ -18,8 +17,8 @@ from lighttime.protocol.context import Context
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Delivered, Record
-from lighttime.protocol.mailbox import Mailbox
+from lighttime.protocol.custody.records import Delivered, Record, Value
+from lighttime.protocol.mailbox import Mailbox, get_active_services
 from lighttime.protocol.queues import ReadyQueue
 from lighttime.protocol.ranges import add_range, find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
@@ -48,6 +47,18 @@ class Assembly:
         ]
 
 
+class _ObservedQueue(ReadyQueue):
+    """Calls `on_arrival` with each range, also with those that replace a placeholder."""
+
+    def __init__(self, on_arrival: Callable[[BundleRange], None]) -> None:
+        super().__init__()
+        self._on_arrival = on_arrival
+
+    def track_range(self, bundle_range: BundleRange) -> None:
+        super().track_range(bundle_range)
+        self._on_arrival(bundle_range)
+
+
 class Delivery:
     """Hands flows to the built-in application at once, and client bundles over on request."""
 
@@ -65,22 +76,29 @@ class Delivery:
         # Fragmented and handed-over submissions, by (stream, sequence).
         self._assemblies: dict[tuple[int, int], Assembly] = {}
         self._awaited: Assembly | None = None
-        self._ready: dict[int, ReadyQueue] = defaultdict(ReadyQueue)  # by service number
+        self._ready: dict[int, ReadyQueue] = {}  # by service number
         self.client_arrival_count = 0  # increases whenever a client has something new to read
         totals = journal.values.get("delivered", (0, 0))
         self.delivered_count = totals[0]
         self.delivered_size = totals[1]
+        self._totals_record = Value("delivered", totals)
+        self._last_record = Delivered(0, 0, 0)
+        # The `journal.records` that each of these is in. It may change until the next commit point.
+        self._totals_list: list[Record] = []
+        self._last_list: list[Record] = []
+        context.payloads.on_repair = self._record_repair
 
-    def get_bundle_mailbox(self, service: int) -> Mailbox:
-        """Return the handed-over submissions, as (stream, sequence, time, is_corrupt)."""
-        return Mailbox(self._journal, f"bundles/{service}")
+    def get_mailbox(self, kind: str, service: int) -> Mailbox:
+        return Mailbox(self._journal, kind, service)
 
-    def get_report_mailbox(self, service: int) -> Mailbox:
-        """Return the expiry reports of `service`, as (stream, sequence, reporter, time)."""
-        return Mailbox(self._journal, f"reports/{service}")
-
-    def get_assembly(self, stream: int, sequence: int) -> Assembly:
-        return self._assemblies[stream, sequence]
+    def list_handed_over(self, stream: int, sequence: int) -> list[BundleRange]:
+        """Return the fragments of a submission in a mailbox, by offset; none if it was corrupt."""
+        assembly = self._assemblies.get((stream, sequence))
+        if assembly is None:
+            return []
+        if len(assembly.holdings) > 1:
+            assembly.holdings.sort(key=attrgetter("offset"))
+        return assembly.list_ranges()
 
     def find_delivered(self, stream: int, first: int, end: int) -> list[int]:
         ranges = self._delivered.get(stream)
@@ -150,7 +168,10 @@ class Delivery:
         """Offer receivers the client submission that the range completes, or a placeholder's."""
         self.client_arrival_count += 1
         bundle_range.rank = bundle_range.rank or self.client_arrival_count
-        bundle_range.move_to(self._ready[bundle_range.holding.header.destination_service])
+        service: int = bundle_range.holding.header.destination_service
+        if service not in self._ready:
+            self._ready[service] = _ObservedQueue(self._schedule_last_handover)
+        bundle_range.move_to(self._ready[service])
 
     def list_incomplete_ranges(self) -> list[BundleRange]:
         return [
@@ -183,30 +204,25 @@ class Delivery:
             for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
                 self._discard_assembly((bundle_range.holding.stream, sequence))
 
-    def hand_over(self, service: int) -> None:
-        """Move the oldest complete, unexpired submission, if any, to the bundle mailbox."""
+    def hand_over(self, service: int) -> bool:
+        """Move the oldest complete, unexpired submission to the bundle mailbox, or return False."""
         ready = self._ready.get(service)
-        now = self._context.now
         while ready is not None and ready.size:
             head = ready.get_first_range()
+            if head.get_expiry() >= self._context.now:
+                self._hand_over_submission(head)
+                return True
             head.move_to(_AT_DESTINATION)
-            if head.get_expiry() >= now:
-                identity = (head.holding.stream, head.first)
-                if identity not in self._assemblies:
-                    self._add_fragment(head.holding, head.first)
-                ranges = self._assemblies[identity].list_ranges()
-                is_corrupt = not self._record_delivery(ranges)
-                for bundle_range in ranges:
-                    bundle_range.move_to(_HANDED_OVER)
-                self.get_bundle_mailbox(service).append((*identity, now, int(is_corrupt)))
-                self._journal.request_sync()
-                return
+        return False
 
     def acknowledge_bundles(self, service: int, number: int) -> None:
         """Release the handed-over submissions up to and including mailbox entry `number`."""
-        for entry in self.get_bundle_mailbox(service).acknowledge(number):
-            for bundle_range in self._assemblies.pop((entry[0], entry[1])).list_ranges():
-                self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
+        for entry in self.get_mailbox("bundles", service).acknowledge(number):
+            assembly = self._assemblies.pop((entry[0], entry[1]), None)
+            if assembly is not None:
+                self._count_delivered(1, assembly.size)
+                for bundle_range in assembly.list_ranges():
+                    self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def build_snapshot(self) -> list[Record]:
         return [
@@ -237,34 +253,77 @@ class Delivery:
         assembly.charge += holding.charge
         return assembly
 
+    def _schedule_last_handover(self, bundle_range: BundleRange) -> None:
+        expiry = bundle_range.get_expiry()
+        if self._context.now <= expiry <= self._context.plan.end:
+            timer = CallbackTimer(partial(self._hand_over_expiring, bundle_range))
+            self._context.set_timer(timer, expiry)
+
+    def _hand_over_expiring(self, bundle_range: BundleRange) -> None:
+        """Keep a submission for an active receiver, which only wall time has kept from asking."""
+        service: int = bundle_range.holding.header.destination_service
+        is_ready = bundle_range.owner is self._ready[service]
+        if is_ready and service in get_active_services(self._journal):
+            self._hand_over_submission(bundle_range)
+
+    def _hand_over_submission(self, head: BundleRange) -> None:
+        holding = head.holding
+        assembly = self._assemblies.get((holding.stream, head.first))
+        ranges = (assembly or self._add_fragment(holding, head.first)).list_ranges()
+        self._record_delivery(ranges)
+        for bundle_range in ranges:
+            bundle_range.move_to(_HANDED_OVER)
+        mailbox = self.get_mailbox("bundles", holding.header.destination_service)
+        mailbox.append((holding.stream, head.first, self._context.now))
+        self._journal.request_sync()
+
     def _deliver_ranges(self, fragments: list[BundleRange]) -> None:
+        """Give submissions of a flow to the built-in application, which verifies them."""
+        context = self._context
+        head = fragments[0]
+        # Reception has verified a whole submission earlier in the same event.
+        if len(fragments) > 1 or head.previous_hop < 0:
+            for part in fragments:
+                header = part.holding.header
+                if not context.payloads.verify_bundles(header, part.first, part.count, part.gaps):
+                    context.ledger.record_corruption(
+                        context.now, header.stream, part.first, part.count
+                    )
         self._record_delivery(fragments)
+        self._count_delivered(head.count, head.holding.header.total_length)
         for bundle_range in fragments:
             self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
-    def _record_delivery(self, fragments: list[BundleRange]) -> bool:
-        """Record whole submissions, one range per fragment position; return if they are intact."""
+    def _record_delivery(self, fragments: list[BundleRange]) -> None:
+        """Record whole submissions, given one range per fragment position."""
         context = self._context
-        header = fragments[0].holding.header
-        first = fragments[0].first
-        count = fragments[0].count
+        head = fragments[0]
+        stream = head.holding.stream
+        size: int = head.holding.header.total_length
         missing_size = 0
-        is_intact = True
         for bundle_range in fragments:
             if bundle_range.gaps:
                 missing_size += measure_ranges(list(bundle_range.gaps))
-            if not context.payloads.verify_bundles(
-                bundle_range.holding.header, first, count, bundle_range.gaps
-            ):
-                context.ledger.append(context.now, CORRUPT, header.stream, first, count)
-                is_intact = False
-        size = header.total_length
-        context.ledger.append(context.now, DELIVER, header.stream, first, count, size, missing_size)
+        context.ledger.record_delivery(
+            context.now, stream, head.first, head.count, size, missing_size
+        )
+        self._mark_delivered(stream, head.first, head.count)
+
+    def _count_delivered(self, count: int, size: int) -> None:
         self.delivered_count += count
         self.delivered_size += count * size
-        self._journal.set_value("delivered", (self.delivered_count, self.delivered_size))
-        self._mark_delivered(header.stream, first, count)
-        return is_intact
+        journal = self._journal
+        totals: tuple[int, ...] = (self.delivered_count, self.delivered_size)
+        journal.values["delivered"] = totals
+        if self._totals_list is journal.records:
+            self._totals_record.numbers = totals
+        else:
+            self._totals_list = journal.records
+            self._totals_record = Value("delivered", totals)
+            journal.records.append(self._totals_record)
+
+    def _record_repair(self, size: int) -> None:
+        self._context.ledger.record_repair(self._context.now, size)
 
     def _deliver_report(self, bundle_range: BundleRange, subject: ReportSubject) -> None:
         header = bundle_range.holding.header
@@ -280,8 +339,8 @@ class Delivery:
         is_client = get_stream_kind(stream) == CLIENT_STREAM
         if is_client and not self.find_delivered(-stream, first, first + 1):
             self._mark_delivered(-stream, first, 1)
-            mailbox = self.get_report_mailbox(header.destination_service)
-            mailbox.append((stream, first, header.source, header.origin))
+            mailbox = self.get_mailbox("reports", header.destination_service)
+            mailbox.append((stream, first, header.source, header.origin, subject.flags))
             self._journal.request_sync()
             self.client_arrival_count += 1
         self._mark_delivered(header.stream, bundle_range.first, bundle_range.count)
@@ -289,5 +348,13 @@ class Delivery:
 
     def _mark_delivered(self, stream: int, first: int, count: int) -> None:
         add_range(self._delivered.setdefault(stream, []), first, first + count)
-        self._journal.records.append(Delivered(stream, first, count))
-        self._journal.needs_commit = True
+        journal = self._journal
+        last = self._last_record
+        is_open = self._last_list is journal.records
+        if is_open and last.stream == stream and last.first + last.count == first:
+            last.count += count
+        else:
+            self._last_list = journal.records
+            self._last_record = Delivered(stream, first, count)
+            journal.records.append(self._last_record)
+        journal.needs_commit = True

@@ -1,9 +1,11 @@
-"""Replaces expired bundles with expiry reports."""
+"""Replaces expired bundles, and those damaged beyond repair, with reports."""
 
 from collections.abc import Callable
+from functools import partial
 
 from lighttime.ledger.schema import (
     QUEUED_NEW,
+    RELEASED_CORRUPT,
     RELEASED_EXPIRED,
     REPORT_STREAM,
     STATE_AT_DESTINATION,
@@ -12,7 +14,8 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.admission import Admission
-from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
+from lighttime.protocol.bp.encoder import REPORT_CORRUPT, REPORT_UNFORWARDED
+from lighttime.protocol.bp.header import Header, ReportSubject, make_stream, pack_header
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import (
     BundleRange,
@@ -20,6 +23,12 @@ from lighttime.protocol.custody.holdings import (
 )
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.timers import CallbackTimer
+
+
+def _may_have_left(bundle_range: BundleRange, node: int) -> bool:
+    has_returned = bundle_range.depth > 0 and bundle_range.holding.source == node
+    return has_returned or bundle_range.may_be_forwarded
 
 
 class Expiry:
@@ -37,6 +46,7 @@ class Expiry:
         self._delivery = delivery
         self._forwarder = forwarder
         self._dispatch_range = dispatch_range
+        self._context.payloads.on_corruption = self._schedule_discard
 
     def expire_bundles(self, holding: Holding) -> None:
         """Replace the expired bundles of `holding` with one report per consecutive range."""
@@ -46,31 +56,58 @@ class Expiry:
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
                 return
             if group and group[-1].first + group[-1].count != bundle_range.first:
-                reports.append(self._replace_with_report(group))
+                reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
                 group = []
             group.append(bundle_range)
         if group:
-            reports.append(self._replace_with_report(group))
+            reports.append(self._replace_with_report(group, RELEASED_EXPIRED))
         if holding.ranges:
             self._custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
             self._dispatch_range(report, QUEUED_NEW)
 
-    def _replace_with_report(self, ranges: list[BundleRange]) -> BundleRange:
+    def discard_corrupt(self, bundle_range: BundleRange) -> BundleRange:
+        """Replace a bundle of an irreparable submission with a report that is not dispatched."""
+        context = self._context
+        stream = bundle_range.holding.stream
+        context.ledger.record_corruption(context.now, stream, bundle_range.first, 1)
+        return self._replace_with_report([bundle_range], RELEASED_CORRUPT)
+
+    def _schedule_discard(self, header: Header, sequence: int) -> None:
+        """Discard a bundle in an event of its own, since its transmission is in progress."""
+        timer = CallbackTimer(partial(self._discard_exported, header, sequence))
+        self._context.set_timer(timer, self._context.now)
+
+    def _discard_exported(self, header: Header, sequence: int) -> None:
+        holding = self._custodian.get_holding(pack_header(header))
+        for bundle_range in holding.select_ranges(sequence, sequence + 1):
+            self._dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
+
+    def _replace_with_report(self, ranges: list[BundleRange], reason: int) -> BundleRange:
         context = self._context
         holding = ranges[0].holding
         header = holding.header
         stream = make_stream(REPORT_STREAM, context.node, header.report_to)
         sequence = self._admission.allocate_sequence(stream)
+        is_unforwarded = not any(_may_have_left(found, context.node) for found in ranges)
+        flags = REPORT_UNFORWARDED if is_unforwarded else 0
+        if reason == RELEASED_CORRUPT:
+            flags |= REPORT_CORRUPT
         for bundle_range in ranges:
             peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
             state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
-            if state == STATE_AT_DESTINATION:
+            if state in (STATE_AT_DESTINATION, STATE_HANDED_OVER):
                 self._delivery.discard_expired(bundle_range)
             self._forwarder.refund_range(bundle_range)
-            self._custodian.release_range(bundle_range, RELEASED_EXPIRED)
+            self._custodian.release_range(bundle_range, reason)
             holding.record_expiry(
-                bundle_range.first, bundle_range.count, peer, state, stream, sequence
+                bundle_range.first,
+                bundle_range.count,
+                peer,
+                state,
+                stream,
+                sequence,
+                is_unforwarded,
             )
         first = ranges[0].first
         subject = ReportSubject(
@@ -81,6 +118,7 @@ class Expiry:
             source_service=header.source_service,
             created=header.origin + first * header.interval,
             fragment=(header.offset, header.length) if header.length < header.total_length else (),
+            flags=flags,
         )
         report = Header(
             stream=stream,

@@ -4,11 +4,15 @@ from lighttime.protocol.custody.journal import Journal
 
 
 class Mailbox:
-    """A view of the journal's values under `name`. Entries are numbered from 1."""
+    """A view of the journal's values for one `service`. Entries are numbered from 1.
 
-    def __init__(self, journal: Journal, name: str) -> None:
+    With `kind` "bundles", an entry starts with the stream, sequence number and handover time of a
+    submission. With "reports", it is a stream, sequence number, reporter, time and optional flags.
+    """
+
+    def __init__(self, journal: Journal, kind: str, service: int) -> None:
         self._journal = journal
-        self._name = name
+        self._name = f"{kind}/{service}"
 
     def get_last_number(self) -> int:
         return self._journal.get_counter(f"{self._name}/last")
@@ -34,3 +38,14 @@ class Mailbox:
             self._journal.set_value(f"{self._name}/acknowledged", (number,))
             self._journal.request_sync()
         return entries
+
+
+def get_active_services(journal: Journal) -> tuple[int, ...]:
+    """Return the services whose bundles a receiver is reading. This outlasts a restart."""
+    return journal.values.get("receivers", ())
+
+
+def set_active_services(journal: Journal, services: tuple[int, ...]) -> None:
+    if services != get_active_services(journal):
+        journal.set_value("receivers", services)
+        journal.request_sync()

@@ -1,18 +1,30 @@
 """The durable store of a node process. `interface.Store` documents the methods."""
 
 import fcntl
+import logging
 import os
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from typing import Final
 
-from lighttime.store.errors import StoreLockedError
-from lighttime.store.file_io import create_directory
+from lighttime.store.errors import CorruptStoreError, StoreLockedError
+from lighttime.store.file_io import (
+    create_directory,
+    describe_disk,
+    has_payload_space,
+    wait_for_space,
+)
 from lighttime.store.interface import Buffer, Recovery
+from lighttime.store.layout import FileRange
+from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
 from lighttime.store.recovery import RecoveryState
+from lighttime.store.replica import open_replica
 from lighttime.store.replicator import Replicator
 from lighttime.store.witness import Witness
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class DiskStore:
@@ -38,6 +50,7 @@ class DiskStore:
         self._expect_existing = expect_existing
         self._replicator = replicator
         self._resources = ExitStack()
+        self._is_open = False
         self._restored_marker: Path | None = None
         self._snapshot_ticket = 0
 
@@ -64,6 +77,7 @@ class DiskStore:
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
             if self._replicator is not None:
+                self._repair_pieces(replica.find_damaged_pieces())
                 self._replicator.start_replication(self._writer)
                 # The node acts on what it recovers, so that must be on the mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
@@ -72,6 +86,7 @@ class DiskStore:
                 witness.write_sequence(replica.version.sequence)
             resources.callback(self._payloads.submit_changes)
             self._resources = resources.pop_all()
+        self._is_open = True
         return Recovery(records, is_restored)
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
@@ -100,10 +115,15 @@ class DiskStore:
         writer = self._writer
         if self._snapshot_ticket > writer.durable_ticket:
             return False
-        return writer.replica.needs_snapshot(writer.is_mirror_full)
+        return writer.replica.needs_snapshot(bool(writer.full_mirror_disk))
 
     def allocate_extent(self, size: int) -> int:
-        return self._payloads.allocate_extent(size)
+        writer = self._writer
+        if writer.replica.has_reserve and not writer.full_mirror_disk:
+            position = self._payloads.allocate_extent(size)
+            if position >= 0:
+                return position
+        return self._wait_for_extent(size)
 
     def claim_extent(self, position: int, size: int) -> None:
         self._payloads.claim_extent(position, size)
@@ -120,7 +140,52 @@ class DiskStore:
     def flush_payloads(self) -> int:
         return self._payloads.flush_payloads()
 
-    def is_disk_full(self) -> bool:
+    def verify_payload(self, position: int, size: int) -> bool:
+        return not self._payloads.find_damaged(position, size)
+
+    def repair_payload(self, position: int, size: int) -> None:
+        self._repair_pieces(self._payloads.find_damaged(position, size))
+
+    def describe_full_disk(self, size: int) -> str:
+        fd = self._writer.replica.payload_fd
+        if not has_payload_space(fd, size, is_accepted=False):
+            self._payloads.release_free_extents()
+            if not has_payload_space(fd, size, is_accepted=False):
+                return describe_disk(fd)
+        return self._replenish_reserves()
+
+    def close(self) -> None:
+        """Also make the payload writes since the last commit durable.
+
+        Files that were damaged while the store was open are restored from the mirror.
+        """
+        is_open, self._is_open = self._is_open, False
+        self._resources.close()
+        if is_open and self._replicator is not None and self._is_damaged():
+            _logger.warning("the store in %s was damaged while it was open", self._directory)
+            self.recover()
+            self._is_open = False
+            self._resources.close()
+
+    def _is_damaged(self) -> bool:
+        with suppress(CorruptStoreError):
+            if replica := open_replica(self._directory):
+                with closing(replica):
+                    is_current = replica.version == self._writer.replica.version
+                    return not is_current or bool(replica.find_damaged_pieces())
+        return True
+
+    def _repair_pieces(self, pieces: list[Piece]) -> None:
+        if pieces and self._replicator is not None:
+            self._replicator.fetch_pieces(pieces, self._restore_range)
+
+    def _restore_range(self, file_range: FileRange) -> None:
+        # The piece keeps its checksum, so it is not recorded again.
+        self._payloads.write_payload(file_range.offset, file_range.data, False)
+        self._payloads.flush_payloads()
+
+    def _replenish_reserves(self) -> str:
+        """Return the description of a disk on which a log runs on its reserve, or ""."""
         self._payloads.finish_recovery()
         replica = self._writer.replica
         if not replica.has_reserve and self._writer.replica_lock.acquire(blocking=False):
@@ -129,11 +194,25 @@ class DiskStore:
                 replica.replenish_reserve()
             finally:
                 self._writer.replica_lock.release()
-        return not replica.has_reserve or self._writer.is_mirror_full
+        if not replica.has_reserve:
+            return describe_disk(replica.payload_fd)
+        return self._writer.full_mirror_disk
 
-    def close(self) -> None:
-        """Also make the payload writes since the last commit durable."""
-        self._resources.close()
+    def _wait_for_extent(self, size: int) -> int:
+        position = -1
+
+        def attempt_allocation() -> str:
+            nonlocal position
+            self._payloads.release_free_extents()
+            if disk := self._replenish_reserves():
+                return disk
+            position = self._payloads.allocate_extent(size)
+            return "" if position >= 0 else describe_disk(self._writer.replica.payload_fd)
+
+        # A freed extent with checksums becomes reusable only after the next commit.
+        self._writer.submit_group(self._payloads.take_group(), wait=False)
+        wait_for_space(attempt_allocation)
+        return position
 
     def _lock_directory(self, resources: ExitStack) -> None:
         create_directory(self._directory)

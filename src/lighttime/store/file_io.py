@@ -3,15 +3,19 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import logging
 import mmap
 import os
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 from lighttime.plan.file_system import sync_path
-from lighttime.store.errors import CorruptStoreError, StoreError
+from lighttime.plan.units import describe_size
+from lighttime.store.errors import CorruptStoreError, DiskFullError
 from lighttime.store.interface import Buffer
 
 DISK_FULL_TIMEOUT_SECONDS: Final = 60.0
@@ -28,37 +32,63 @@ _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, 
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
 
-def write_range(fd: int, offset: int, data: Buffer) -> None:
-    """Write all of `data`. On a full disk, wait `DISK_FULL_TIMEOUT_SECONDS` for free space."""
-    waited_seconds = 0.0
-    while True:
-        try:
-            size = os.pwrite(fd, data, offset)
-        except OSError as error:
-            if error.errno not in _DISK_FULL_ERRORS:
-                raise
-            problem = f"the disk is full and the reserve of {_get_path(fd)} is exhausted"
-            if waited_seconds >= DISK_FULL_TIMEOUT_SECONDS:
-                raise StoreError(f"{problem}; free some space and resume the run") from error
-            if not waited_seconds:
-                _logger.warning("%s; waiting for free space", problem)
-            time.sleep(_DISK_FULL_RETRY_SECONDS)
-            waited_seconds += _DISK_FULL_RETRY_SECONDS
-            continue
-        if size == len(data):
+def describe_disk(fd: int) -> str:
+    """Name the file system of the file `fd`, its host and its free space."""
+    path = Path(_get_path(fd))
+    mount_point = next(parent for parent in path.parents if parent.is_mount())
+    disk = os.fstatvfs(fd)
+    free_size = describe_size(disk.f_bavail * disk.f_frsize)
+    return f"the disk at {mount_point} on host {os.uname().nodename} ({free_size} free for {path})"
+
+
+def wait_for_space(attempt: Callable[[], str]) -> None:
+    """Repeat `attempt` while it returns the description of a full disk, or raise DiskFullError."""
+    # A count instead of a deadline, which would expire while the process is paused.
+    for retry_count in itertools.count():
+        if not (disk := attempt()):
             return
-        data = memoryview(data)[size:]
+        if retry_count * _DISK_FULL_RETRY_SECONDS >= DISK_FULL_TIMEOUT_SECONDS:
+            raise DiskFullError(f"{disk} is full; free some space and resume the run")
+        if not retry_count:
+            _logger.warning("%s is full; waiting for free space", disk)
+        time.sleep(_DISK_FULL_RETRY_SECONDS)
+
+
+def _attempt_write(fd: int, offset: int, data: Buffer) -> str:
+    try:
+        while (size := os.pwrite(fd, data, offset)) < len(data):
+            data = memoryview(data)[size:]
+            offset += size
+    except OSError as error:
+        if error.errno not in _DISK_FULL_ERRORS:
+            raise
+        return describe_disk(fd)
+    return ""
+
+
+def write_range(fd: int, offset: int, data: Buffer) -> None:
+    """Write all of `data`. On a full disk, wait for free space."""
+    if _attempt_write(fd, offset, data):
+        wait_for_space(partial(_attempt_write, fd, offset, data))
+
+
+def read_padded(fd: int, offset: int, target: memoryview) -> bool:
+    """Fill `target` from `offset`. Return False if that took zeros beyond the end of the file."""
+    while target:
+        size = os.preadv(fd, (target,), offset)
+        if not size:
+            target[:] = bytes(len(target))
+            return False
+        target = target[size:]
         offset += size
+    return True
 
 
 def read_into(fd: int, offset: int, target: memoryview) -> None:
     """Fill `target` with the bytes at `offset`."""
-    while target:
-        size = os.preadv(fd, (target,), offset)
-        if not size:
-            raise CorruptStoreError(f"{_get_path(fd)} is truncated before offset {offset}")
-        target = target[size:]
-        offset += size
+    if not read_padded(fd, offset, target):
+        end = offset + len(target)
+        raise CorruptStoreError(f"{_get_path(fd)} is truncated before offset {end}")
 
 
 def read_range(fd: int, offset: int, size: int) -> bytearray:
@@ -99,10 +129,13 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_path(directory.parent)
 
 
-def has_payload_space(fd: int, size: int) -> bool:
-    """Return whether `size` more payload bytes leave enough of the disk to logs and ledgers."""
+def has_payload_space(fd: int, size: int, *, is_accepted: bool) -> bool:
+    """Return whether `size` more payload bytes leave enough of the disk to logs and ledgers.
+
+    Copies of accepted bundles may use half of that headroom, so that a full disk can drain.
+    """
     disk = os.fstatvfs(fd)
-    headroom_size = min(_MAX_HEADROOM_SIZE, disk.f_blocks * disk.f_frsize // 16)
+    headroom_size = min(_MAX_HEADROOM_SIZE, disk.f_blocks * disk.f_frsize // 16) >> is_accepted
     return not disk.f_blocks or disk.f_bavail * disk.f_frsize >= size + headroom_size
 
 

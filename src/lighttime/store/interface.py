@@ -27,7 +27,7 @@ class Recovery:
 
     # `records` of the last snapshot commit and of each later commit; empty for a new store.
     records: list[bytes]
-    # The store was rebuilt from its mirror, so payload bytes that were not mirrored are missing.
+    # Payload bytes that were not mirrored are missing, as after a rebuild from the mirror.
     # Stays set across restarts until a snapshot is durable.
     restored: bool = False
 
@@ -56,12 +56,15 @@ class Store(Protocol):
         """Return whether the log has outgrown its last snapshot."""
 
     def allocate_extent(self, size: int) -> int:
-        """Return the position of `size` contiguous payload bytes, or -1 if the disk is full."""
+        """Return the position of `size` contiguous payload bytes.
+
+        While this disk or the mirror's is full, wait, and finally raise DiskFullError.
+        """
 
     def claim_extent(self, position: int, size: int) -> None:
         """After `recover`, mark an earlier allocated extent, or adjacent ones, as in use.
 
-        All claims precede the first `allocate_extent`, `free_extent` or `is_disk_full`.
+        All claims precede the first `allocate_extent`, `free_extent` or `describe_full_disk`.
         """
 
     def free_extent(self, position: int, size: int) -> None:
@@ -76,8 +79,14 @@ class Store(Protocol):
     def flush_payloads(self) -> int:
         """Return a descriptor that reads all payload writes so far, or -1 if there is no file."""
 
-    def is_disk_full(self) -> bool:
-        """Return whether the log runs on its reserve, so that new bundles must be refused."""
+    def verify_payload(self, position: int, size: int) -> bool:
+        """Return whether the `mirrored` writes that overlap a range are intact."""
+
+    def repair_payload(self, position: int, size: int) -> None:
+        """Restore the damaged ones of those writes that the mirror, if any, has intact."""
+
+    def describe_full_disk(self, size: int) -> str:
+        """Name the disk that has no space for `size` bytes of new submissions, or return ""."""
 
     def close(self) -> None:
         """Finish pending commits, stop all threads and release all descriptors and locks."""

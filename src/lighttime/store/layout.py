@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Final, Literal
+from urllib.parse import quote
 
 import msgspec
 
@@ -31,6 +32,16 @@ class FileRange(msgspec.Struct, array_like=True, tag=True):
     name: FileName
     offset: Offset = 0
     data: memoryview = _NO_DATA
+
+
+def encode_file_name(node_name: str) -> str:
+    """Return `node_name` as a single path component."""
+    name = quote(node_name, safe="")
+    return f"%2E{name[1:]}" if name.startswith(".") else name
+
+
+def get_store_directory(run_directory: Path, node_name: str) -> Path:
+    return run_directory / "nodes" / encode_file_name(node_name)
 
 
 def read_active_segment(files_directory: Path) -> tuple[int, Segment]:

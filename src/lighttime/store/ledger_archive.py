@@ -17,11 +17,11 @@ from lighttime.store.log_format import Frame, Segment
 
 _CHUNK_HEADER: Final = struct.Struct("<Q8s")  # size and checksum of the compressed rows
 _COMPRESSION_LEVEL: Final = 1
-MIN_COMPRESSED_SIZE: Final = 4 << 20
+MIN_COMPRESSED_SIZE: Final = 16 << 10
 
 
 def compress_large_rows(frame: Frame) -> None:
-    """Compress the ledger rows of `frame` if they are many, as after a restart with a backlog."""
+    """Compress the ledger rows of `frame` if they are many."""
     if len(frame.ledger_rows) >= MIN_COMPRESSED_SIZE:
         frame.ledger_rows = memoryview(zstandard.compress(frame.ledger_rows, _COMPRESSION_LEVEL))
         frame.has_compressed_rows = True

@@ -51,7 +51,7 @@ class LogWriter:
         self.replica_lock = threading.Lock()
         self.issued_ticket = 0
         self.durable_ticket = 0
-        self.is_mirror_full = False
+        self.full_mirror_disk = ""  # its description, while it is full
         self.notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.term = term
         self._witness = witness

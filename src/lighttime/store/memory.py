@@ -113,8 +113,14 @@ class MemoryStore:
     def flush_payloads(self) -> int:
         return -1
 
-    def is_disk_full(self) -> bool:
-        return False
+    def verify_payload(self, position: int, size: int) -> bool:
+        return True
+
+    def repair_payload(self, position: int, size: int) -> None:
+        """There is no mirror."""
+
+    def describe_full_disk(self, size: int) -> str:
+        return ""
 
     def close(self) -> None:
         self.sync_commits()

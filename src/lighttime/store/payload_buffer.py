@@ -50,7 +50,7 @@ class PayloadBuffer:
         if 0 <= offset <= len(self._cached) - size:
             target[:] = self._cached[offset : offset + size]
         else:
-            file_io.read_into(self._fd, position, target)
+            file_io.read_padded(self._fd, position, target)
 
     def flush_writes(self) -> None:
         if self._pending:

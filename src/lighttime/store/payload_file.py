@@ -3,26 +3,24 @@
 import os
 from typing import Final
 
-from xxhash import xxh3_64_intdigest
-
 from lighttime.store import file_io
 from lighttime.store.extents import MIN_BACKING_SIZE, ExtentAllocator
 from lighttime.store.interface import Buffer
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import CommitGroup, LogWriter
 from lighttime.store.payload_buffer import PayloadBuffer
-from lighttime.store.pieces import MAX_PIECE_SIZE, REMOVED, UNCHECKED, PieceTable, read_piece
+from lighttime.store.pieces import (
+    REMOVED,
+    UNCHECKED,
+    PieceTable,
+    compute_pieces,
+    find_damaged_pieces,
+    match_piece,
+    read_piece,
+)
 
 # Free extents keep up to this much storage for reuse, and at most a 32nd of the free disk space.
 _MAX_SPARE_SIZE: Final = 1 << 30
-
-
-def _compute_pieces(position: int, data: memoryview) -> list[Piece]:
-    pieces: list[Piece] = []
-    for offset in range(0, len(data), MAX_PIECE_SIZE):
-        part = data[offset : offset + MAX_PIECE_SIZE]
-        pieces.append((position + offset, len(part), xxh3_64_intdigest(part)))
-    return pieces
 
 
 class PayloadFile:
@@ -77,6 +75,10 @@ class PayloadFile:
     def read_payload(self, position: int, target: memoryview) -> None:
         self._buffer.read_into(position, target)
 
+    def find_damaged(self, position: int, size: int) -> list[Piece]:
+        pieces = self._pieces.find_overlapping(position, size)
+        return find_damaged_pieces(self.flush_payloads(), pieces)
+
     def flush_payloads(self) -> int:
         self._buffer.flush_writes()
         return self._fd
@@ -99,7 +101,7 @@ class PayloadFile:
         self._allocator.trim_backing(0)
 
     def reserve_range(self, position: int, size: int) -> bool:
-        if not file_io.has_payload_space(self._fd, size):
+        if not file_io.has_payload_space(self._fd, size, is_accepted=True):
             return False
         return file_io.allocate_range(self._fd, position, size)
 
@@ -131,17 +133,19 @@ class PayloadFile:
         for piece in overlapping:
             base, size, checksum = piece
             low, high = max(base, position), min(base + size, end)
-            changed += _compute_pieces(start, data[start - position : low - position])
+            changed += compute_pieces(start, data[start - position : low - position])
             start = high
             content = read_piece(self._fd, piece)
+            if not match_piece(piece, content):
+                continue  # a new checksum would hide the damage
             overlap = data[low - position : high - position]
             if checksum == UNCHECKED or content[low - base : high - base] != overlap:
                 # After a crash the piece may have its old or its new content.
                 self._change_piece((base, size, UNCHECKED))
                 self._commit_changes()
                 content[low - base : high - base] = overlap
-                changed += _compute_pieces(base, memoryview(content))
-        changed += _compute_pieces(start, data[start - position :])
+                changed += compute_pieces(base, memoryview(content))
+        changed += compute_pieces(start, data[start - position :])
         for piece in changed:
             self._change_piece(piece)
 

@@ -7,9 +7,9 @@ from typing import Final
 
 from xxhash import xxh3_64_intdigest
 
-from lighttime.store.errors import CorruptStoreError
-from lighttime.store.file_io import read_range
-from lighttime.store.log_format import Piece
+from lighttime.store.file_io import read_padded
+from lighttime.store.interface import Buffer
+from lighttime.store.log_format import Frame, Piece
 
 MAX_PIECE_SIZE: Final = 4 << 20
 # In place of a checksum:
@@ -18,38 +18,46 @@ REMOVED: Final = -2  # the range was freed; only in a change
 _MAX_SKIPPED_SIZE: Final = 16 << 10  # pieces this close to each other share a read
 
 
-def _read_pieces(fd: int, pieces: Sequence[Piece]) -> bytearray:
-    """Verify the ascending `pieces`, and return the range of the payload file that they span."""
-    start = pieces[0][0]
-    data = read_range(fd, start, pieces[-1][0] + pieces[-1][1] - start)
-    with memoryview(data) as view:
-        for position, size, checksum in pieces:
-            offset = position - start
-            if checksum not in (xxh3_64_intdigest(view[offset : offset + size]), UNCHECKED):
-                raise CorruptStoreError(
-                    f"{size} payload bytes at offset {position} fail their checksum"
-                )
-    return data
+def compute_pieces(position: int, data: memoryview) -> list[Piece]:
+    pieces: list[Piece] = []
+    for offset in range(0, len(data), MAX_PIECE_SIZE):
+        part = data[offset : offset + MAX_PIECE_SIZE]
+        pieces.append((position + offset, len(part), xxh3_64_intdigest(part)))
+    return pieces
+
+
+def match_piece(piece: Piece, data: Buffer) -> bool:
+    return len(data) == piece[1] and piece[2] in (xxh3_64_intdigest(data), UNCHECKED)
 
 
 def read_piece(fd: int, piece: Piece) -> bytearray:
-    """Return the verified bytes of `piece` from the payload file."""
-    return _read_pieces(fd, [piece])
+    """Return the unverified bytes of `piece` from the payload file."""
+    data = bytearray(piece[1])
+    read_padded(fd, piece[0], memoryview(data))
+    return data
 
 
-def verify_pieces(fd: int, pieces: Sequence[Piece]) -> None:
-    """Raise CorruptStoreError unless the payload file matches the ascending `pieces`."""
+def _select_damaged(fd: int, pieces: list[Piece]) -> list[Piece]:
+    start = pieces[0][0]
+    data = memoryview(read_piece(fd, (start, pieces[-1][0] + pieces[-1][1] - start, UNCHECKED)))
+    return [
+        piece for piece in pieces if not match_piece(piece, data[piece[0] - start :][: piece[1]])
+    ]
+
+
+def find_damaged_pieces(fd: int, pieces: Sequence[Piece]) -> list[Piece]:
+    """Return those of the ascending `pieces` that the payload file does not match."""
+    damaged: list[Piece] = []
     batch: list[Piece] = []
     end = 0
     for piece in pieces:
         position, size, _ = piece
         if batch and (position - end > _MAX_SKIPPED_SIZE or end - batch[0][0] >= MAX_PIECE_SIZE):
-            _read_pieces(fd, batch)
+            damaged += _select_damaged(fd, batch)
             batch = []
         batch.append(piece)
         end = position + size
-    if batch:
-        _read_pieces(fd, batch)
+    return damaged + _select_damaged(fd, batch) if batch else damaged
 
 
 class PieceTable:
@@ -82,6 +90,13 @@ class PieceTable:
                     return found[::-1]
                 found.append(piece)
         return found[::-1]
+
+    def apply_frame(self, frame: Frame) -> "PieceTable":
+        """Return the table after `frame`, which is a new one if the frame is a snapshot."""
+        table = PieceTable(frame.pieces) if frame.is_snapshot else self
+        for change in frame.piece_changes:
+            table.apply_change(change)
+        return table
 
     def apply_change(self, change: Piece) -> None:
         """Remove the pieces that `change` overlaps, then add it unless it is a removal."""

@@ -1,8 +1,10 @@
 """Decides whether a store directory is usable, or is old, empty or corrupt."""
 
+import logging
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Final
 
 from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
@@ -15,6 +17,8 @@ from lighttime.store.replica import (
     install_replica,
     open_replica,
 )
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class RecoveryState:
@@ -77,6 +81,5 @@ class RecoveryState:
         if self._replica is not None and not self.restored_marker.exists():
             size = os.fstat(self._replica.payload_fd).st_size
             if size < self._replica.payload_size:
-                raise CorruptStoreError(
-                    f"the payload file has {size} bytes; expected {self._replica.payload_size}"
-                )
+                _logger.warning("the payload file in %s is truncated", self._directory)
+                self.restored_marker.touch()

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -11,7 +12,13 @@ from lighttime.store.file_io import read_prefix, read_range, sync_file, write_ra
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
 from lighttime.store.log_format import SALT_SIZE, Frame, Piece, Segment, SegmentHeader
-from lighttime.store.pieces import MAX_PIECE_SIZE, REMOVED, PieceTable, read_piece, verify_pieces
+from lighttime.store.pieces import (
+    MAX_PIECE_SIZE,
+    PieceTable,
+    find_damaged_pieces,
+    match_piece,
+    read_piece,
+)
 from lighttime.store.reserved_file import RESERVE_SIZE, ReservedFile
 
 _MIN_SEGMENT_SIZE: Final = 1 << 20
@@ -30,7 +37,7 @@ EMPTY_VERSION: Final = Version(0, 0)
 
 
 class Replica:
-    """Verifies and opens the files in `files_directory`. Not thread-safe."""
+    """Opens the files in `files_directory`, and verifies all but the payloads. Not thread-safe."""
 
     def __init__(self, files_directory: Path) -> None:
         index, segment = layout.read_active_segment(files_directory)
@@ -54,7 +61,6 @@ class Replica:
         try:
             for _ in read_compressed_chunks(self._archive.fd, self._header.archive_size):
                 pass
-            verify_pieces(self.payload_fd, self.pieces.get_pieces())
             sync_file(self._log.fd)  # a killed writer may have left its last frame unsynced
             self.replenish_reserve()
         except BaseException:
@@ -114,19 +120,15 @@ class Replica:
             return frames[index + 1 :]
         return None
 
-    def export_pieces(self, pieces: Iterable[Piece]) -> Iterator[FileRange]:
-        for piece in pieces:
-            if piece[2] != REMOVED:
-                yield FileRange(
-                    PAYLOAD_NAME, piece[0], memoryview(read_piece(self.payload_fd, piece))
-                )
+    def find_damaged_pieces(self) -> list[Piece]:
+        return find_damaged_pieces(self.payload_fd, self.pieces.get_pieces())
 
     def export_files(self) -> Iterator[FileRange]:
         """Yield a copy of the replica, without the payload bytes that can be recomputed."""
         yield from _generate_blank_files()
         yield from _export_file(LOG_NAMES[0], self._log.fd, self._log_size)
         yield from _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size)
-        yield from self.export_pieces(self.pieces.get_pieces())
+        yield from export_intact_pieces(self.payload_fd, self.pieces.get_pieces())
 
     def close(self) -> None:
         for fd in (self._log.fd, self._spare_log.fd, self._archive.fd, self.payload_fd):
@@ -152,12 +154,10 @@ class Replica:
 
     def _apply_frame(self, frame: Frame) -> None:
         if frame.is_snapshot:
-            self.pieces = PieceTable(frame.pieces)
             self._snapshot_size = sum(map(len, frame.records))
             self._snapshot_size += log_format.MAX_ENCODED_PIECE_SIZE * len(frame.pieces)
             self._size_since_snapshot = 0
-        for change in frame.piece_changes:
-            self.pieces.apply_change(change)
+        self.pieces = self.pieces.apply_frame(frame)
         self.version = Version(frame.term, frame.sequence)
         self.payload_size = frame.payload_size
 
@@ -180,9 +180,26 @@ def create_replica(directory: Path, term: int) -> Replica:
 
 
 def install_replica(staging: Path) -> Replica:
-    """Verify the copy in `staging`, then make it the current replica."""
-    Replica(staging).close()
+    """Verify the copy in `staging`, then make it the current replica.
+
+    The pieces that the copy lacks are taken from the replica that it replaces.
+    """
+    with closing(Replica(staging)) as copy:
+        layout.stage_ranges(staging, read_stored_pieces(staging.parent, copy.find_damaged_pieces()))
     return Replica(layout.install_files(staging))
+
+
+def export_intact_pieces(payload_fd: int, pieces: Iterable[Piece]) -> Iterator[FileRange]:
+    for piece in pieces:
+        if match_piece(piece, data := read_piece(payload_fd, piece)):
+            yield FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
+
+
+def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[FileRange]:
+    """Yield those `pieces` that a store directory has intact, whatever the state of its log."""
+    path = directory / layout.CURRENT_NAME / PAYLOAD_NAME
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        yield from export_intact_pieces(file.fileno(), pieces)
 
 
 def _generate_blank_files() -> Iterator[FileRange]:

@@ -1,7 +1,10 @@
 """The contract between a disk store and the client of its mirror."""
 
+from collections.abc import Callable
 from typing import Protocol
 
+from lighttime.store.layout import FileRange
+from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.recovery import RecoveryState
 
@@ -12,6 +15,9 @@ class Replicator(Protocol):
 
     def start_replication(self, writer: LogWriter) -> None:
         """Attach to `writer` and keep the mirror up to date."""
+
+    def fetch_pieces(self, pieces: list[Piece], store_range: Callable[[FileRange], None]) -> None:
+        """Call `store_range` with the content of those `pieces` that the mirror has intact."""
 
     def close(self) -> None:
         """Stop replication and release all threads and sockets."""

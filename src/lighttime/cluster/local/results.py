@@ -1,4 +1,4 @@
-"""Exports the ledgers of one host's closed stores."""
+"""Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
 from lighttime.analysis.audit.run_directory import export_stores
 from lighttime.cluster.local.host_state import HostState
@@ -16,6 +16,11 @@ def export_results(state: HostState) -> None:
     }
     try:
         export_stores(stores, state.directory)
+        if assignment.layout.hosts and assignment.layout.speed is not None:
+            from lighttime.client.held_bundles import export_held_bundles  # imports Numba
+
+            for node, directory in stores.items():
+                export_held_bundles(directory, state.directory, node)
     except StoreError as error:
         raise RunError(str(error)) from error
     for path in state.log_directory.iterdir():

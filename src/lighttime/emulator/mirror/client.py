@@ -11,10 +11,11 @@ from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.store.errors import CorruptStoreError, FencedError, StoreError
 from lighttime.store.layout import FileRange
-from lighttime.store.log_format import Frame
+from lighttime.store.log_format import Frame, Piece
 from lighttime.store.log_writer import LogWriter
+from lighttime.store.pieces import REMOVED, match_piece
 from lighttime.store.recovery import RecoveryState
-from lighttime.store.replica import Replica, Version
+from lighttime.store.replica import Replica, Version, export_intact_pieces
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.gateway import create_route
 from lighttime.transport.retry_log import RetryLog
@@ -23,6 +24,7 @@ _MIN_RETRY_SECONDS: Final = 0.02
 _MAX_RETRY_SECONDS: Final = 0.5
 _MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
 _CONNECT_TIMEOUT_SECONDS: Final = 5.0
+_MAX_FETCHED_PIECES: Final = 128  # per connection; they are buffered in memory
 
 _logger: Final = logging.getLogger(__name__)
 _Reply = TypeVar("_Reply")
@@ -68,13 +70,31 @@ class MirrorClient:
     def catch_up(self, state: RecoveryState) -> None:
         self._closing.clear()
         for address in (*self._previous_addresses, self._address):
-            self._retry_session(address, partial(self._fetch_if_newer, state))
+            self._retry_session(address, partial(self._fetch_if_newer, state), self._connect_mirror)
             self._record_success()
 
     def start_replication(self, writer: LogWriter) -> None:
         writer.attach_mirror(partial(self._stream_frame, writer.replica))
         self._thread = threading.Thread(target=self._run_replication, args=(writer,), daemon=True)
         self._thread.start()
+
+    def fetch_pieces(self, pieces: list[Piece], store_range: Callable[[FileRange], None]) -> None:
+        def fetch_missing(connection: BlockingConnection) -> None:
+            send_message(connection, protocol.FetchPieces(self._node, list(missing.values())))
+            for file_range in _receive_copy(connection):
+                piece = missing.get(file_range.offset)
+                if piece is not None and match_piece(piece, file_range.data):
+                    store_range(file_range)
+                    del missing[file_range.offset]
+
+        missing = {piece[0]: piece for piece in pieces}
+        # A previous mirror's host must be reachable only until replication has started.
+        for address in (self._address, *(() if self._thread else self._previous_addresses)):
+            self._retry_session(address, fetch_missing, self._open_connection)
+        _logger.warning(
+            "%d payload ranges of node %d are damaged, and its mirror restored %d",
+            *(len(pieces), self._node, len(pieces) - len(missing)),
+        )
 
     def close(self) -> None:
         with self._connection_lock:
@@ -86,12 +106,15 @@ class MirrorClient:
             self._thread = None
 
     def _retry_session(
-        self, address: tuple[str, int], run_session: Callable[[BlockingConnection], None]
+        self,
+        address: tuple[str, int],
+        run_session: Callable[[BlockingConnection], None],
+        connect: Callable[[tuple[str, int]], contextlib.AbstractContextManager[BlockingConnection]],
     ) -> None:
         """Call `run_session` on new connections until it returns or the client is closed."""
         while not self._closing.is_set():
             try:
-                with self._connect_mirror(address) as connection:
+                with connect(address) as connection:
                     run_session(connection)
                 return
             except OSError as error:
@@ -109,19 +132,25 @@ class MirrorClient:
         self._report_error("")
 
     @contextlib.contextmanager
-    def _connect_mirror(self, address: tuple[str, int]) -> Iterator[BlockingConnection]:
-        connection = open_connection(address, self._key, _CONNECT_TIMEOUT_SECONDS, self._route)
-        try:
+    def _open_connection(self, address: tuple[str, int]) -> Iterator[BlockingConnection]:
+        timeout = _CONNECT_TIMEOUT_SECONDS
+        with open_connection(address, self._key, timeout, self._route) as connection:
             connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
+            yield connection
+
+    @contextlib.contextmanager
+    def _connect_mirror(self, address: tuple[str, int]) -> Iterator[BlockingConnection]:
+        """Open the connection on which frames are sent, and which `close` shuts down."""
+        with self._open_connection(address) as connection:
             with self._connection_lock:
                 self._connection = connection
                 if self._closing.is_set():
                     connection.shutdown()
-            yield connection
-        finally:
-            with self._connection_lock:
-                self._connection = None
-                connection.close()
+            try:
+                yield connection
+            finally:
+                with self._connection_lock:
+                    self._connection = None
 
     def _open_mirror(self, connection: BlockingConnection, term: int) -> protocol.Opened:
         send_message(connection, protocol.Open(self._node, self._epoch, term))
@@ -136,7 +165,9 @@ class MirrorClient:
 
     def _run_replication(self, writer: LogWriter) -> None:
         try:
-            self._retry_session(self._address, partial(self._replicate_frames, writer))
+            self._retry_session(
+                self._address, partial(self._replicate_frames, writer), self._connect_mirror
+            )
         except Exception as error:
             writer.report_failure(error)
 
@@ -146,7 +177,8 @@ class MirrorClient:
         with writer.replica_lock:
             if opened.version > writer.replica.version:
                 raise FencedError(f"another incarnation of node {self._node} wrote to its mirror")
-            writer.is_mirror_full = False
+            writer.full_mirror_disk = ""
+            _send_pieces(connection, writer.replica, opened.damaged_pieces)
             _update_mirror(connection, writer, opened.version)
             writer.acknowledge_sequence(writer.replica.version.sequence)
             self._is_streaming = True
@@ -185,19 +217,29 @@ def _update_mirror(connection: BlockingConnection, writer: LogWriter, version: V
                 _send_frame(connection, replica, frame)
                 _receive_synced_sequence(connection, writer)
             return
-    protocol.send_copy(connection, replica)
+    protocol.send_copy(connection, replica.export_files())
     _receive_synced_sequence(connection, writer)
 
 
-def _send_frame(connection: BlockingConnection, replica: Replica, frame: Frame) -> None:
-    for file_range in replica.export_pieces(frame.piece_changes):
+def _send_pieces(connection: BlockingConnection, replica: Replica, pieces: list[Piece]) -> int:
+    """Send the intact ones of `pieces`, and return their number."""
+    count = 0
+    for file_range in export_intact_pieces(replica.payload_fd, pieces):
         send_message(connection, file_range)
+        count += 1
+    return count
+
+
+def _send_frame(connection: BlockingConnection, replica: Replica, frame: Frame) -> None:
+    pieces = [piece for piece in frame.piece_changes if piece[2] != REMOVED]
+    if _send_pieces(connection, replica, pieces) < len(pieces):
+        raise CorruptStoreError(f"a payload of log frame {frame.sequence} fails its checksum")
     send_message(connection, protocol.Append(frame))
 
 
 def _receive_synced_sequence(connection: BlockingConnection, writer: LogWriter) -> int:
     while isinstance(message := receive_message(connection), protocol.DiskStatus):
-        writer.is_mirror_full = message.is_full
+        writer.full_mirror_disk = message.full_disk
     return _check_reply(message, protocol.Synced).sequence
 
 

@@ -1,12 +1,13 @@
 """The messages between a node and its mirror. See docs/storage.md."""
 
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
 
 from lighttime.store.layout import FileRange
-from lighttime.store.log_format import Frame, Offset
-from lighttime.store.replica import Replica, Version
+from lighttime.store.log_format import Frame, Offset, Piece
+from lighttime.store.replica import Version
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import MAX_MESSAGE_SIZE, ProtocolError
 
@@ -31,6 +32,7 @@ class Open(_Message):
 class Opened(_Message):
     term: int  # higher than any earlier one
     version: Version
+    damaged_pieces: list[Piece]  # the node sends a `FileRange` for each one that it has intact
 
 
 class Refused(_Message):
@@ -59,11 +61,18 @@ class Synced(_Message):
 class DiskStatus(_Message):
     """Sent by the mirror, unrequested, when its disk becomes full or has space again."""
 
-    is_full: bool
+    full_disk: str  # its description, or ""
 
 
 class Fetch(_Message):
     """Requests a copy of the mirror's replica."""
+
+
+class FetchPieces(_Message):
+    """Replaces `Open`. The reply is a copy of only those `pieces` that the mirror has intact."""
+
+    node: Offset
+    pieces: list[Piece]
 
 
 class BeginCopy(_Message):
@@ -81,8 +90,8 @@ class _Chunk(_Message):
     is_last: bool
 
 
-_CopyMessage = BeginCopy | FileRange | EndCopy
-Message = Open | Opened | Refused | Failed | Append | Synced | DiskStatus | Fetch | _CopyMessage
+_CopyMessage = Fetch | FetchPieces | BeginCopy | FileRange | EndCopy
+Message = Open | Opened | Refused | Failed | Append | Synced | DiskStatus | _CopyMessage
 
 _decode: Final = msgspec.msgpack.Decoder(Message | _Chunk).decode
 
@@ -120,9 +129,9 @@ def _decode_message(data: memoryview) -> Message | _Chunk:
     return message
 
 
-def send_copy(connection: BlockingConnection, replica: Replica) -> None:
+def send_copy(connection: BlockingConnection, ranges: Iterable[FileRange]) -> None:
     send_message(connection, BeginCopy())
-    for file_range in replica.export_files():
+    for file_range in ranges:
         send_message(connection, file_range)
     send_message(connection, EndCopy())
 

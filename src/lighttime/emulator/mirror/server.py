@@ -21,7 +21,13 @@ from lighttime.store.extents import MIN_BACKING_SIZE
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
-from lighttime.store.replica import EMPTY_VERSION, Replica, install_replica, open_replica
+from lighttime.store.replica import (
+    EMPTY_VERSION,
+    Replica,
+    install_replica,
+    open_replica,
+    read_stored_pieces,
+)
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
@@ -69,6 +75,10 @@ def _serve_connection(stream: socket.socket, directory: Path, key: bytes, epoch:
         connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
         try:
             request = receive_message(connection)
+            if isinstance(request, protocol.FetchPieces):
+                directory /= str(request.node)
+                protocol.send_copy(connection, read_stored_pieces(directory, request.pieces))
+                return
             if not isinstance(request, protocol.Open):
                 raise protocol.create_order_error(request)
             directory /= str(request.node)
@@ -142,10 +152,12 @@ class _Session:
         os.close(self._owner_fd)
 
     def _report_disk_status(self, replica: Replica) -> None:
-        is_full = not (replica.has_reserve and file_io.has_payload_space(replica.payload_fd, 0))
+        fd = replica.payload_fd
+        is_full = not (replica.has_reserve and file_io.has_payload_space(fd, 0, is_accepted=True))
         if is_full != self._is_disk_full:
             self._is_disk_full = is_full
-            send_message(self._connection, protocol.DiskStatus(is_full))
+            full_disk = file_io.describe_disk(fd) if is_full else ""
+            send_message(self._connection, protocol.DiskStatus(full_disk))
 
     def _take_ownership(self, request: protocol.Open) -> None:
         owner = os.pread(self._owner_fd, _OWNER.size, 0)
@@ -166,7 +178,8 @@ class _Session:
         file_io.sync_file(self._owner_fd)
         if not owner:
             sync_path(self._directory)
-        send_message(self._connection, protocol.Opened(term, version))
+        damaged_pieces = [] if self._replica is None else self._replica.find_damaged_pieces()
+        send_message(self._connection, protocol.Opened(term, version, damaged_pieces))
 
     def _append_frame(self, replica: Replica, frame: Frame) -> None:
         if self._is_payload_dirty:
@@ -201,6 +214,6 @@ class _Session:
                 self._staging = None
                 send_message(self._connection, protocol.Synced(self._replica.version.sequence))
             case protocol.Fetch() if replica:
-                protocol.send_copy(self._connection, replica)
+                protocol.send_copy(self._connection, replica.export_files())
             case _:
                 raise protocol.create_order_error(request)

@@ -14,7 +14,7 @@ from lighttime.emulator.tcpcl.addressing import LISTENER_SERVICE
 from lighttime.emulator.tcpcl.gateway import Gateway
 from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
 from lighttime.emulator.tcpcl.selection import LOOPBACK_ADDRESS
-from lighttime.emulator.tcpcl.session import Session
+from lighttime.emulator.tcpcl.session import TRANSFER_MRU, Session
 from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
@@ -89,7 +89,7 @@ class TcpclConnection:
         if cause:
             _logger.warning("TCPCL session of %s ended: %s", self._service.gateway.node_id, cause)
         self._is_closing = True
-        self._port.release_mailboxes(self)
+        self._port.release_connection(self)
         self._loop.call_later(LINGER_SECONDS, self._close_socket)
 
     def terminate_session(self) -> None:
@@ -140,7 +140,10 @@ class TcpclConnection:
         data = None
         receiver_id = b"tcpcl/%d" % self._stream.fileno()
         if self._session.can_send() and port.claim_mailbox("bundles", service, receiver_id, self):
-            entries, parts = port.read_bundles(service, 0, 1)
+            entries, parts = port.read_bundles(service, 0, 1, TRANSFER_MRU)
+            while entries and (entries[0].is_corrupt or entries[0].size > TRANSFER_MRU):
+                self._move_to_listener(service, entries[0].number)
+                entries, parts = port.read_bundles(service, 0, 1, TRANSFER_MRU)
             if entries:
                 self._sent_number = entries[0].number
                 data = self._service.gateway.export_bundle(entries[0], b"".join(parts))
@@ -205,5 +208,5 @@ class TcpclConnection:
         self._loop.remove_reader(self._stream.fileno())
         self._loop.remove_writer(self._stream.fileno())
         self._stream.close()
-        self._port.release_mailboxes(self)
+        self._port.release_connection(self)
         self._service.connections.remove(self)

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final, Protocol
 
-from lighttime.emulator.client_protocol import MAX_PAYLOAD_SIZE
 from lighttime.emulator.tcpcl.messages import (
     FLAG_END,
     FLAG_REPLY,
@@ -28,7 +27,7 @@ from lighttime.emulator.tcpcl.messages import (
 )
 
 KEEPALIVE_SECONDS: Final = 30
-TRANSFER_MRU: Final = MAX_PAYLOAD_SIZE
+TRANSFER_MRU: Final = 250_000_000
 MIN_PEER_SEGMENT_MRU: Final = 64
 # Segments are written in steps of about this size, so that a refusal stops the rest of a transfer.
 WRITE_SIZE: Final = 1_000_000

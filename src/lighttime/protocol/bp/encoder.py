@@ -37,6 +37,10 @@ _UNREPLICATED_BLOCKS: Final = (BLOCK_GREEN_GAPS, BLOCK_METADATA)  # only some fr
 PRIORITY_FLAG_CUSTODY: Final = 64
 RECORD_STATUS_REPORT: Final = 1
 REASON_EXPIRED: Final = 1
+REASON_BLOCK_UNINTELLIGIBLE: Final = 8
+# In `ReportSubject.flags`:
+REPORT_UNFORWARDED: Final = 1  # no copy has left the reporting node
+REPORT_CORRUPT: Final = 2  # the copy did not expire, but was damaged beyond repair
 
 MAX_CACHED_SIZES: Final = 4096
 SIGNAL_LIFETIME: Final = 7 * DAY
@@ -116,7 +120,7 @@ def _encode_gaps(header: Header, gaps: tuple[int, ...]) -> bytes:
 
 
 def make_sequence_number(stream: int, sequence: int) -> int:
-    return (stream + 1) << 32 | sequence
+    return (stream + 1) << 32 | sequence & 0xFFFFFFFF
 
 
 def encode_external_bundle(
@@ -235,8 +239,8 @@ class BundleEncoder:
     def _encode_status_report(self, subject: ReportSubject) -> bytes:
         sequence = make_sequence_number(subject.stream, subject.first)
         report = [
-            [[False], [False], [False], [True]],
-            REASON_EXPIRED,
+            [[False], [not subject.flags & REPORT_UNFORWARDED], [False], [True]],
+            REASON_BLOCK_UNINTELLIGIBLE if subject.flags & REPORT_CORRUPT else REASON_EXPIRED,
             self._make_endpoint(subject.source, subject.source_service),
             self._make_timestamp(subject.created, sequence),
             *subject.fragment,

@@ -1,5 +1,7 @@
 """The protocol core's view of payload bytes, which it refers to but never touches."""
 
+from collections.abc import Callable
+
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header
 
@@ -7,13 +9,17 @@ from lighttime.protocol.bp.header import Header
 class PayloadPort:
     """Keeps the payloads of bundles `first:first + count` of a header and of open blocks."""
 
+    # The core sets these. Called with the size of payloads that were damaged and are replaced:
+    on_repair: Callable[[int], None]
+    # Called with the header and sequence number of a stored bundle that is beyond repair:
+    on_corruption: Callable[[Header, int], None]
+
     def open_import(self, peer: int, session: int) -> None:
         """Keep the bytes that arrive for an inbound block."""
         raise NotImplementedError
 
     def is_import_stored(self, peer: int, session: int) -> bool:
-        """Return False if a full disk prevents custody of the inbound block."""
-        raise NotImplementedError
+        return True
 
     def verify_import(
         self,
@@ -26,7 +32,7 @@ class PayloadPort:
         gaps: tuple[int, ...],
     ) -> bool:
         """Return whether bundles of `block.entries[entry_index]` are intact outside `gaps`."""
-        return True
+        raise NotImplementedError
 
     def adopt_bundles(
         self, peer: int, session: int, block: Block, entry_index: int, first: int, count: int
@@ -45,7 +51,7 @@ class PayloadPort:
         raise NotImplementedError
 
     def verify_bundles(self, header: Header, first: int, count: int, gaps: tuple[int, ...]) -> bool:
-        """Return whether the payloads, outside `gaps`, are what the source submitted."""
+        """Return whether generated payloads, outside `gaps`, are intact or could be repaired."""
         raise NotImplementedError
 
     def release_bundles(self, header: Header, first: int, count: int) -> None:

@@ -1,0 +1,69 @@
+"""What `recv` and `extract` share."""
+
+import sys
+from pathlib import Path
+
+import typer
+
+from lighttime.client import Bundle, CorruptPayloadError, ExpiryReport
+from lighttime.client.output_directory import SaveResult
+from lighttime.plan.errors import InputError
+from lighttime.plan.units import describe_size
+
+
+def print_saved(directory: Path, bundles: list[Bundle], results: list[SaveResult]) -> int:
+    """Print a line for each bundle, and return the number of corrupt ones."""
+    prefix = str(directory / "_")[:-1]
+    lines = []
+    for bundle, result in zip(bundles, results, strict=True):
+        if isinstance(result, CorruptPayloadError):
+            subject = f"{bundle.name!r}, {bundle.bundle_id}," if bundle.name else bundle.bundle_id
+            print(f"error: {subject} was damaged on a disk, and is not saved", file=sys.stderr)
+            continue
+        name = "already saved" if result is None else prefix + result
+        line = f"{name}: {describe_size(bundle.size)} from {bundle.source} as {bundle.bundle_id}"
+        if bundle.missing_ranges:
+            ranges = ", ".join(f"{start}:{end}" for start, end in bundle.missing_ranges)
+            line += f"; missing green bytes {ranges}"
+        lines.append(f"{line}\n")
+    print(typer.format_filename("".join(lines)), end="", flush=True)
+    return len(bundles) - len(lines)
+
+
+def describe_report(report: ExpiryReport) -> str:
+    if report.may_be_forwarded:
+        outcome = "a copy may have gone on, and may have been delivered"
+    elif report.may_be_delivered:
+        outcome = f"no copy went on from {report.reporter}"
+    else:
+        outcome = "it was not delivered"
+    event = "damaged" if report.is_corrupt else "expired"
+    time = f"plan time {report.expiry_time:.0f} s"
+    return f"{report.bundle_id}: {event} at {report.reporter}, {time}; {outcome}"
+
+
+def collect_held_bundles(run_directory: Path) -> None:
+    """Fetch what the hosts of an ended run hold, unless the run directory has it already."""
+    if (run_directory / "nodes").exists():
+        return
+    # Only this rare case imports the cluster package, which takes longer than a small transfer.
+    import contextlib
+
+    from lighttime.client.held_bundles import get_index_path
+    from lighttime.cluster.launch.deployment import Deployment
+    from lighttime.cluster.launch.provisioning import hold_daemons
+    from lighttime.cluster.manifest import RunError, read_manifest
+    from lighttime.transport.cluster_key import read_key
+
+    manifest = read_manifest(run_directory)
+    nodes = range(len(manifest.layout.node_names))
+    if not manifest.layout.hosts or all(get_index_path(run_directory, n).exists() for n in nodes):
+        return
+    with contextlib.ExitStack() as resources:
+        hold_daemons(resources, manifest.layout.hosts, read_key(Path(manifest.key_file)))
+        deployment = Deployment.open(run_directory, manifest)
+        resources.callback(deployment.close)
+        try:
+            deployment.map_hosts(lambda _, host: host.collect_results(run_directory))
+        except (OSError, RunError) as error:
+            raise InputError(f"{run_directory}: cannot fetch the hosts' stores: {error}") from error

@@ -1,0 +1,125 @@
+"""The client bundles, reports and mailboxes that a node held when its run ended.
+
+On one machine they are read from the node's store, which is never changed. A remote host exports
+them to two files, which the launcher collects. See docs/storage.md.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from lighttime.emulator.payload_verifier import match_red_part, zero_gaps
+from lighttime.ledger.schema import CLIENT_STREAM
+from lighttime.plan.errors import InputError
+from lighttime.protocol.bp.header import Header, get_stream_kind, unpack_header
+from lighttime.protocol.custody.recovery import DurableState
+from lighttime.store import layout, log_format
+from lighttime.store.errors import StoreError
+from lighttime.store.file_io import read_padded
+from lighttime.store.log_format import Piece
+from lighttime.store.pieces import PieceTable, compute_pieces, find_damaged_pieces
+
+HELD_DIRECTORY_NAME: Final = "held"
+
+
+class HeldCopy(msgspec.Struct, array_like=True, gc=False):
+    """A client bundle, or a report about one."""
+
+    header: Header
+    sequence: int
+    gaps: tuple[int, ...]
+    position: int  # in the payload file, or -1 if the payload is known to be damaged
+    pieces: list[Piece]  # the checksums of a payload with a green part
+
+
+class HeldIndex(msgspec.Struct):
+    time: int  # when the node ended
+    mailbox_values: dict[str, tuple[int, ...]]
+    delivered: dict[int, list[int]]  # as in `Delivery`, for client streams
+    copies: list[HeldCopy]
+    format_version: Literal[1] = 1
+
+
+@dataclass(frozen=True)
+class HeldBundles:
+    index: HeldIndex
+    payload_path: Path
+
+    def read_payload(self, copy: HeldCopy) -> memoryview | None:
+        """Return the verified payload of `copy` with zeros in its gaps, or None."""
+        payload = memoryview(bytearray(copy.header.length))
+        if not payload or copy.position < 0:
+            return None if payload else payload
+        with self.payload_path.open("rb", buffering=0) as file:
+            read_padded(file.fileno(), copy.position, payload)
+            if find_damaged_pieces(file.fileno(), copy.pieces):
+                return None
+        zero_gaps(payload, copy.gaps)
+        return payload if match_red_part(copy.header, payload) else None
+
+
+def _is_client_stream(stream: int) -> bool:
+    return get_stream_kind(abs(stream)) == CLIENT_STREAM
+
+
+def _read_store(store_directory: Path) -> HeldBundles:
+    files_directory = store_directory / layout.CURRENT_NAME
+    records: list[bytes] = []
+    pieces = PieceTable()
+    for frame in layout.read_active_segment(files_directory)[1].frames:
+        log_format.apply_records(records, frame)
+        pieces = pieces.apply_frame(frame)
+    state = DurableState(records)
+    copies = []
+    for hold in state.list_all_holds():
+        header = unpack_header(hold.packed_header)
+        if _is_client_stream((header.subject or header).stream):
+            placements = state.placements.find_placements(header, hold.first, 1)
+            position = placements[0].position if placements else -1
+            green = pieces.find_overlapping(position, header.length) if header.green_length else []
+            copies.append(HeldCopy(header, hold.first, hold.gaps, position, green))
+    index = HeldIndex(
+        state.time,
+        {n: value for n, value in state.values.items() if n.startswith(("bundles/", "reports/"))},
+        {stream: ranges for stream, ranges in state.delivered.items() if _is_client_stream(stream)},
+        copies,
+    )
+    return HeldBundles(index, files_directory / layout.PAYLOAD_NAME)
+
+
+def get_index_path(run_directory: Path, node: int) -> Path:
+    return run_directory / HELD_DIRECTORY_NAME / f"{node:05}.index"
+
+
+def export_held_bundles(store_directory: Path, run_directory: Path, node: int) -> None:
+    """Copy what clients can still fetch from the closed store of `node` to `run_directory`."""
+    held = _read_store(store_directory)
+    index_path = get_index_path(run_directory, node)
+    index_path.parent.mkdir(0o700, exist_ok=True)
+    copies = []
+    with index_path.with_suffix(".payload").open("wb") as file:
+        for copy in held.index.copies:
+            payload = held.read_payload(copy)
+            if payload is None:
+                copies.append(replace(copy, position=-1, pieces=[]))
+                continue
+            pieces = compute_pieces(file.tell(), payload) if copy.header.green_length else []
+            copies.append(replace(copy, position=file.tell(), pieces=pieces))
+            file.write(payload)
+    index_path.write_bytes(msgspec.msgpack.encode(replace(held.index, copies=copies)))
+
+
+def load_held_bundles(run_directory: Path, node: int, node_name: str) -> HeldBundles:
+    index_path = get_index_path(run_directory, node)
+    try:
+        if not index_path.exists():
+            return _read_store(layout.get_store_directory(run_directory, node_name))
+        index = msgspec.msgpack.decode(index_path.read_bytes(), type=HeldIndex)
+    except (StoreError, OSError, msgspec.DecodeError) as error:
+        raise InputError(
+            f"{run_directory}: cannot read the bundles of node {node_name}: {error}"
+        ) from error
+    return HeldBundles(index, index_path.with_suffix(".payload"))

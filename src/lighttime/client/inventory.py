@@ -1,0 +1,86 @@
+"""The submissions and reports of an ended run that no receiver has acknowledged."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from lighttime.client.ended_mailbox import EndedNode, Identity
+from lighttime.client.errors import CorruptPayloadError
+from lighttime.client.held_bundles import HeldCopy
+from lighttime.emulator.client_protocol import BundleEntry, MailboxKind, ReportEntry
+from lighttime.emulator.mailbox_reader import build_entry, get_stream_nodes
+from lighttime.plan.model import Node
+from lighttime.protocol.ranges import find_present, measure_ranges
+
+
+class Inventory:
+    """Joins the copies at all `nodes`, since a submission's fragments may be at several."""
+
+    def __init__(self, run_directory: Path, nodes: Sequence[Node]) -> None:
+        self._nodes = [EndedNode(run_directory, i, node.name) for i, node in enumerate(nodes)]
+        # Whether the subject of each mailbox entry is acknowledged, by kind.
+        self._acknowledged: dict[tuple[MailboxKind, Identity], bool] = {}
+        self.reports: dict[Identity, ReportEntry] = {}
+        # By submission and offset: the nodes with a copy of that fragment, and the copies.
+        self.submissions: dict[Identity, dict[int, list[tuple[int, HeldCopy]]]] = defaultdict(dict)
+        for node in self._nodes:
+            self._read_mailboxes(node, "bundles")
+            self._read_mailboxes(node, "reports")
+        copies = [
+            (i, copy) for i, node in enumerate(self._nodes) for copy in node.held.index.copies
+        ]
+        copies.sort(key=lambda item: (item[1].header.origin, item[1].header.offset))
+        for index, copy in copies:
+            self._add_copy(index, copy)
+
+    def describe_submission(self, identity: Identity, number: int) -> BundleEntry | None:
+        """Return None if a fragment has expired or was corrupt; a report then says so."""
+        copies = [copies[0][1] for copies in self.submissions[identity].values()]
+        if sum(copy.header.length for copy in copies) < copies[0].header.total_length:
+            return None
+        return build_entry(number, (*identity, 0), [(copy.header, copy.gaps) for copy in copies])
+
+    def read_payload(self, identity: Identity) -> Iterator[memoryview]:
+        """Yield an intact copy of each fragment, or raise `CorruptPayloadError`."""
+        for offset, copies in self.submissions[identity].items():
+            payloads = (
+                self._nodes[node].held.read_payload(copy)
+                for node, copy in copies
+                if copy.gaps == copies[0][1].gaps
+            )
+            payload = next((payload for payload in payloads if payload is not None), None)
+            if payload is None:
+                raise CorruptPayloadError(f"no copy of the fragment at offset {offset} is intact")
+            yield payload
+
+    def _read_mailboxes(self, node: EndedNode, kind: MailboxKind) -> None:
+        for service in node.list_services(kind):
+            for entry in node.remove_acknowledged(kind, service):
+                self._acknowledged[kind, (entry[0], entry[1])] = True
+            mailbox = node.get_mailbox(kind, service)
+            for entry in mailbox.acknowledge(mailbox.get_last_number()):
+                self._acknowledged[kind, (entry[0], entry[1])] = False
+                if kind == "reports":
+                    self.reports[entry[0], entry[1]] = ReportEntry(0, *entry)
+
+    def _add_copy(self, node: int, copy: HeldCopy) -> None:
+        header, subject = copy.header, copy.header.subject
+        if subject is None:
+            identity = (header.stream, copy.sequence)
+            if not self._is_acknowledged("bundles", identity, get_stream_nodes(header.stream)[1]):
+                copies = self.submissions[identity].setdefault(header.offset, [])
+                copies.append((node, copy))
+                copies.sort(key=lambda item: measure_ranges(list(item[1].gaps)))
+        else:
+            identity = (subject.stream, subject.first)
+            if not self._is_acknowledged("reports", identity, header.destination):
+                report = ReportEntry(0, *identity, header.source, header.origin, subject.flags)
+                self.reports.setdefault(identity, report)
+
+    def _is_acknowledged(self, kind: MailboxKind, identity: Identity, node: int) -> bool:
+        """What `node` has delivered, and has in no mailbox, was acknowledged during the run."""
+        stream, sequence = identity
+        delivered = self._nodes[node].held.index.delivered
+        ranges = delivered.get(stream if kind == "bundles" else -stream, [])
+        is_delivered = bool(find_present(ranges, sequence, sequence + 1))
+        return self._acknowledged.get((kind, identity), is_delivered)

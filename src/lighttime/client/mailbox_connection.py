@@ -1,0 +1,56 @@
+"""A receiver's connection, which continues on the node's store once the run has ended."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from lighttime.client.connection import NodeConnection, sleep_before_retry
+from lighttime.client.endpoints import RunEndedError, read_endpoints
+from lighttime.client.errors import NodeUnreachableError, create_error
+from lighttime.emulator.client_protocol import Entries, Failure, MailboxRequest, Receive
+
+if TYPE_CHECKING:
+    from lighttime.client.ended_mailbox import EndedNode
+
+
+class MailboxConnection(NodeConnection):
+    def __init__(self, run_directory: Path, node: int, node_name: str, timeout: float) -> None:
+        super().__init__(run_directory, node, node_name, timeout)
+        self._ended_node: EndedNode | None = None
+
+    def call_mailbox(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
+        """Raise `RunEndedError` only for a `Receive` beyond the last entry of an ended run."""
+        if self._ended_node is None:
+            try:
+                return self.call(request, Entries)
+            except RunEndedError:
+                self.close()
+            self._ended_node = self._open_ended_node(request)
+        reply, parts = self._ended_node.answer_request(request)
+        if isinstance(reply, Failure):
+            raise create_error(reply)
+        is_empty = not reply.bundles and not reply.reports
+        if isinstance(request, Receive) and request.max_count and is_empty:
+            raise RunEndedError(f"{self._run_directory}: the run has ended")
+        return reply, memoryview(b"".join(parts))
+
+    def close(self) -> None:
+        super().close()
+        if self._ended_node is not None:
+            self._ended_node.close()
+            self._ended_node = None
+
+    def _open_ended_node(self, request: MailboxRequest) -> "EndedNode":
+        from lighttime.client.ended_mailbox import EndedNode  # imports Numba
+
+        start_time = time.monotonic()
+        while not read_endpoints(self._run_directory).has_ended:
+            if time.monotonic() - start_time >= self.timeout:
+                raise NodeUnreachableError(
+                    f"node {self._node_name} has reached the plan's end, but the run did not close "
+                    f"within {self.timeout:g} s; receive again after `lighttime resume`"
+                )
+            sleep_before_retry(start_time)
+        node = EndedNode(self._run_directory, self._node, self._node_name)
+        node.claim_mailbox(request.kind, request.service)
+        return node
