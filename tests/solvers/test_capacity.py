@@ -102,8 +102,8 @@ def test_store_that_fills_repeatedly_is_described_by_its_budget():
 
 def test_uncongested_plan_reports_the_load_factor_that_saturates_it():
     bound = compute_capacity_bound(make_chain(20), Settings())
-    assert (bound.deliverable_bytes, bound.load_factor) == (20_000, 4)
-    assert "at between 2 and 4 times" in describe_bottleneck(make_chain(20), bound)
+    assert (bound.deliverable_bytes, bound.load_factor) == (20_000, pytest.approx(2.5, rel=0.01))
+    assert "at 2.5 times" in describe_bottleneck(make_chain(20), bound)
 
 
 def test_nothing_is_deliverable_after_the_last_expiry():
@@ -140,3 +140,17 @@ def test_submissions_need_no_capacity_for_their_green_bytes(green_size, expected
     plan = make_scenario([("a", "b", 0, 40, 8000)], flows).plan
     bound = compute_submission_bound(plan, Settings())
     assert (bound.offered_bytes, bound.deliverable_bytes) == (50_000, expected)
+
+
+@pytest.mark.parametrize("count", [3, 47, 80, 900])
+def test_load_bound_is_within_five_percent(count):
+    bound = compute_capacity_bound(make_chain(count), Settings())
+    assert 1 <= bound.max_load / (50 / count) < 1.05
+
+
+def test_node_without_transit_sends_only_its_own_bundles():
+    contacts = [("a", "b", 0, 10), ("b", "c", 0, 20), ("a", "c", 0, 10, 8000)]
+    plan = make_scenario(contacts, [make_flow("a", "c", size=50_000)], non_transit="ab").plan
+    assert compute_capacity_bound(plan, Settings()).deliverable_bytes == pytest.approx(
+        10_000, abs=99
+    )

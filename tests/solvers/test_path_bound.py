@@ -113,3 +113,11 @@ def test_retried_submissions_need_no_storage_at_the_source(retry, expected):
     flows = [make_flow("a", "b", count=50, retry=retry)]
     plan = make_scenario([("a", "b", 100, 160, 8000)], flows, storage={"a": 10_000}).plan
     assert compute_bounds(plan) == (expected, expected)
+
+
+def test_listed_submissions_have_their_own_times_sizes_and_lifetimes():
+    flows = [make_flow("a", "b", submissions=[(0, 700, 500), (1, 50, 9), (150, 9000, 500)])]
+    plan = make_scenario([("a", "b", 100, 110, 8000)], flows).plan
+    assert compute_capacity_bound(plan, Settings()).deliverable_bytes == 750
+    plan = make_scenario([("a", "b", 100, 101, 8000)], flows).plan
+    assert compute_bounds(plan) == (700, 750)

@@ -13,6 +13,8 @@ A contact is (source, destination, start, end[, rate[, delay[, loss[, link_type]
 indexes follow `nodes`, then first appearance; the node with index `i` is ipn:(i + 1).
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from lighttime.plan.constants import NEVER, NORMAL, SECOND, UNLIMITED
@@ -25,10 +27,10 @@ from lighttime.scenario.contact_list import (
     Contact,
     build_actual_table,
     build_contact_list,
-    build_plan,
 )
 from lighttime.scenario.model import ErrorModel, LinkFault, Scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.revisions import PlanUpdate, build_revised_plan
 from lighttime.scenario.run_config import Crash
 
 
@@ -115,6 +117,7 @@ def make_scenario(
     crashes=(),
     storage=None,
     non_transit=(),
+    plan_updates=(),
     end=None,
     error_model=None,
     settings=(),
@@ -124,6 +127,7 @@ def make_scenario(
 
     `crashes` holds (node, time, downtime) and `storage` maps node names to budgets. `settings` is
     a `Settings` or a list of "KEY=VALUE". `end` defaults to 60 s after the last possible arrival.
+    `plan_updates` holds (time, contacts, informed node...); without a node, all are informed.
     """
     rows = [_build_contact(*contact) for contact in contacts]
     names = [*nodes, *(name for row in rows for name in row[:2])]
@@ -134,15 +138,25 @@ def make_scenario(
     else:
         plan_end = to_nanoseconds(end)
     budgets = storage or {}
-    plan = build_plan(
+    updates = [
+        PlanUpdate(
+            to_nanoseconds(time),
+            build_contact_list(_build_contact(*contact) for contact in revised_contacts),
+            [indexes[name] for name in informed_nodes] or None,
+        )
+        for time, revised_contacts, *informed_nodes in plan_updates
+    ]
+    plan, revisions = build_revised_plan(
         [
             Node(name, index + 1, budgets.get(name, UNLIMITED), name not in non_transit)
             for name, index in indexes.items()
         ],
         build_contact_list(rows),
-        [_build_flow(index, indexes, plan_end, **flow) for index, flow in enumerate(flows)],
+        updates,
         plan_end,
     )
+    flows = [_build_flow(index, indexes, plan_end, **flow) for index, flow in enumerate(flows)]
+    plan = replace(plan, flows=flows)
     _assert_disjoint(plan.contacts)
     if actual is not None:
         actual_rows = [_build_contact(*contact) for contact in actual]
@@ -163,6 +177,7 @@ def make_scenario(
         error_model=error_model or ErrorModel(),
         settings=settings,
         seed=seed,
+        revisions=revisions,
     )
 
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from lighttime.cli.options import AssignmentsOption, ScenarioArgument, SettingsOption
+from lighttime.cli.options import AssignmentsOption, LoadOption, ScenarioArgument, SettingsOption
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.units import describe_size, parse_duration
 
@@ -55,6 +55,7 @@ def check_command(
     duration: Annotated[
         str | None, typer.Option(help="Consider traffic for this long, such as 1d (default: all).")
     ] = None,
+    load: LoadOption = 1.0,
     payload: Annotated[
         Literal["real", "virtual"], typer.Option(help="The payload mode of the disk estimate.")
     ] = "real",
@@ -63,7 +64,7 @@ def check_command(
 ) -> None:
     """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
     from lighttime.plan.document import raise_problems
-    from lighttime.plan.settings_file import load_settings
+    from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.reachability import check_flows
@@ -76,8 +77,9 @@ def check_command(
         settings = load_settings(settings_path, assignments or (), base=settings, plan=plan)
     except InputError as error:
         problems += error.problems
-    plan = resolve_plan(plan, settings, traffic_end)
-    warnings = scenario.warnings + check_flows(scenario, plan, settings)
+    plan = resolve_plan(plan, settings, traffic_end, load)
+    warnings = scenario.warnings + describe_unused_patterns(settings, plan)
+    warnings += check_flows(scenario, plan, settings)
     if not problems:
         typer.echo(f"{scenario.name}: {describe_plan(plan)}")
         warnings += _print_capacity(plan, settings) + _print_resources(plan, payload)

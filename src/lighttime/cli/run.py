@@ -85,18 +85,18 @@ def run_command(
         from lighttime.cluster.remote.hosts_file import read_hosts_file
         from lighttime.emulator.capture.selection import select_capture
         from lighttime.emulator.tcpcl.selection import select_listeners
-        from lighttime.plan.settings_file import load_settings
+        from lighttime.plan.settings_file import describe_unused_patterns, load_settings
         from lighttime.scenario.formats.times import parse_plan_time
         from lighttime.scenario.loader import load_scenario
         from lighttime.scenario.resolve import build_run_config
 
         hosts_file = read_hosts_file(hosts_path) if hosts_path else None
         scenario = load_scenario(scenario_path)
-        for warning in scenario.warnings:
-            typer.echo(f"warning: {warning}", err=True)
         settings = load_settings(
             settings_path, assignments or (), base=scenario.settings, plan=scenario.plan
         )
+        for warning in scenario.warnings + describe_unused_patterns(settings, scenario.plan):
+            typer.echo(f"warning: {warning}", err=True)
         epoch = scenario.plan.start_unix_time if scenario.plan.has_epoch else None
         run_config = build_run_config(
             scenario,

@@ -9,7 +9,7 @@ import msgspec
 from lighttime.plan.document import Document, KeyPath, NameSuggester, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
-from lighttime.plan.overrides import WILDCARD
+from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.toml_file import format_toml, read_toml
 
@@ -49,6 +49,20 @@ def validate_settings(settings: Settings, plan: Plan) -> None:
     document = Document(msgspec.structs.asdict(settings), lambda _: "settings")
     _remove_unknown_names(document, document.data, plan, ())
     raise_problems(document.problems)
+
+
+def describe_unused_patterns(settings: Settings, plan: Plan) -> list[str]:
+    """Return a warning for each key with `*` that matches no name in `plan`."""
+    warnings = []
+    for table in _NAMED_TABLES:
+        patterns = [key for key in getattr(settings, table) if WILDCARD in key]
+        names = _list_names(plan, table) if patterns else []
+        warnings += [
+            f"settings: the pattern {pattern!r} matches no {table.removesuffix('s')}"
+            for pattern in patterns
+            if not any(matches_pattern(pattern, name) for name in names)
+        ]
+    return warnings
 
 
 def _merge_tables(base: dict[str, Any], layer: dict[str, Any]) -> dict[str, Any]:

@@ -9,7 +9,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import Node, Plan
 from lighttime.plan.units import describe_duration, format_count, format_duration
 from lighttime.scenario.contact_list import ContactList, build_plan, move_to_links
-from lighttime.scenario.formats.times import MAX_PLAN_TIME
+from lighttime.scenario.formats.times import MAX_PLAN_TIME, describe_plan_time
 from lighttime.scenario.intervals import clip_to_windows, find_passes
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.schema import MAX_RATE
@@ -102,7 +102,7 @@ def describe_unplanned_contacts(actual: ContactList, plan: Plan) -> list[str]:
     row = rows[unplanned[rows].argmax()]
     link = passes.link[row]
     hop = plan.format_hop(actual_plan.link_source[link], actual_plan.link_destination[link])
-    start, end = (format_duration(times.item(row)) for times in (passes.start, passes.end))
+    start, end = (describe_plan_time(plan, times.item(row)) for times in (passes.start, passes.end))
     return [
         f"{actual.path}: the actual contact {hop} from {start} to {end} lies "
         f"{'' if unplanned[row] == durations[row] else 'mostly '}outside the plan, where nodes do "

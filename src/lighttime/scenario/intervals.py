@@ -30,14 +30,26 @@ def clip_to_windows(
     """
     first = np.empty_like(table.start)
     last = np.empty_like(table.start)
-    row_offsets, window_offsets = table.offsets.tolist(), offsets.tolist()
-    for link in range(len(row_offsets) - 1):
-        link_rows = slice(row_offsets[link], row_offsets[link + 1])
-        link_windows = slice(window_offsets[link], window_offsets[link + 1])
-        first[link_rows] = end[link_windows].searchsorted(table.start[link_rows], "right")
-        last[link_rows] = start[link_windows].searchsorted(table.end[link_rows], "left")
+    # One search serves as many links as fit side by side on a 63-bit time axis.
+    period = int(table.end.max(initial=0)) + 1
+    links_per_search = (1 << 62) // period
+    for link in range(0, len(offsets) - 1, links_per_search):
+        links = slice(link, link + links_per_search + 1)
+        row_offsets, window_offsets = table.offsets[links], offsets[links]
+        link_rows = slice(row_offsets[0], row_offsets[-1])
+        shifts = np.arange(len(row_offsets) - 1) * period
+        row_shifts = shifts.repeat(np.diff(row_offsets))
+        start_keys, end_keys = (
+            column[window_offsets[0] : window_offsets[-1]].clip(0, period - 1)
+            + shifts.repeat(np.diff(window_offsets))
+            for column in (start, end)
+        )
+        first[link_rows] = end_keys.searchsorted(table.start[link_rows] + row_shifts, "right")
+        last[link_rows] = start_keys.searchsorted(table.end[link_rows] + row_shifts, "left")
+        first[link_rows] += window_offsets[0]
+        last[link_rows] += window_offsets[0]
     rows, index = expand_counts(last - first)
-    windows = (first + offsets[table.link])[rows] + index
+    windows = first[rows] + index
     part_start = np.maximum(table.start[rows], start[windows])
     part_end = np.minimum(table.end[rows], end[windows])
     keep = part_start < part_end
@@ -65,10 +77,23 @@ def overlay_contacts(base: ContactTable, overlay: ContactTable) -> ContactTable:
     return replace(rest, offsets=rest.offsets + overlay.offsets, **sorted_columns)
 
 
-def find_passes(table: ContactTable) -> ContactTable:
-    """Merge the adjacent rows of each link. A merged row has the values of its first row."""
+def _merge_rows(table: ContactTable, is_separate: NDArray[np.bool_]) -> ContactTable:
+    """Merge row `i + 1` into row `i` of its link, unless `is_separate[i]`."""
     is_boundary = np.ones(len(table.start) + 1, dtype=np.bool_)
-    is_boundary[1:-1] = table.start[1:] != table.end[:-1]
+    is_boundary[1:-1] = is_separate
     is_boundary[table.offsets] = True
     boundaries = np.flatnonzero(is_boundary)
     return select_rows(table, boundaries[:-1], end=table.end[boundaries[1:] - 1])
+
+
+def find_passes(table: ContactTable) -> ContactTable:
+    """Merge the adjacent rows of each link. A merged row has the values of its first row."""
+    return _merge_rows(table, table.start[1:] != table.end[:-1])
+
+
+def merge_equal_contacts(table: ContactTable, time: int) -> ContactTable:
+    """Merge the rows that meet at `time` and have equal values."""
+    is_separate = (table.start[1:] != time) | (table.end[:-1] != time)
+    for column in (table.rate, table.delay, table.loss, table.burst):
+        is_separate |= column[1:] != column[:-1]
+    return _merge_rows(table, is_separate)

@@ -19,6 +19,7 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, parse_duration
 from lighttime.scenario import schema
+from lighttime.scenario.antennas import check_antennas
 from lighttime.scenario.contact_checks import (
     check_not_empty,
     describe_omitted_contacts,
@@ -275,6 +276,7 @@ class _ScenarioLoader:
         actual_table = build_actual_table(plan, actual) if actual else None
         if actual:
             self.warnings += describe_unplanned_contacts(actual, plan)
+        self.warnings += [f"{planned.path}: {conflict}" for conflict in check_antennas(plan)]
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
         return Scenario(

@@ -9,7 +9,7 @@ from msgspec import Meta
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.run_config import Crash
+from lighttime.scenario.run_config import Crash, PlanRevision
 
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
 MAX_SEED = (1 << 63) - 1
@@ -58,3 +58,4 @@ class Scenario:
     seed: int = 0
     warnings: list[str] = field(default_factory=list)  # found while loading
     flow_locations: dict[str, str] = field(default_factory=dict)  # "FILE:LINE" by flow name
+    revisions: list[PlanRevision] = field(default_factory=list)  # see `RunConfig.revisions`

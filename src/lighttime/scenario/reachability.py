@@ -1,39 +1,23 @@
 """Warnings about flows that the planned contacts cannot deliver, whatever their volume."""
 
-import bisect
-from dataclasses import replace
-from functools import lru_cache
+from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
-import msgspec
 import numpy as np
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
-from lighttime.plan.model import Flow, Plan, Policy
-from lighttime.plan.settings import RoutingSettings, Settings
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
+from lighttime.plan.model import Flow, IntArray, Plan, Policy
+from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.protocol.routing.factory import create_router
-from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
-from lighttime.solvers.tables import build_routing_tables
+from lighttime.solvers.arrivals import ArrivalFinder as ArrivalFinder
+from lighttime.solvers.arrivals import FlowArrivals as FlowArrivals
 
-_LIFETIME_SAMPLE_COUNT: Final = 20_000  # route searches, shared by all flows
+_MAX_SEARCH_WORK: Final = 50_000_000  # link visits, shared by all flows
+_NODE_WORK: Final = 8  # the link visits that take as long as a visit to a node
 _MAX_SAMPLES_PER_FLOW: Final = 500
-_MAX_CACHED_FINDERS: Final = 4  # each may hold a copy of the contacts
-
-
-class ArrivalFinder:
-    """Earliest arrivals of a zero-size bundle over the planned contacts."""
-
-    def __init__(self, plan: Plan, settings: Settings) -> None:
-        settings = msgspec.structs.replace(settings, routing=RoutingSettings(algorithm="cgr"))
-        self._router = create_router(plan, settings, build_routing_tables(plan, settings), 0, {})
-
-    def find_arrival(self, source: int, destination: int, time: int) -> int:
-        """Return the earliest arrival of a bundle that is submitted at `time`, or `NEVER`."""
-        if source == destination:
-            return time
-        return self._router.find_earliest_arrival(source, destination, time)[0]
+_MAX_SAMPLES_PER_SOURCE: Final = 5000
+_THREAD_COUNT: Final = 8
 
 
 def list_policies(plan: Plan, flow: Flow) -> list[Policy]:
@@ -41,122 +25,158 @@ def list_policies(plan: Plan, flow: Flow) -> list[Policy]:
     return [policy for policy in plan.policies if (policy.source, policy.destination) == endpoints]
 
 
-class FlowArrivals:
-    """An `ArrivalFinder` for each flow, over the contacts that its policies permit."""
+def _spread_indexes(count: int, limit: int) -> IntArray:
+    """Return at most `limit` evenly spaced indexes below `count`."""
+    sample_count = min(count, limit)
+    return np.arange(sample_count) * (count - 1) // max(1, sample_count - 1)
 
-    def __init__(self, plan: Plan, settings: Settings) -> None:
+
+class _SourceChecker:
+    """Checks flows with one source and equal policies, which share their route searches."""
+
+    def __init__(
+        self, plan: Plan, flows: list[Flow], arrivals: FlowArrivals, sample_count: int
+    ) -> None:
         self._plan = plan
-        self._settings = settings
-        self.unrestricted = ArrivalFinder(plan, settings)
-        self.get_finder = lru_cache(_MAX_CACHED_FINDERS)(self._create_finder)
+        self._finder = arrivals.get_finder(flows[0])
+        self._report_finder = arrivals.unrestricted
+        samples = [
+            flow.get_times(_spread_indexes(flow.count_submissions(plan.end), _MAX_SAMPLES_PER_FLOW))
+            for flow in flows
+        ]
+        times = np.unique(np.concatenate(samples))
+        self._times = times[_spread_indexes(len(times), sample_count)]
+        nodes = list({flow.destination.node for flow in flows})
+        rows = [
+            self._finder.list_arrivals(flows[0].source.node, time)[nodes] for time in self._times
+        ]
+        self._arrivals = dict(zip(nodes, np.reshape(rows, (-1, len(nodes))).T, strict=True))
 
-    def _create_finder(self, flow: Flow) -> ArrivalFinder:
-        plan = self._plan
-        is_permitted = np.ones(len(plan.link_source), dtype=np.bool_)
-        for policy in list_policies(plan, flow):
-            has_listed_type = policy.link_mask >> plan.link_type & 1 == 1
-            is_permitted &= has_listed_type | (plan.link_source != policy.node)
-        if is_permitted.all():
-            return self.unrestricted
-        contacts = select_rows(plan.contacts, np.flatnonzero(is_permitted[plan.contacts.link]))
-        return ArrivalFinder(replace(plan, contacts=contacts), self._settings)
-
-
-def _check_lifetime(plan: Plan, flow: Flow, search: ArrivalFinder, times: range) -> list[str]:
-    """Compare the lifetime with the latency of a sample of the submissions at `times`."""
-    limit = min(_MAX_SAMPLES_PER_FLOW, max(2, _LIFETIME_SAMPLE_COUNT // len(plan.flows)))
-    sample = {times[index * (len(times) - 1) // (limit - 1)] for index in range(limit)}
-    latencies = sorted(
-        (search.find_arrival(flow.source.node, flow.destination.node, time) - time, time)
-        for time in sample
-    )
-    late_count = sum(latency >= flow.lifetime for latency, _ in latencies)
-    if not late_count:
+    def _check_latency(self, flow: Flow, routed_count: int) -> list[str]:
+        """Test the first submission after each sampled time; it cannot arrive any earlier."""
+        numbers = flow.count_before(self._times)
+        is_tested = (np.diff(numbers, append=NEVER) > 0) & (numbers < routed_count)
+        numbers = numbers[is_tested]
+        times = flow.get_times(numbers)
+        latencies = self._arrivals[flow.destination.node][is_tested] - times
+        for key, limits in (
+            ("lifetime", flow.get_lifetimes(numbers) - 1),
+            ("deadline", flow.get_deadlines(numbers)),
+        ):
+            if len(late := np.flatnonzero(latencies > limits)):
+                slowest = late[latencies[late].argmax()]
+                return [
+                    f"the {key} of {describe_duration(limits[slowest])} is shorter than any route "
+                    f"for {len(late)} of {len(numbers)} submissions tested; they need from "
+                    f"{describe_duration(latencies[late].min())} to "
+                    f"{describe_duration(latencies[slowest])} "
+                    f"(the one at {describe_duration(times[slowest])})"
+                ]
         return []
-    (least, _), (greatest, slowest_time) = latencies[-late_count], latencies[-1]
-    return [
-        f"the lifetime of {describe_duration(flow.lifetime)} is shorter than any route for "
-        f"{late_count} of {len(latencies)} submissions tested; they need from "
-        f"{describe_duration(least)} to {describe_duration(greatest)} "
-        f"(the one at {describe_duration(slowest_time)})"
-    ]
 
-
-def _check_return_route(plan: Plan, flow: Flow, search: ArrivalFinder, times: range) -> list[str]:
-    """Warn if no neighbor of the source can send it reports and custody signals."""
-    source, node = flow.source.node, plan.nodes[flow.source.node]
-    peers = {int(plan.link_destination[link]) for link in plan.get_outbound_links(source)}
-    if source == flow.destination.node or any(
-        search.find_arrival(peer, source, flow.start) <= plan.end for peer in peers
-    ):
-        return []
-    warning = (
-        f"no route leads back to {node.name}, so it never learns of a loss, and keeps each bundle "
-        "until it expires"
-    )
-    stored_count = min(len(times), flow.lifetime // flow.interval)
-    size = stored_count * (flow.size + BUNDLE_STORAGE_OVERHEAD)
-    if size > node.storage_bytes:
-        warning += (
-            f"; that takes {describe_size(size)}, and its storage is "
-            f"{describe_size(node.storage_bytes)}"
+    def _check_return_route(self, flow: Flow) -> list[str]:
+        """Warn if no neighbor of the source can send it reports and custody signals."""
+        plan, source = self._plan, flow.source.node
+        links = plan.get_outbound_links(source)
+        peers = plan.link_destination[links.start : links.stop]
+        departures = self._report_finder.list_last_departures(source)[peers]
+        if source == flow.destination.node or (departures >= flow.start).any():
+            return []
+        node = plan.nodes[source]
+        warning = (
+            f"no route leads back to {node.name}, so it never learns of a loss, and keeps each "
+            "bundle until it expires"
         )
-    return [warning]
+        first_expiry = min(plan.end, flow.start + flow.min_lifetime)
+        size = flow.count_bytes(first_expiry)
+        size += flow.count_submissions(first_expiry) * BUNDLE_STORAGE_OVERHEAD
+        if size > node.storage_bytes:
+            warning += (
+                f"; that takes {describe_size(size)}, and its storage is "
+                f"{describe_size(node.storage_bytes)}"
+            )
+        return [warning]
+
+    def _check_size(self, flow: Flow) -> list[str]:
+        subject = "the largest submission" if flow.submissions else "every submission"
+        effects = {flow.destination.node: "is undeliverable", flow.source.node: "is refused"}
+        return [
+            f"{subject} {effect}: {describe_size(flow.max_size)} and its header exceed the "
+            f"{describe_size(node.storage_bytes)} of storage on {node.name}"
+            for index, effect in reversed(effects.items())
+            if flow.max_size + BUNDLE_STORAGE_OVERHEAD
+            > (node := self._plan.nodes[index]).storage_bytes
+        ]
+
+    def _describe_restrictions(self) -> str:
+        text = "" if self._finder is self._report_finder else " under its policies"
+        has_non_transit = not all(node.transit for node in self._plan.nodes)
+        return text + (" through nodes that allow `transit`" if has_non_transit else "")
+
+    def check_flow(self, flow: Flow) -> list[str]:
+        plan, nodes = self._plan, self._plan.nodes
+        source, destination = flow.source.node, flow.destination.node
+        count = flow.count_submissions(plan.end)
+        if not count:
+            return ["it submits nothing, because it does not start before it ends"]
+        warnings = self._check_size(flow)
+        last_departure = self._finder.list_last_departures(destination).item(source)
+        routed_count = flow.count_submissions(min(plan.end, last_departure + 1))
+        unreachable = (
+            f"destination {nodes[destination].name} is unreachable from {nodes[source].name}"
+        )
+        if not routed_count:
+            warnings.append(unreachable + self._describe_restrictions())
+        else:
+            warnings += self._check_latency(flow, routed_count) + self._check_return_route(flow)
+            if routed_count < count:
+                remaining_time = describe_duration(plan.end - flow.get_time(routed_count))
+                warnings.append(
+                    f"{unreachable} for the last {count - routed_count:,} of {count:,} "
+                    f"submissions, from {remaining_time} before the plan ends"
+                )
+        # A bundle can expire at either end of its route.
+        report_departures = self._report_finder.list_last_departures(flow.report_to.node)
+        for node in (source, destination) if routed_count else (source,):
+            if report_departures[node] < flow.start:
+                warnings.append(
+                    f"report-to node {nodes[flow.report_to.node].name} is unreachable from "
+                    f"{nodes[node].name}, so expiry reports from there stay pending"
+                )
+        return warnings
 
 
-def _check_flow(
-    plan: Plan, flow: Flow, search: ArrivalFinder, report_search: ArrivalFinder
-) -> list[str]:
-    source, destination, report_to = flow.source.node, flow.destination.node, flow.report_to.node
-    source_node = plan.nodes[source]
-    times = range(flow.start, min(flow.end, plan.end), flow.interval)
-    if not times:
-        return ["it submits nothing, because it does not start before it ends"]
-    warnings = []
-    for end_node, effect in (
-        (source_node, "is refused"),
-        (plan.nodes[destination], "is undeliverable"),
-    ):
-        if flow.size + BUNDLE_STORAGE_OVERHEAD > end_node.storage_bytes:
-            warnings.append(
-                f"every submission {effect}: {describe_size(flow.size)} and its header exceed the "
-                f"{describe_size(end_node.storage_bytes)} of storage on {end_node.name}"
-            )
-    # Arrival times never decrease, so the submissions with a route form a prefix.
-    routed_count = bisect.bisect_right(
-        times, plan.end, key=lambda time: search.find_arrival(source, destination, time)
-    )
-    unreachable = (
-        f"destination {plan.nodes[destination].name} is unreachable from {source_node.name}"
-    )
-    if not routed_count:
-        warnings.append(unreachable + ("" if search is report_search else " under its policies"))
-    else:
-        warnings += _check_lifetime(plan, flow, search, times[:routed_count])
-        warnings += _check_return_route(plan, flow, report_search, times)
-        if stranded := times[routed_count:]:
-            warnings.append(
-                f"{unreachable} for the last {len(stranded):,} of {len(times):,} submissions, "
-                f"from {describe_duration(plan.end - stranded[0])} before the plan ends"
-            )
-    # A bundle can expire at either end of its route.
-    for node in (source, destination) if routed_count else (source,):
-        if report_search.find_arrival(node, report_to, flow.start) > plan.end:
-            warnings.append(
-                f"report-to node {plan.nodes[report_to].name} is unreachable from "
-                f"{plan.nodes[node].name}, so expiry reports from there stay pending"
-            )
-    return warnings
+def describe_flow(scenario: Scenario, flow: Flow) -> str:
+    return f"{scenario.flow_locations.get(flow.name, scenario.name)}: flow {flow.name!r}"
 
 
 def check_flows(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
     """Return warnings about `plan`, which is `scenario.plan` resolved with `settings`."""
-    if not plan.flows:
-        return []
     arrivals = FlowArrivals(plan, settings)
-    warnings = []
+    groups: dict[object, list[Flow]] = {}
     for flow in plan.flows:
-        location = scenario.flow_locations.get(flow.name, scenario.name)
-        for warning in _check_flow(plan, flow, arrivals.get_finder(flow), arrivals.unrestricted):
-            warnings.append(f"{location}: flow {flow.name!r}: {warning}")
-    return warnings
+        groups.setdefault((flow.source.node, arrivals.get_link_masks(flow)), []).append(flow)
+    search_count = _MAX_SEARCH_WORK // max(
+        2000, len(plan.link_source) + _NODE_WORK * len(plan.nodes)
+    )
+
+    def create_checker(flows: list[Flow]) -> _SourceChecker:
+        sample_count = 1 + search_count * len(flows) // len(plan.flows)
+        return _SourceChecker(plan, flows, arrivals, min(_MAX_SAMPLES_PER_SOURCE, sample_count))
+
+    # The searches release the GIL; threads pay off only if each search is long.
+    with ThreadPoolExecutor(_THREAD_COUNT if len(plan.nodes) > 100 else 1) as executor:
+        checkers = list(executor.map(create_checker, groups.values()))
+        nodes = {end.node for flow in plan.flows for end in (flow.source, flow.destination)}
+        if len(nodes) <= arrivals.unrestricted.cache_size:
+            list(executor.map(arrivals.unrestricted.list_last_departures, nodes))
+    warnings = {
+        flow.name: checker.check_flow(flow)
+        for checker, flows in zip(checkers, groups.values(), strict=True)
+        for flow in flows
+    }
+    return [
+        f"{describe_flow(scenario, flow)}: {warning}"
+        for flow in plan.flows
+        for warning in warnings[flow.name]
+    ]

@@ -112,6 +112,15 @@ def build_run_config(
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
     plan = resolve_plan(scenario.plan, settings, duration, load)
     radio, actual = _resolve_contacts(scenario, seed)
+    revisions = [
+        structs.replace(
+            revision,
+            routing_tables=build_routing_tables(
+                replace(plan, contacts=revision.contacts), settings
+            ),
+        )
+        for revision in scenario.revisions
+    ]
     return RunConfig(
         name=scenario.name,
         plan=plan,
@@ -125,5 +134,6 @@ def build_run_config(
         unplanned=_find_unplanned_time(scenario),
         fast_forward=fast_forward,
         load=float(load),
-        routing_tables=build_routing_tables(plan, settings),
+        routing_tables={} if revisions else build_routing_tables(plan, settings),
+        revisions=revisions,
     )

@@ -36,6 +36,15 @@ class TcpclListener(msgspec.Struct, frozen=True):
     peer_numbers: list[int]
 
 
+class PlanRevision(msgspec.Struct, frozen=True, eq=False):
+    """The planned contacts that `nodes`, or all if None, know from `time` on."""
+
+    time: int
+    nodes: list[int] | None
+    contacts: ContactTable  # on the links of the plan
+    routing_tables: dict[str, IntArray] = {}
+
+
 @dataclass(frozen=True)
 class RunConfig:
     """A scenario with its settings, duration, seed and faults applied.
@@ -62,5 +71,16 @@ class RunConfig:
     tcpcl_listeners: list[TcpclListener] = field(default_factory=list)
     # Recorded actual time outside the plan, which carries nothing. None if there is none.
     unplanned: ContactTable | None = None
+    # With plan updates: the original plan and each update, by time. `plan.contacts` is then the
+    # schedule in force, which no node knows in advance, and `routing_tables` is empty.
+    revisions: list[PlanRevision] = field(default_factory=list)
     fast_forward: int = 0  # a paced run replays at full speed up to this time
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic
+
+    def list_revisions(self, node: int) -> list[PlanRevision]:
+        """Return the plans that `node` knows, by time; the first is from time 0."""
+        return [
+            revision
+            for revision in self.revisions
+            if revision.nodes is None or node in revision.nodes
+        ] or [PlanRevision(0, None, self.plan.contacts, self.routing_tables)]

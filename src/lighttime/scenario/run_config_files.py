@@ -13,12 +13,19 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import CONTACT_COLUMNS
-from lighttime.scenario.run_config import Capture, Crash, PayloadMode, RunConfig, TcpclListener
+from lighttime.scenario.run_config import (
+    Capture,
+    Crash,
+    PayloadMode,
+    PlanRevision,
+    RunConfig,
+    TcpclListener,
+)
 
 # Every field that version 1 lacks has a default, so one decoder reads both versions.
 FORMAT_VERSION: Final = 2
 _MANIFEST_NAME: Final = "replay.json"
-_PACKED_NAME: Final = "submissions"
+_PACKED_NAME: Final = "packed"
 _TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
 _LINK_COLUMNS: Final = ("link_source", "link_destination", "link_type")
 
@@ -45,6 +52,8 @@ class _RunConfigFields(msgspec.Struct):
     speed: float | None
     capture: Capture | None
     tcpcl_listeners: list[TcpclListener] = []
+    unplanned: ContactTable | None = None
+    revisions: list[PlanRevision] = []
     fast_forward: int = 0
     load: float = 1.0
 
@@ -57,11 +66,10 @@ class _Manifest(_Header):
     plan: _PlanFields
     run_config: _RunConfigFields = msgspec.field(name="replay")
     routing_tables: list[str]
-    has_unplanned: bool = False
 
 
 class _ArrayPacker:
-    """Joins the arrays of all submission lists, so that they take one file and one mapping."""
+    """Joins the arrays of the manifest's structs, so that they take one file and one mapping."""
 
     def __init__(self) -> None:
         self.parts: list[NDArray[np.uint8]] = []
@@ -97,8 +105,6 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         "radio": run_config.radio,
         "actual": run_config.actual,
     }
-    if run_config.unplanned:
-        tables["unplanned"] = run_config.unplanned
     arrays = {name: getattr(run_config.plan, name) for name in _LINK_COLUMNS}
     for prefix, table in tables.items():
         arrays |= {f"{prefix}_{name}": getattr(table, name) for name in _TABLE_COLUMNS}
@@ -109,7 +115,6 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
         "plan": _select_fields(run_config.plan, _PlanFields),
         "replay": _select_fields(run_config, _RunConfigFields),
         "routing_tables": list(run_config.routing_tables),
-        "has_unplanned": "unplanned" in tables,
     }
     packer = _ArrayPacker()
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
@@ -152,7 +157,6 @@ def _map_run_config(directory: Path) -> RunConfig:
         plan=Plan(contacts=map_table("planned"), **plan_fields),
         radio=map_table("radio"),
         actual=map_table("actual"),
-        unplanned=map_table("unplanned") if manifest.has_unplanned else None,
         routing_tables={
             name: map_array(f"routing_{index}")
             for index, name in enumerate(manifest.routing_tables)

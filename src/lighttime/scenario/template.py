@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Final
 
 import jinja2
+import numpy as np
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
@@ -15,23 +16,17 @@ from lighttime.scenario.contact_list import build_plan
 from lighttime.scenario.conversion import load_plan_file
 from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import find_last_end, format_timestamp
-from lighttime.scenario.reachability import ArrivalFinder
+from lighttime.solvers.arrivals import ArrivalFinder
 
 _SAMPLE_FLOW_COUNT: Final = 10
 
 
 def _choose_sample_flow(plan: Plan) -> tuple[int, int]:
     """Return the first transmitting node, and the node that it reaches last."""
-    search = ArrivalFinder(plan, Settings())
     source = int(plan.link_source[0])
-    last_submission = _SAMPLE_FLOW_COUNT * SECOND
-    arrivals = [
-        (arrival, node)
-        for node in range(len(plan.nodes))
-        if node != source
-        and (arrival := search.find_arrival(source, node, last_submission)) < plan.end
-    ]
-    return source, max(arrivals)[1] if arrivals else int(plan.link_destination[0])
+    arrivals = ArrivalFinder(plan, Settings()).list_arrivals(source, _SAMPLE_FLOW_COUNT * SECOND)
+    destination = int(np.where(arrivals < plan.end, arrivals, 0).argmax())
+    return source, int(plan.link_destination[0]) if destination == source else destination
 
 
 def format_initial_scenario(

@@ -2,19 +2,19 @@
 
 from collections import Counter
 from dataclasses import replace
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 from ortools.graph.python.max_flow import SimpleMaxFlow
 
 from lighttime.plan.constants import ALL_LINK_TYPES
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import Endpoint, Flow, IntArray, Plan
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, build_graph_tables
+from lighttime.solvers.arrivals import index_link_masks
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
     TimeExpandedGraph,
@@ -30,7 +30,8 @@ _MAX_GRID_COUNT: Final = 400
 # Destinations also get a maximum flow each while their number times the arcs stays below this.
 _MAX_TOTAL_ARC_COUNT: Final = 1_000_000
 _MAX_GROUP_COUNT: Final = 3
-_LOAD_FACTORS: Final = (1, 2, 4, 16, 256)
+_MAX_LOAD: Final = 256
+_LOAD_PRECISION: Final = 1.03
 _DESCRIBED_BOTTLENECK_COUNT: Final = 4
 
 
@@ -45,14 +46,98 @@ class Bottleneck(msgspec.Struct, frozen=True):
 class CapacityBound(msgspec.Struct, frozen=True):
     """No routing delivers more than `deliverable_bytes` of the `offered_bytes` of payload.
 
-    `bottlenecks`, largest first, saturate at `load_factor` times the forecast traffic. The list is
-    empty if nothing saturates at the largest factor tried.
+    Of the traffic that has a route, no multiple above `max_load` fits. `bottlenecks`, largest
+    first, saturate at `load_factor`. The list is empty if the largest multiple tried still fits.
     """
 
     offered_bytes: int
     deliverable_bytes: int
-    load_factor: int
+    max_load: float
     bottlenecks: list[Bottleneck]
+
+    @property
+    def load_factor(self) -> float:
+        return max(1, self.max_load)
+
+
+class _Cut(NamedTuple):
+    flow_bytes: int
+    arcs: IntArray  # of the time-expanded graph
+    uncut_bytes: int  # the forecast traffic that need not cross `arcs`
+
+
+class _FlowNetwork:
+    """The maximum flow of one group of flows, at any multiple of their traffic.
+
+    A destination absorbs as many bytes as are addressed to it, from any source.
+    """
+
+    def __init__(self, graph: TimeExpandedGraph, arcs: IntArray, flows: list[Flow]) -> None:
+        self._graph, self._arcs = graph, arcs
+        self._solver = SimpleMaxFlow()
+        self._source = len(graph.vertices.keys)
+        self._sink = sink = self._source + 1
+        self._add_arcs(graph.tail[arcs], graph.head[arcs], graph.capacity[arcs])
+        addressed_bytes: Counter[int] = Counter()
+        last_expiries: Counter[int] = Counter()
+        for flow in flows:
+            node = flow.destination.node
+            addressed_bytes[node] += flow.count_bytes(flow.end)
+            last_expiries[node] = max(last_expiries[node], flow.end + flow.lifetime)
+        for node, expiry in last_expiries.items():
+            self._add_arcs(graph.vertices.list_vertices(node, expiry), sink + 1 + node, MAX_VOLUME)
+        submitted_bytes = graph.vertices.sum_submitted_bytes(flows)
+        origins = np.flatnonzero(submitted_bytes)
+        first_arc = self._solver.num_arcs()
+        self._add_arcs(self._source, origins, 0)
+        self._add_arcs(sink + 1 + np.array([*addressed_bytes]), sink, 0)
+        self._traffic_arcs = np.arange(first_arc, self._solver.num_arcs())
+        self._traffic_sizes = np.append(submitted_bytes[origins], [*addressed_bytes.values()])
+        self.forecast_cut = self._find_cut(1)
+
+    def _add_arcs(
+        self, tails: IntArray | int, heads: IntArray | int, sizes: IntArray | int
+    ) -> None:
+        columns = np.array(np.broadcast_arrays(tails, heads, sizes)).reshape(3, -1)
+        self._solver.add_arcs_with_capacity(*columns)
+
+    def _find_cut(self, load: float) -> _Cut:
+        solver, graph = self._solver, self._graph
+        solver.set_arcs_capacity(self._traffic_arcs, (load * self._traffic_sizes).astype(np.int64))
+        status = solver.solve(self._source, self._sink)
+        if status != solver.OPTIMAL:
+            raise RuntimeError(f"the maximum flow solver returned {status}")
+        is_reachable = np.zeros(solver.num_nodes(), dtype=np.bool_)
+        is_reachable[solver.get_source_side_min_cut()] = True
+        is_cut = is_reachable[graph.tail[self._arcs]] & ~is_reachable[graph.head[self._arcs]]
+        arcs, value = self._arcs[is_cut], solver.optimal_flow()
+        return _Cut(value, arcs, round((value - graph.capacity[arcs].sum()) / load))
+
+    def _count_routable_bytes(self) -> int:
+        if not len(self.forecast_cut.arcs):
+            return self.forecast_cut.flow_bytes
+        indexes = np.arange(len(self._arcs))
+        self._solver.set_arcs_capacity(indexes, np.full_like(indexes, MAX_VOLUME))
+        size = self._find_cut(1).flow_bytes
+        self._solver.set_arcs_capacity(indexes, self._graph.capacity[self._arcs])
+        return size
+
+    def find_max_load(self, limit: float, arcs: IntArray) -> tuple[float, IntArray]:
+        """Return the multiple that saturates a cut, and its arcs, or the arguments if lower.
+
+        This is Newton's method: each minimum cut gives the exact multiple that it admits.
+        """
+        routable_bytes = self._count_routable_bytes()
+        load, cut = 1.0, self.forecast_cut
+        if limit <= 1 or not len(cut.arcs):
+            load = limit / _LOAD_PRECISION
+            cut = self._find_cut(load)
+        while len(cut.arcs):
+            capacity = int(self._graph.capacity[cut.arcs].sum())
+            limit, arcs = min(load, capacity / max(1, routable_bytes - cut.uncut_bytes)), cut.arcs
+            load = limit / _LOAD_PRECISION
+            cut = self._find_cut(load)
+        return limit, arcs
 
 
 def compute_capacity_bound(
@@ -75,22 +160,19 @@ def compute_capacity_bound(
         if len(partitions[-1]) < len(groups) <= _MAX_TOTAL_ARC_COUNT // max(1, len(graph.tail)):
             partitions.append(groups)
 
-    def solve_group(flows: list[Flow], factor: int) -> tuple[int, IntArray]:
-        is_permitted = _find_permitted_links(plan, flows)[windows[LINK]]
-        # The appended value is at index STORAGE_ARC.
-        capacity = graph.capacity * np.append(is_permitted, True)[graph.window]
-        return _solve_max_flow(replace(graph, capacity=capacity), flows, factor)
-
-    deliverable = offered
-    for factor in _LOAD_FACTORS:
-        results = min(
-            ([solve_group(group, factor) for group in groups] for groups in partitions),
-            key=lambda solutions: sum(value for value, _ in solutions),
-        )
-        deliverable = min(deliverable, sum(value for value, _ in results))
-        if bottlenecks := _summarize_cut(graph, [cut for _, cut in results]):
-            break
-    return CapacityBound(offered, deliverable, factor, bottlenecks)
+    deliverable, overloaded_arcs = offered, []
+    max_load, limiting_arcs = float(_MAX_LOAD), np.empty(0, dtype=np.int64)
+    for groups in partitions:
+        cuts = []
+        for flows in groups:
+            arcs = list_permitted_arcs(plan, windows, graph, flows)
+            network = _FlowNetwork(graph, arcs, flows)
+            cuts.append(network.forecast_cut)
+            max_load, limiting_arcs = network.find_max_load(max_load, limiting_arcs)
+        if (total := sum(cut.flow_bytes for cut in cuts)) < deliverable:
+            deliverable, overloaded_arcs = total, [cut.arcs for cut in cuts if len(cut.arcs)]
+    bottlenecks = _summarize_cut(graph, overloaded_arcs or [limiting_arcs])
+    return CapacityBound(offered, deliverable, max_load, bottlenecks)
 
 
 def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
@@ -109,13 +191,11 @@ def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
 
 def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
     """Return one line that names the largest parts of the minimum cut."""
-    load = "the forecast traffic"
-    if bound.load_factor > 1:
-        load = f"{bound.load_factor} times {load}"
-        if bound.bottlenecks:
-            load = f"between {_LOAD_FACTORS[_LOAD_FACTORS.index(bound.load_factor) - 1]} and {load}"
-        if unroutable := bound.offered_bytes - bound.deliverable_bytes:
-            load += f"; {describe_size(unroutable)} has no permitted route in time"
+    load = f"{bound.max_load:.3g} times the forecast traffic"
+    if bound.max_load < 1:
+        load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits"
+    elif unroutable := bound.offered_bytes - bound.deliverable_bytes:
+        load += f"; {describe_size(unroutable)} has no permitted route in time"
     if not bound.bottlenecks:
         return f"no link or store saturates at {load}"
     parts = []
@@ -136,22 +216,23 @@ def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
 def _merge_commodities(commodities: list[list[Flow]]) -> list[list[Flow]]:
     """Merge into few groups, if possible with no node both a source and a destination of one."""
     groups: list[list[Flow]] = [[] for _ in range(_MAX_GROUP_COUNT)]
+    sources: list[set[int]] = [set() for _ in groups]
+    destinations: list[set[int]] = [set() for _ in groups]
     for flows in commodities:
-        for group in groups:
-            sources = {flow.source.node for flow in group + flows}
-            if sources.isdisjoint(flow.destination.node for flow in group + flows):
+        new_sources, destination = {flow.source.node for flow in flows}, flows[0].destination.node
+        for index in range(len(groups)):
+            if destination not in sources[index] and destinations[index].isdisjoint(new_sources):
                 break
-        group += flows
+        groups[index] += flows
+        sources[index] |= new_sources
+        destinations[index].add(destination)
     return [group for group in groups if group]
 
 
 def _list_link_masks(plan: Plan, flows: list[Flow]) -> list[dict[int, int]]:
     """Return each flow's link masks by node."""
-    masks: dict[tuple[Endpoint, Endpoint], dict[int, int]] = {}
-    for policy in plan.policies:
-        by_node = masks.setdefault((policy.source, policy.destination), {})
-        by_node[policy.node] = by_node.get(policy.node, ALL_LINK_TYPES) & policy.link_mask
-    return [masks.get((flow.source, flow.destination), {}) for flow in flows]
+    masks = index_link_masks(plan)
+    return [dict(masks.get((flow.source, flow.destination), ())) for flow in flows]
 
 
 def _split_by_policy(plan: Plan, commodities: list[list[Flow]]) -> list[list[Flow]]:
@@ -162,47 +243,22 @@ def _split_by_policy(plan: Plan, commodities: list[list[Flow]]) -> list[list[Flo
     return list(groups.values())
 
 
-def _find_permitted_links(plan: Plan, flows: list[Flow]) -> NDArray[np.bool_]:
-    """Return, per link, whether the policies let at least one of `flows` use it."""
+def list_permitted_arcs(
+    plan: Plan, windows: IntArray, graph: TimeExpandedGraph, flows: list[Flow]
+) -> IntArray:
+    """Return the arcs that policies and `transit` let at least one of `flows` use."""
     masks = _list_link_masks(plan, flows)
     permitted = np.full(len(plan.nodes), ALL_LINK_TYPES)
     for node in masks[0]:
         permitted[node] = np.bitwise_or.reduce([mask.get(node, ALL_LINK_TYPES) for mask in masks])
-    return np.asarray(permitted[plan.link_source] >> plan.link_type & 1, dtype=np.bool_)
-
-
-def _solve_max_flow(
-    graph: TimeExpandedGraph, flows: list[Flow], factor: int
-) -> tuple[int, IntArray]:
-    """Return the maximum flow of `factor` times `flows`, and the minimum cut's arcs in `graph`.
-
-    A destination absorbs as many bytes as are addressed to it, from any source.
-    """
-    solver = SimpleMaxFlow()
-
-    def add_arcs(tails: IntArray | int, heads: IntArray | int, sizes: IntArray | int) -> None:
-        columns = np.array(np.broadcast_arrays(tails, heads, sizes)).reshape(3, -1)
-        solver.add_arcs_with_capacity(*columns)
-
-    add_arcs(graph.tail, graph.head, graph.capacity)
-    source = len(graph.vertices.keys)
-    sink = source + 1
-    index, vertices, counts, _ = graph.vertices.count_submissions(flows)
-    add_arcs(source, vertices, factor * counts * np.array([flow.size for flow in flows])[index])
-    for node in sorted({flow.destination.node for flow in flows}):
-        inbound = [flow for flow in flows if flow.destination.node == node]
-        last_expiry = max(flow.end + flow.lifetime for flow in inbound)
-        add_arcs(graph.vertices.list_vertices(node, last_expiry), sink + 1 + node, MAX_VOLUME)
-        add_arcs(sink + 1 + node, sink, factor * count_offered_bytes(inbound))
-    status = solver.solve(source, sink)
-    if status != solver.OPTIMAL:
-        raise RuntimeError(f"the maximum flow solver returned {status}")
-    is_reachable = np.zeros(solver.num_nodes(), dtype=np.bool_)
-    is_reachable[solver.get_source_side_min_cut()] = True
-    cut = np.flatnonzero(
-        is_reachable[graph.tail] & ~is_reachable[graph.head] & (graph.capacity > 0)
-    )
-    return solver.optimal_flow(), cut
+    can_send = np.array([node.transit for node in plan.nodes])
+    can_receive = can_send.copy()
+    can_send[[flow.source.node for flow in flows]] = True
+    can_receive[[flow.destination.node for flow in flows]] = True
+    is_permitted = permitted[plan.link_source] >> plan.link_type & 1
+    is_permitted &= can_send[plan.link_source] & can_receive[plan.link_destination]
+    # The appended value is at index STORAGE_ARC.
+    return np.flatnonzero(np.append(is_permitted[windows[LINK]], 1)[graph.window])
 
 
 def _summarize_cut(graph: TimeExpandedGraph, cuts: list[IntArray]) -> list[Bottleneck]:

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.arrays import expand_counts
+from lighttime.plan.arrays import expand_counts, sort_unique
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.routing.graph import (
@@ -65,7 +65,10 @@ class Vertices:
         return interval, vertices, part_start, part_end
 
     def count_submissions(self, flows: list[Flow]) -> tuple[IntArray, IntArray, IntArray, IntArray]:
-        """Return (index in `flows`, vertex, submission count, time of the first submission)."""
+        """Return (index in `flows`, vertex, submission count, time of the first submission).
+
+        A listed flow counts as a periodic one with its mean interval.
+        """
         columns = [(flow.source.node, flow.start, flow.end, flow.interval) for flow in flows]
         nodes, start, end, interval = np.array(columns, dtype=np.int64).T
         index, vertices, part_start, part_end = self.split_intervals(nodes, start, end)
@@ -74,6 +77,19 @@ class Vertices:
         counts = -((start - part_end) // interval) - first
         keep = counts > 0
         return index[keep], vertices[keep], counts[keep], (start + first * interval)[keep]
+
+    def sum_submitted_bytes(self, flows: list[Flow]) -> IntArray:
+        """Return the exact payload bytes that `flows` submit at each vertex."""
+        sizes = np.zeros_like(self.keys)
+        if periodic := [flow for flow in flows if not flow.submissions]:
+            index, vertices, counts, _ = self.count_submissions(periodic)
+            np.add.at(sizes, vertices, counts * np.array([flow.size for flow in periodic])[index])
+        for flow in flows:
+            if flow.submissions:
+                rows = np.arange(flow.count_submissions(flow.end))
+                vertices = self.find_vertices(flow.source.node, flow.get_times(rows))
+                np.add.at(sizes, vertices, flow.get_sizes(rows))
+        return sizes
 
 
 @dataclass(frozen=True)
@@ -88,9 +104,13 @@ class TimeExpandedGraph:
     start: IntArray
     end: IntArray
 
+    def select_arcs(self, arcs: IntArray) -> "TimeExpandedGraph":
+        columns = self.tail, self.head, self.capacity, self.window, self.start, self.end
+        return TimeExpandedGraph(self.vertices, *(column[arcs] for column in columns))
+
 
 def count_offered_bytes(flows: list[Flow]) -> int:
-    return sum(flow.size * flow.count_submissions(flow.end) for flow in flows)
+    return sum(flow.count_bytes(flow.end) for flow in flows)
 
 
 def list_storage_limits(plan: Plan) -> list[int]:
@@ -137,18 +157,19 @@ def choose_vertices(
             np.array(flow_times, dtype=np.int64).reshape(-1, 2).T[[0, 1, 1]],
         ]
     )
+    times, ranks = np.unique(np.append(start, end).clip(max=plan.end), return_inverse=True)
     tick = MILLISECOND
     while True:
         tick_count = plan.end // tick + 1
-        first, last = start.clip(max=plan.end) // tick, end.clip(max=plan.end) // tick
-        boundaries = np.union1d(first, last)
-        first = boundaries.searchsorted(first)
-        counts = boundaries.searchsorted(last) - first + 1
+        is_boundary = np.diff(times // tick, prepend=-1) != 0
+        boundaries = times[is_boundary] // tick
+        first, last = (is_boundary.cumsum() - 1)[ranks].reshape(2, -1)
+        counts = last - first + 1
         # Few intervals share a vertex, so a far larger total need not be expanded to be rejected.
         excess = int(counts.sum()) // (len(counts) + 8 * max_count)
         if not excess:
             interval, index = expand_counts(counts)
-            keys = np.unique(nodes[interval] * tick_count + boundaries[first[interval] + index])
+            keys = sort_unique(nodes[interval] * tick_count + boundaries[first[interval] + index])
             if len(keys) <= max(max_count, node_count):
                 return Vertices(keys, tick, tick_count)
         tick = max(2, excess) * max(tick, plan.end // (2 * len(boundaries)))

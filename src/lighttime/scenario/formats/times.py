@@ -15,7 +15,8 @@ import numpy as np
 
 from lighttime.plan.constants import DAY, DTN_EPOCH, NEVER, SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import parse_duration
+from lighttime.plan.model import Plan
+from lighttime.plan.units import format_duration, parse_duration
 from lighttime.scenario.contact_list import ContactList
 
 DEFAULT_PLAN_END: Final = 30 * DAY
@@ -54,6 +55,13 @@ def convert_to_datetime(unix_time: int) -> datetime:
 
 def format_timestamp(unix_time: int) -> str:
     return convert_to_datetime(unix_time).isoformat().replace("+00:00", "Z")
+
+
+def describe_plan_time(plan: Plan, time: int) -> str:
+    """Return `time` in UTC if `plan` has an epoch, and otherwise as a duration."""
+    return (
+        format_timestamp(plan.start_unix_time + time) if plan.has_epoch else format_duration(time)
+    )
 
 
 def _parse_date(text: str, day_first: bool | None) -> date:

@@ -1,0 +1,66 @@
+"""Plan updates: the schedule that results from them, and what each node knows of it when."""
+
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import ContactTable, Node, Plan
+from lighttime.scenario.contact_list import (
+    ROW_COLUMNS,
+    ContactList,
+    build_actual_table,
+    build_plan,
+    reindex_contacts,
+)
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    merge_equal_contacts,
+    overlay_contacts,
+    remove_windows,
+)
+from lighttime.scenario.run_config import PlanRevision
+
+
+class PlanUpdate(NamedTuple):
+    time: int
+    contacts: ContactList
+    nodes: list[int] | None = None  # None is all
+
+
+def _splice_contacts(
+    old: ContactTable, new: ContactTable, time: int, is_revised: np.ndarray
+) -> ContactTable:
+    """Return `old`, replaced by `new` from `time` on the links that `is_revised` selects."""
+    offsets = np.append(0, is_revised.cumsum())
+    windows = offsets, np.full(offsets[-1], time), np.full(offsets[-1], NEVER)
+    parts = remove_windows(old, *windows), clip_to_windows(new, *windows)[0]
+    return merge_equal_contacts(overlay_contacts(*parts), time)
+
+
+def build_revised_plan(
+    nodes: list[Node], contacts: ContactList, updates: list[PlanUpdate], end: int
+) -> tuple[Plan, list[PlanRevision]]:
+    """Return the plan in force, in which each link follows its transmitter, and its revisions."""
+    if not updates:
+        return build_plan(nodes, contacts, [], end), []
+    lists = [contacts, *(update.contacts for update in updates)]
+    link_types = sorted({name for item in lists for name in item.link_types})
+    lists = [reindex_contacts(item, [node.name for node in nodes], link_types) for item in lists]
+    columns: dict[str, Any] = {
+        name: np.concatenate([getattr(item, name) for item in lists]) for name in ROW_COLUMNS
+    }
+    plan = build_plan(nodes, replace(lists[0], **columns), [], end)
+    in_force = build_actual_table(plan, contacts)
+    revisions = [PlanRevision(0, None, in_force)]
+    all_links = np.ones(len(plan.link_source), dtype=np.bool_)
+    for time, revised_contacts, informed_nodes in sorted(updates, key=lambda update: update.time):
+        table = build_actual_table(plan, revised_contacts)
+        known = _splice_contacts(in_force, table, time, all_links)
+        revisions.append(PlanRevision(time, informed_nodes, known))
+        is_revised = (
+            all_links if informed_nodes is None else np.isin(plan.link_source, informed_nodes)
+        )
+        in_force = _splice_contacts(in_force, table, time, is_revised)
+    return replace(plan, contacts=in_force), revisions
