@@ -22,21 +22,22 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     imports = {
         (span.peer, number): session
         for span in spans
-        for number, session in span._imports.items()
-        if not session._is_delivered
+        for number, session in span.imports.sessions.items()
+        if not session.is_delivered
     }
     stored_size = sum(bundle_range.count * bundle_range.holding.charge for bundle_range in ranges)
     for backlog_slice in agent.custodian.backlog.slices if agent.custodian.backlog else []:
         stored_size += backlog_slice.stored_size if backlog_slice.ranges else 0
         ranges += backlog_slice.ranges
-    reserved_size = sum(session._charge for session in imports.values())
+    reserved_size = sum(session.charge for session in imports.values())
     if agent.custodian.budget.used != stored_size + reserved_size:
         yield "storage budget"
     if any(bundle_range.owner is None for bundle_range in ranges):
         yield "bundle_range without an owner"
+    imports |= {(span.peer, number): None for span in spans for number in span.imports.buffered}
     if any(spool.is_imported and key not in imports for key, spool in payloads._spools.items()):
         yield "spool without an import session"
-    if payloads._outbound.keys() - {session for span in spans for session in span.exports}:
+    if payloads._outbound.keys() - {session for span in spans for session in span.exports.sessions}:
         yield "pinned payloads without an export session"
 
     references = Counter()
@@ -77,10 +78,12 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
     for neighbor in node.agent.neighbors.values():
         span = neighbor.span
         resources += [
-            ("export sessions", span.exports or any(span.session_counts)),
-            ("import sessions", span._imports),
-            ("cancellations", span.cancellations),
-            ("transfers", neighbor.transfers.transfers or neighbor.transfers.overdue),
+            ("export sessions", span.exports.sessions or any(span.session_counts)),
+            ("import sessions", span.imports.sessions),
+            ("buffered segments", span.imports.buffered),
+            ("export cancellations", span.exports.cancellations.requests),
+            ("import cancellations", span.imports.cancellations.requests),
+            ("transfers", neighbor.transfers.transfers),
             ("bytes in flight", any(neighbor.credit._in_flight.values())),
             ("backlog", any(neighbor.state.backlog)),
         ]

@@ -1,8 +1,10 @@
+from itertools import accumulate
 from random import Random
 
 from lighttime.ledger.schema import CLIENT_STREAM, REPORT_STREAM
 from lighttime.plan.constants import DAY, EXPEDITED, MILLISECOND, NEVER
-from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, BundleEncoder
+from lighttime.protocol.bp.block import SignalBundle
+from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, FIRST_SIGNAL_SEQUENCE, BundleEncoder
 from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
 from tests.support.scenarios import both_ways, make_scenario
 
@@ -46,3 +48,19 @@ def test_measured_bundle_size_equals_encoded_size():
         gaps = tuple(range(0, random.choice([0, 20, 3000]), 10))
         encoded = encoder.encode_bundle(header, 7, FIRST_CUSTODY_ID, 1, gaps, bytes(length))
         assert encoder.measure_bundle(header, gaps) == len(encoded)
+
+
+def test_measured_signal_size_equals_encoded_size():
+    encoder = BundleEncoder(make_scenario(both_ways("rover", "earth", 0, 60)).plan, 0)
+    random = Random(0)
+
+    def draw_ranges():
+        steps = random.choices(CBOR_WIDTH_BOUNDARIES, k=2 * random.choice([0, 1, 2, 30]))
+        return list(accumulate(steps))
+
+    for _ in range(200):
+        scope = random.choices([0, *CBOR_WIDTH_BOUNDARIES], k=2)
+        origin = (0, 1, random.randrange(DAY), FIRST_SIGNAL_SEQUENCE, 1)
+        status = bytes(random.randrange(300))
+        signal = SignalBundle(*origin, draw_ranges(), draw_ranges(), *scope, status)
+        assert encoder.measure_signal(signal) == len(encoder.encode_signal(signal))

@@ -2,16 +2,15 @@
 
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.horizon import LinkHorizon
-from lighttime.emulator.loss import LossProcess
+from lighttime.emulator.loss import create_loss_model
 from lighttime.emulator.overtaking import OvertakingTracker
-from lighttime.ledger.schema import TRANSMIT
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor
 from lighttime.protocol.context import Context
-from lighttime.protocol.ltp.layout import Burst
+from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ranges import find_present, measure_ranges
+from lighttime.protocol.ranges import find_missing, find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
 
@@ -35,9 +34,9 @@ class Channel(Radio):
     """Turns bursts into frames.
 
     A frame is emitted once its last segment has started, so no preemption can change it. Only two
-    kinds of segment make a receiver act: the first to reach it after an interruption, and the last
-    of a transmission. Each of them ends a frame, and no frame spans the arrival of one from
-    another burst, so a batch behaves as its segments would.
+    kinds of segment make a receiver act: the first with a reservation to reach it after an
+    interruption, and the last of a transmission. Each of them ends a frame, and no frame spans an
+    action that another burst causes, so a batch behaves as its segments would.
     """
 
     def __init__(
@@ -55,7 +54,7 @@ class Channel(Radio):
         self._overtaking = trackers.setdefault(self.peer, OvertakingTracker())
         self._overtaking.horizons.append(LinkHorizon(run_config, link, 0))
         self._actual = ContactCursor(run_config.actual, link)
-        self._loss = LossProcess(run_config.seed, link)
+        self._loss = create_loss_model(run_config.settings.loss_model, run_config.seed, link)
         self._processing_delay: int = run_config.settings.processing_delay
         self._peer_downtimes: list[tuple[int, int]] = [
             (crash.time, crash.time + crash.downtime)
@@ -83,18 +82,18 @@ class Channel(Radio):
             if segments:
                 self._emit_segments(burst, segments, delay)
         transmission = burst.transmission
-        data_ranges: list[int] = []
-        transmission.add_data_ranges(data_ranges, burst.first, burst.end)
+        data_size = 0
+        if isinstance(transmission, DataTransmission):
+            data_size = measure_ranges(transmission.find_data_ranges([burst.first, burst.end]))
         self.busy_until = burst.get_start_time(burst.end)
-        self._context.ledger.append(
+        self._context.ledger.record_transmission(
             self._context.now,
-            TRANSMIT,
             self.link,
             burst.start,
             self.busy_until,
             burst.get_start_time(burst.end - 1),
             transmission.get_size_before(burst.end) - transmission.get_size_before(burst.first),
-            measure_ranges(data_ranges),
+            data_size,
             burst.end - burst.first,
             transmission.priority,
             transmission.use,
@@ -119,7 +118,9 @@ class Channel(Radio):
                 if not is_carried:
                     index = end_index
                     continue
-            self._add_frames(burst, self._loss.find_survivors(actual, burst, index, end_index))
+            lost = self._loss.find_lost_segments(actual, burst, index, end_index)
+            survivors = find_missing(lost, index, end_index) if lost else [index, end_index]
+            self._add_frames(burst, survivors)
             index = end_index
         self._frames.reverse()
 
@@ -145,17 +146,22 @@ class Channel(Radio):
         delay = self._actual.delay
         first = segments[0]
         end = segments[-1]
-        if end == first + 1:
+        transmission = burst.transmission
+        cuts: list[int] = []
+        if end > first + 1 and isinstance(transmission, DataTransmission):
+            if self._output.splits_batches:
+                cuts = list(range(first + 1, end))
+            elif transmission.plain_charge:
+                cuts.append(first + 1)
+            latency = delay + self._processing_delay
+            for time in transmission.data_format.action_times:
+                if time >= burst.start + latency:
+                    cuts.append(min(end, burst.find_segment(time - latency - 1)))
+                    cuts.append(min(end, burst.find_segment(time - latency)))
+        if not cuts:
             self._frames.append((segments, delay))
             return
-        cuts = list(range(first + 1, end)) if self._output.splits_batches else [first + 1]
-        latency = delay + self._processing_delay
-        for time in self._overtaking.list_tail_times(
-            burst.transmission.session, burst.start + latency
-        ):
-            for tie in (1, 0):
-                cuts.append(min(end, burst.find_segment(time - latency - tie)))
-            cuts.sort()
+        cuts.sort()
         cuts.append(end)
         for cut in cuts:
             if cut > first:
@@ -197,22 +203,33 @@ class Channel(Radio):
 
     def _emit_frame(self, burst: Burst, segments: list[int], delay: int, earliest: int) -> None:
         transmission = burst.transmission
-        ranges: list[int] = []
         size = 0
         for bound in range(0, len(segments), 2):
-            first = segments[bound]
-            last = segments[bound + 1]
-            transmission.add_data_ranges(ranges, first, last)
-            size += transmission.get_size_before(last) - transmission.get_size_before(first)
+            size += transmission.get_size_before(segments[bound + 1])
+            size -= transmission.get_size_before(segments[bound])
         tail = transmission.tail if segments[-1] == transmission.count else None
-        batch = Batch(
-            transmission.session, transmission.priority, transmission.charge, ranges, tail
-        )
         end = burst.get_start_time(segments[-1])
         # After a preemption the last surviving segment, which is plain data, may lie in the past.
         time = max(end + delay + self._processing_delay, earliest)
-        if tail is not None:
-            self._overtaking.add_tail(self._context.now, time, transmission.session)
+        if isinstance(transmission, DataTransmission):
+            ranges = transmission.find_data_ranges(segments)
+            charge = transmission.plain_charge
+            if tail is not None:
+                charge = transmission.data_format.charge
+                self._add_action_times(transmission.data_format, time, tail.reorder_time)
+            batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
+        else:
+            batch = Batch(transmission.session, transmission.priority, 0, [], tail)
         first_start = burst.get_start_time(segments[0])
         frame = Frame(time, self.link, burst.start, first_start, end, end + delay, size, batch)
         self._output.emit_frame(self.peer, frame)
+
+    def _add_action_times(self, data_format: DataFormat, time: int, reorder_time: int) -> None:
+        """Note that the receiver acts on a transmission's end at `time`, or defers that."""
+        if data_format.action_times:
+            earliest = self._overtaking.find_earliest_frame(self._context.now)
+            data_format.action_times = [
+                action_time for action_time in data_format.action_times if action_time >= earliest
+            ]
+        data_format.action_times.append(time)
+        data_format.action_times.append(time + reorder_time)

@@ -3,22 +3,28 @@
 from collections.abc import Callable
 from typing import Final
 
-from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
-from lighttime.plan.cursor import find_next_window
-from lighttime.protocol.custody.holdings import BundleRange, Holding
-from lighttime.protocol.custody.transfers import Transfer, TransferTable
+from lighttime.plan.constants import BULK, EXPEDITED, MAX_SHORT_DELAY, MINUTE, NEVER, NORMAL, SECOND
+from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.routing.interface import NeighborState
-from lighttime.protocol.timers import CallbackTimer, Timer
+from lighttime.protocol.timers import CallbackTimer, round_up
 
 # A silent neighbor is avoided until its window ends, but at most this long after a probe's reply
 # is due.
 MAX_AVOIDANCE: Final = 30 * MINUTE
 LIFETIME_RESERVE_DIVISOR: Final = 4
+# A bundle that could wait for its session leaves it only for a route that saves this much time.
+MIN_RESEND_GAIN: Final = 5 * MINUTE
+SILENCE_REVIEW_PERIOD: Final = 120 * SECOND
 
 
-class InterruptionMonitor(Timer):
+def _has_data(counts: list[int]) -> bool:
+    return counts[BULK] + counts[NORMAL] + counts[EXPEDITED] > 0
+
+
+class InterruptionMonitor(TransferObserver):
     """Its timer fires when the radio's schedule for one neighbor next changes."""
 
     def __init__(
@@ -37,45 +43,61 @@ class InterruptionMonitor(Timer):
         self._forwarder = forwarder
         self._reroute_queued = reroute_queued
         self._silence_start = NEVER
-        self._review_timer = CallbackTimer(self._review_unanswered)
+        self._review_timer = CallbackTimer(self._review_transfers)
+        self._silence_resume_time = 0  # when a silent neighbor is expected to answer again
+        self._last_report_time = 0  # of the contact that has ended
+        # When the sessions can go on, and what has been computed for that time.
+        self._resume_time = 0
+        self._resumed_arrivals: dict[tuple[int, bool], int] = {}
+        self._waiting_classes: set[tuple[int, int, int, int]] = set()
+        transfers.observer = self
 
     def watch_contact(self) -> None:
         """Make sure that the timer runs, because bundles wait for the neighbor."""
         if self.deadline == NEVER:
             now = self._context.now
-            radio_start, radio_end = self._find_radio_window()
+            radio_start, radio_end = self._span.find_radio_window()
             planned_start, _ = self._span.round_trip.outbound.find_window(now)
             if self._state.unavailable_until >= radio_start:
                 planned_start = radio_start
             deadline = planned_start if planned_start < radio_start else radio_end
             self._context.set_timer(self, deadline)
 
+    def apply_plan_update(self) -> None:
+        self._resume_time = 0
+        self._context.set_timer(self, self._context.now)
+
     def fire(self) -> None:
         now = self._context.now
-        has_open_blocks = sum(self._span.session_counts[:-1]) > 0
-        if not has_open_blocks and not sum(self._state.backlog):
+        span = self._span
+        has_open_blocks = _has_data(span.session_counts)
+        if not has_open_blocks and not _has_data(self._state.backlog):
             return
-        radio_start, _ = self._find_radio_window()
+        radio_start, _ = span.find_radio_window()
         if radio_start > now:
-            if self._span.round_trip.outbound.find_window(now)[0] == now:
+            round_trip = span.round_trip
+            if round_trip.outbound.find_window(now)[0] == now:
                 self._avoid_neighbor(radio_start)
             if has_open_blocks:
-                self._reroute_blocks(radio_start, False)
-                round_trip = self._span.round_trip
-                last_report = now + round_trip.inbound.get_delay() + round_trip.turnaround
-                self._context.set_timer(self._review_timer, last_report)
+                self._last_report_time = now + round_trip.inbound.get_delay()
+                self._last_report_time += round_trip.turnaround
+                self._review_transfers()
         self.watch_contact()
 
-    def _review_unanswered(self) -> None:
-        """After a contact's last reports, treat the blocks that are still open as lost."""
-        radio_start, _ = self._find_radio_window()
-        if radio_start > self._context.now:
-            self._reroute_blocks(radio_start, True)
+    def handle_repair(self, transfer: Transfer) -> None:
+        if self._update_resume_time():
+            self._review_transfer(transfer, True, 0)
+
+    def handle_session_end(self) -> None:
+        if not _has_data(self._span.session_counts):
+            self._review_timer.cancel()
+            if not _has_data(self._state.backlog):
+                self.cancel()
 
     def handle_silence(self) -> None:
         now = self._context.now
-        state = self._state
-        if state.unavailable_until > now:
+        if self._state.unavailable_until > now:
+            self._context.advance_timer(self._review_timer, round_up(now, SILENCE_REVIEW_PERIOD))
             return
         round_trip = self._span.round_trip
         resume_time, window_end = round_trip.outbound.find_window(now)
@@ -85,72 +107,126 @@ class InterruptionMonitor(Timer):
             self._avoid_neighbor(until)
         # An outage is expected to go on for as long again as it has lasted.
         self._silence_start = min(self._silence_start, now)
-        self._reroute_blocks(max(resume_time, 2 * now - self._silence_start), True)
+        self._silence_resume_time = max(resume_time, 2 * now - self._silence_start)
+        self._review_transfers()
 
     def handle_silence_end(self) -> None:
         self._silence_start = NEVER
+        self._silence_resume_time = 0
 
     def _avoid_neighbor(self, until: int) -> None:
         self._state.unavailable_until = until
         self._reroute_queued()
 
-    def _find_radio_window(self) -> tuple[int, int]:
-        schedules = [transmitter.radio.schedule for transmitter in self._span.transmitters]
-        return find_next_window(schedules, self._context.now)
+    def _update_resume_time(self) -> bool:
+        """Return whether the sessions are interrupted, and their blocks may be rerouted."""
+        resume_time = max(self._span.find_radio_window()[0], self._silence_resume_time)
+        if resume_time <= self._context.now:
+            return False
+        if resume_time != self._resume_time:
+            self._resume_time = resume_time
+            self._resumed_arrivals.clear()
+            self._waiting_classes.clear()
+        return resume_time >= NEVER or self._forwarder.router.reroutes_blocks
 
-    def _reroute_blocks(self, resume_time: int, includes_unanswered: bool) -> None:
-        """Cancel the open blocks that cannot wait until `resume_time` and have another route."""
-        router = self._forwarder.router
-        if resume_time < NEVER and not router.reroutes_blocks:
+    def _review_transfers(self) -> None:
+        """Reroute the bundles of interrupted sessions that are missing or cannot wait."""
+        if not self._update_resume_time():
             return
-        arrivals: dict[int, int] = {}  # by destination
-        urgent: list[tuple[Transfer, BundleRange]] = []
-        latest_ranges: dict[Holding, BundleRange] = {}
+        context = self._context
+        span = self._span
+        has_ended_silent = span.find_radio_window()[0] > context.now and span.prober.is_silent
+        if span.round_trip.inbound.get_delay() <= MAX_SHORT_DELAY:
+            has_ended_silent = span.prober.is_probing()
+        unanswered: list[Transfer] = []
+        last_arrival = 0
         for transfer in self._transfers.transfers.copy():
             export = transfer.export
-            if export is None or not (includes_unanswered or export.pending):
-                continue
-            for bundle_range in transfer.ranges.list_ranges():
-                destination = bundle_range.holding.destination
-                if destination not in arrivals:
-                    arrivals[destination] = self._find_resumed_arrival(destination, resume_time)
-                if not self._can_wait(bundle_range, arrivals[destination]):
-                    urgent.append((transfer, bundle_range))
-                    if (
-                        bundle_range.first
-                        >= latest_ranges.get(bundle_range.holding, bundle_range).first
-                    ):
-                        latest_ranges[bundle_range.holding] = bundle_range
-        for transfer, bundle_range in urgent:
-            if transfer.export is None or bundle_range.holding not in latest_ranges:
-                continue
-            arrival = arrivals[bundle_range.holding.destination]
-            if self._has_earlier_route(bundle_range, arrival):
-                transfer.cancel_export()
-            elif not self._has_earlier_route(latest_ranges[bundle_range.holding], arrival):
-                # If the range that expires last has no route, neither have the others.
-                del latest_ranges[bundle_range.holding]
+            if export is not None and (has_ended_silent or export.needs_link()):
+                self._review_transfer(transfer, True, 0)
+            elif export is not None:
+                unanswered.append(transfer)
+                last_arrival = max(last_arrival, export.get_arrival())
+        if not unanswered:
+            return
+        # The peer signals what has arrived. Whatever is left at the deadline is missing.
+        signal_deadline = NEVER
+        if span.parameters.has_selective_resend:
+            signal_time = last_arrival + span.parameters.signal_delay
+            signal_deadline = self._transfers.signals.find_signal_deadline(signal_time)
+        for transfer in unanswered:
+            self._review_transfer(transfer, signal_deadline <= context.now, signal_deadline)
+        for time in (self._last_report_time, signal_deadline):
+            if context.now < time < self._resume_time:
+                context.advance_timer(self._review_timer, time)
 
-    def _find_resumed_arrival(self, destination: int, resume_time: int) -> int:
-        peer = self._span.peer
-        round_trip = self._span.round_trip
-        # Resuming takes a probe and its report before the missing data can leave.
-        repair_time = round_trip.find_reply_deadline(resume_time)
-        arrival = round_trip.outbound.find_arrival(repair_time) + round_trip.turnaround
-        if destination == peer or arrival >= NEVER:
-            return arrival
-        return self._forwarder.router.find_earliest_arrival(peer, destination, arrival)[0]
+    def _review_transfer(self, transfer: Transfer, is_missing: bool, signal_deadline: int) -> None:
+        export = transfer.export
+        if export is None or not (is_missing or self._context.now >= self._last_report_time):
+            return
+        parameters = self._span.parameters
+        for bundle_range in transfer.ranges.list_ranges():
+            destination = bundle_range.holding.destination
+            arrival = self._find_resumed_arrival(destination, len(export.pending) > 0)
+            if not self._can_wait(bundle_range, arrival):
+                must_resend = self._has_urgent_route(bundle_range, arrival, signal_deadline)
+            else:
+                must_resend = (
+                    is_missing
+                    and parameters.has_selective_resend
+                    and self._has_faster_route(bundle_range, arrival)
+                )
+            if must_resend:
+                if parameters.has_selective_resend and parameters.has_partial_custody:
+                    transfer.resend_missing()
+                else:
+                    transfer.cancel_export()
+                return
+
+    def _find_resumed_arrival(self, destination: int, is_queued: bool) -> int:
+        """Return the arrival at `destination` of data that waits for the sessions to resume."""
+        key = (destination, is_queued)
+        if key not in self._resumed_arrivals:
+            peer = self._span.peer
+            round_trip = self._span.round_trip
+            departure = self._resume_time
+            if not is_queued:  # a probe and its report come first
+                departure = round_trip.find_reply_deadline(departure)
+            arrival = round_trip.outbound.find_arrival(departure) + round_trip.turnaround
+            if destination != peer and arrival < NEVER:
+                router = self._forwarder.router
+                arrival, _ = router.find_earliest_arrival(peer, destination, arrival)
+            self._resumed_arrivals[key] = min(arrival, NEVER)
+        return self._resumed_arrivals[key]
+
+    def _measure_reserve(self, bundle_range: BundleRange) -> int:
+        """Return the part of the remaining lifetime that is kept for one more failure."""
+        expiry = min(bundle_range.get_expiry(), self._context.plan.end)
+        return (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
 
     def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
-        # The resumed contact can fail too, so it must leave part of the remaining lifetime.
-        expiry = min(bundle_range.get_expiry(), self._context.plan.end)
-        deadline = expiry - (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
-        return arrival < deadline and bundle_range.holding.priority < EXPEDITED
+        max_wait = (LIFETIME_RESERVE_DIVISOR - 1) * self._measure_reserve(bundle_range)
+        return arrival < self._context.now + max_wait and bundle_range.holding.priority < EXPEDITED
 
-    def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
-        decision = self._forwarder.decide_route(bundle_range)
-        if decision.arrival < NEVER:
-            self._forwarder.router.refund(
-                decision, bundle_range.holding.priority, bundle_range.encoded_size, decision.count
-            )
-        return decision.next_hop != self._span.peer and decision.arrival < arrival
+    def _has_urgent_route(
+        self, bundle_range: BundleRange, arrival: int, signal_deadline: int
+    ) -> bool:
+        """Return whether a route beats `arrival`, and cannot be left until `signal_deadline`."""
+        decision = self._forwarder.estimate_route(bundle_range)
+        if decision.next_hop == self._span.peer or decision.arrival >= arrival:
+            return False
+        now = self._context.now
+        last_time = min(decision.valid_until, now + self._measure_reserve(bundle_range))
+        return bundle_range.holding.priority == EXPEDITED or not now < signal_deadline < last_time
+
+    def _has_faster_route(self, bundle_range: BundleRange, arrival: int) -> bool:
+        holding = bundle_range.holding
+        size_class = bundle_range.encoded_size.bit_length()
+        key = (holding.destination, holding.priority, size_class, arrival)
+        if key in self._waiting_classes:
+            return False
+        decision = self._forwarder.estimate_route(bundle_range)
+        if decision.next_hop != self._span.peer and decision.arrival + MIN_RESEND_GAIN < arrival:
+            return True
+        self._waiting_classes.add(key)
+        return False

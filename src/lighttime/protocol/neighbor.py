@@ -19,10 +19,7 @@ from lighttime.protocol.custody.exchange_queue import ProbeDecision
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception
 from lighttime.protocol.custody.signal_codec import (
-    STATUS_QUERY,
     STATUS_SCARCE,
-    STATUS_SETTLED,
-    decode_signal_record,
     decode_status,
     encode_status,
 )
@@ -181,10 +178,7 @@ class Neighbor(SpanClient):
 
     def receive_signal(self, signal: SignalBundle) -> None:
         """Process a signal from this neighbor, whichever route it took."""
-        has_accepted = False
-        for first_id, count, is_accepted in decode_signal_record(signal.record):
-            self.transfers.apply_disposition(first_id, count, is_accepted)
-            has_accepted |= is_accepted
+        has_accepted = self.transfers.receive_signal(signal)
         flags, used, congested_classes, stall = decode_status(signal.status)
         is_scarce = bool(flags & STATUS_SCARCE)
         self.credit.apply_advertisement(signal.created, is_scarce, used, congested_classes)
@@ -193,11 +187,6 @@ class Neighbor(SpanClient):
             self.agent.journal.request_sync()
         self.credit.is_stalled = stall is not None
         self.exchange.receive_stall(stall)
-        self.signals.query_count = 0
-        if flags & STATUS_QUERY:
-            self.signals.request_signal(0)
-        if flags & STATUS_SETTLED:
-            self.transfers.settle_transfers(signal.created)
         self.back_pressure.handle_advertisement(has_accepted)
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
@@ -242,18 +231,7 @@ class Neighbor(SpanClient):
         reception.process_parts(parts, charge)
         return charge
 
-    def close_block(
-        self,
-        session: int,
-        charge: int,
-        block: Block | None = None,
-        received: list[int] | None = None,
-    ) -> None:
-        if block is not None and block.signal is not None:
-            self.receive_signal_block(block.signal)
-        elif block is not None:
-            indexes = [0, sum(entry.count for entry in block.entries)]
-            charge -= self.receive_bundles(session, charge, block, received or [], indexes)
+    def close_block(self, session: int, charge: int) -> None:
         if charge:
             self._change_reservation(session, -charge)
         if session in self._reserved_sessions:

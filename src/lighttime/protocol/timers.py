@@ -1,7 +1,8 @@
 """Plan-time timers with a total order."""
 
+from __future__ import annotations
+
 from collections.abc import Callable
-from heapq import heappop, heappush
 
 from lighttime.plan.constants import NEVER
 
@@ -15,14 +16,14 @@ class Timer:
     """A restartable timer. Equal deadlines fire in the order in which they were set."""
 
     def __init__(self) -> None:
-        self.deadline = NEVER
+        self.deadline = NEVER  # read-only; NEVER unless the timer is running
         self.order = 0
-        # The timer's live heap entry. Postponing a timer leaves the entry in place.
-        self.entry_time = NEVER
-        self.entry_order = 0
+        self.heap_index = 0
+        self.scheduler: Scheduler | None = None  # while the timer is running
 
     def cancel(self) -> None:
-        self.deadline = NEVER
+        if self.scheduler is not None:
+            self.scheduler.remove_timer(self)
 
     def fire(self) -> None:
         raise NotImplementedError
@@ -37,50 +38,76 @@ class CallbackTimer(Timer):
         self.callback()
 
 
+def _is_earlier(first: Timer, second: Timer) -> bool:
+    if first.deadline == second.deadline:
+        return first.order < second.order
+    return first.deadline < second.deadline
+
+
 class Scheduler:
-    """A node's plan-time clock and its pending timers."""
+    """A node's plan-time clock and its running timers.
+
+    Most timers are cancelled. `heapq` cannot remove an entry, so this is an indexed binary heap
+    (journal/block-cost.md).
+    """
 
     def __init__(self, now: int) -> None:
         self.now = now
-        self._heap: list[tuple[int, int, Timer]] = []
+        self._heap: list[Timer] = []
         self._order = 0
 
     def set_timer(self, timer: Timer, deadline: int) -> None:
         """Make `timer` fire at `deadline`, or at the current time if that has passed."""
-        if deadline < self.now:
-            deadline = self.now
+        if deadline >= NEVER:
+            timer.cancel()
+            return
         self._order += 1
-        timer.deadline = deadline
+        timer.deadline = max(deadline, self.now)
         timer.order = self._order
-        if deadline < timer.entry_time:
-            self._push_entry(timer)
+        if timer.scheduler is None:
+            timer.scheduler = self
+            timer.heap_index = len(self._heap)
+            self._heap.append(timer)
+        self._sift_timer(timer, timer.heap_index)
 
     def advance_timer(self, timer: Timer, deadline: int) -> None:
         """Make `timer` fire no later than `deadline`."""
         if deadline < timer.deadline:
             self.set_timer(timer, deadline)
 
+    def remove_timer(self, timer: Timer) -> None:
+        timer.scheduler = None
+        timer.deadline = NEVER
+        last = self._heap.pop()
+        if last is not timer:
+            self._sift_timer(last, timer.heap_index)
+
     def get_next_deadline(self) -> int:
-        heap = self._heap
-        while heap:
-            time, order, timer = heap[0]
-            if order == timer.order and time == timer.deadline:
-                return time
-            heappop(heap)
-            if order == timer.entry_order:
-                timer.entry_time = NEVER
-                if timer.deadline < NEVER:
-                    self._push_entry(timer)
-        return NEVER
+        return self._heap[0].deadline if self._heap else NEVER
 
     def fire_next(self) -> None:
         """Fire the timer whose deadline `get_next_deadline` has just returned."""
-        timer = heappop(self._heap)[2]
-        timer.deadline = NEVER
-        timer.entry_time = NEVER
+        timer = self._heap[0]
+        self.remove_timer(timer)
         timer.fire()
 
-    def _push_entry(self, timer: Timer) -> None:
-        timer.entry_time = timer.deadline
-        timer.entry_order = timer.order
-        heappush(self._heap, (timer.deadline, timer.order, timer))
+    def _sift_timer(self, timer: Timer, index: int) -> None:
+        """Put `timer` at heap position `index`, and move it up or down to its place in order."""
+        heap = self._heap
+        while index:
+            parent = heap[(index - 1) >> 1]
+            if not _is_earlier(timer, parent):
+                break
+            heap[index] = parent
+            parent.heap_index, index = index, parent.heap_index
+        size = len(heap)
+        while 2 * index + 1 < size:
+            child = heap[2 * index + 1]
+            if 2 * index + 2 < size and _is_earlier(heap[2 * index + 2], child):
+                child = heap[2 * index + 2]
+            if not _is_earlier(child, timer):
+                break
+            heap[index] = child
+            child.heap_index, index = index, child.heap_index
+        heap[index] = timer
+        timer.heap_index = index

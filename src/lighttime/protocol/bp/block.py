@@ -22,7 +22,10 @@ class SignalBundle(msgspec.Struct, frozen=True, array_like=True, gc=False):
     created: int
     sequence: int
     hop_count: int
-    record: bytes  # CBOR: the compressed custody signal
+    accepted: list[int]  # ranges of custody identifiers
+    refused: list[int]
+    scope_start: int  # `accepted` has all that the source has accepted from this identifier on
+    query_start: int  # unless 0, the source asks for a signal with this `scope_start`
     status: bytes  # CBOR: the storage status extension block
 
 

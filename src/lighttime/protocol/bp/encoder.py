@@ -32,9 +32,14 @@ BLOCK_GREEN_GAPS: Final = 201
 BLOCK_STORAGE_STATUS: Final = 202
 BLOCK_REPORT_COUNT: Final = 203
 BLOCK_METADATA: Final = 204
+BLOCK_SIGNAL_SCOPE: Final = 206
 _UNREPLICATED_BLOCKS: Final = (BLOCK_GREEN_GAPS, BLOCK_METADATA)  # only some fragments have them
 
 PRIORITY_FLAG_CUSTODY: Final = 64
+RECORD_CUSTODY_SIGNAL: Final = 13
+DISPOSITION_ACCEPTED: Final = 1
+DISPOSITION_REFUSED: Final = -1
+CUSTODY_SEQUENCE_ID: Final = 1
 RECORD_STATUS_REPORT: Final = 1
 REASON_EXPIRED: Final = 1
 REASON_BLOCK_UNINTELLIGIBLE: Final = 8
@@ -113,6 +118,31 @@ def _measure_variable_fields(header: Header, gaps: tuple[int, ...]) -> tuple[int
         for value in (subject.count, subject.source_service, *subject.fragment):
             size += _measure_integer(value)
     return code, size
+
+
+def _encode_signal_record(signal: SignalBundle) -> bytes:
+    """Return the CCSDS compressed custody signal."""
+    by_disposition = {DISPOSITION_ACCEPTED: signal.accepted, DISPOSITION_REFUSED: signal.refused}
+    sequences = {
+        disposition: [
+            [CUSTODY_SEQUENCE_ID, ranges[index], ranges[index + 1] - ranges[index]]
+            for index in range(0, len(ranges), 2)
+        ]
+        for disposition, ranges in by_disposition.items()
+        if ranges
+    }
+    return cbor2.dumps([RECORD_CUSTODY_SIGNAL, sequences])
+
+
+def _measure_disposition(ranges: list[int]) -> int:
+    """Return the size that the custody identifier `ranges` add to a signal's record."""
+    if not ranges:
+        return 0
+    size = 1 + _measure_integer(len(ranges) // 2)
+    for index in range(0, len(ranges), 2):
+        size += 2 + _measure_integer(ranges[index])
+        size += _measure_integer(ranges[index + 1] - ranges[index])
+    return size
 
 
 def _encode_gaps(header: Header, gaps: tuple[int, ...]) -> bytes:
@@ -225,11 +255,16 @@ class BundleEncoder:
         extensions = [
             (BLOCK_HOP_COUNT, cbor2.dumps([SIGNAL_HOP_LIMIT, signal.hop_count])),
             (BLOCK_STORAGE_STATUS, signal.status),
+            (BLOCK_SIGNAL_SCOPE, cbor2.dumps([signal.scope_start, signal.query_start])),
         ]
-        return _assemble_bundle(primary, extensions, signal.record, True)
+        return _assemble_bundle(primary, extensions, _encode_signal_record(signal), True)
 
     def measure_signal(self, signal: SignalBundle) -> int:
-        growth = _measure_string_growth(len(signal.record))
+        sequences_size = _measure_disposition(signal.accepted) + _measure_disposition(
+            signal.refused
+        )
+        growth = _measure_string_growth(3 + sequences_size)
+        growth += _measure_integer(signal.scope_start) + _measure_integer(signal.query_start)
         growth += _measure_string_growth(len(signal.status))
         endpoints = (signal.source, signal.destination)
         if endpoints not in self._empty_signal_sizes:

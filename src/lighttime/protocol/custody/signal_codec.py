@@ -4,14 +4,7 @@ from typing import Final, NamedTuple
 
 import cbor2
 
-RECORD_CUSTODY_SIGNAL: Final = 13
-DISPOSITION_ACCEPTED: Final = 1
-DISPOSITION_REFUSED: Final = -1  # always for lack of storage
-SEQUENCE_ID: Final = 1
-
-STATUS_QUERY: Final = 1  # the source asks for a signal in return
 STATUS_SCARCE: Final = 2  # bytes in flight to the source count against its free storage
-STATUS_SETTLED: Final = 4  # the source is not retransmitting an earlier signal
 STATUS_STALLED: Final = 8  # a `Stall` ends the status
 
 # (rank, creation time, stream, sequence number): the lowest is the most senior.
@@ -30,27 +23,6 @@ class Stall(NamedTuple):
     eviction_depth: int  # 1 + its hops from a yielding node if the source must evict, else 0
     eviction_charge: int  # the free storage that the neighbor needs for that eviction
     awaited: dict[int, list[int]]  # see `SeniorityOrder`
-
-
-def encode_signal_record(accepted: list[int], refused: list[int]) -> bytes:
-    """Encode ranges of accepted and refused custody identifiers."""
-    dispositions = {}
-    for disposition, ranges in ((DISPOSITION_ACCEPTED, accepted), (DISPOSITION_REFUSED, refused)):
-        if ranges:
-            dispositions[disposition] = [
-                [SEQUENCE_ID, ranges[index], ranges[index + 1] - ranges[index]]
-                for index in range(0, len(ranges), 2)
-            ]
-    return cbor2.dumps([RECORD_CUSTODY_SIGNAL, dispositions])
-
-
-def decode_signal_record(record: bytes) -> list[tuple[int, int, bool]]:
-    """Return (first custody identifier, count, accepted) for each range."""
-    return [
-        (first, count, disposition == DISPOSITION_ACCEPTED)
-        for disposition, sequences in cbor2.loads(record)[1].items()
-        for _, first, count in sequences
-    ]
 
 
 def encode_status(

@@ -1,102 +1,38 @@
-"""Aggregates custody signals and routes them."""
+"""Aggregates the custody signals to one neighbor."""
 
-from __future__ import annotations
-
+from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
-import msgspec
-
-from lighttime.ledger.schema import USE_CONTROL
-from lighttime.plan.constants import (
-    ALL_LINK_TYPES,
-    CONTROL,
-    HOUR,
-    MAX_SHORT_DELAY,
-    MINUTE,
-    NEVER,
-    SECOND,
-)
-from lighttime.protocol.bp.block import Block, SignalBundle
-from lighttime.protocol.bp.encoder import (
-    FIRST_SIGNAL_SEQUENCE,
-    SIGNAL_HOP_LIMIT,
-    SIGNAL_LIFETIME,
-    BundleEncoder,
-)
-from lighttime.protocol.context import Context
+from lighttime.plan.constants import HOUR, MAX_SHORT_DELAY, MINUTE, NEVER
+from lighttime.protocol.bp.block import SignalBundle
+from lighttime.protocol.bp.encoder import FIRST_SIGNAL_SEQUENCE
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.signal_codec import (
-    STATUS_QUERY,
-    STATUS_SCARCE,
-    STATUS_SETTLED,
-    encode_signal_record,
-)
-from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
+from lighttime.protocol.custody.signal_codec import STATUS_SCARCE
+from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SignalRelay
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ports import StatusSource
 from lighttime.protocol.ranges import add_range
-from lighttime.protocol.routing.interface import Router
-from lighttime.protocol.timers import CallbackTimer, Timer, round_up
+from lighttime.protocol.timers import Timer, round_up
 
-# A signal waits this long for a direct contact before it takes the earliest route instead.
-MAX_DIRECT_WAIT: Final = 4 * HOUR
-# A neighbor within this one-way delay stalls while a signal waits for its commit to be synced, so
-# the commit starts EARLY_COMMIT_LEAD before the signal is due (journal/scale-out.md).
-EARLY_COMMIT_LEAD: Final = 28 * SECOND
+__all__ = ["MAX_DIRECT_WAIT", "SignalAggregator", "SignalRelay"]
+
 QUERY_BACKOFF_STEP: Final = MINUTE
 MAX_QUERY_BACKOFF_EXPONENT: Final = 6
-_EMPTY_RECORD: Final = encode_signal_record([], [])
-
-
-class SignalExport(ExportObserver):
-    """One hop of a signal. A cancelled signal that confirms or refuses custody is routed again."""
-
-    def __init__(self, relay: SignalRelay, signal: SignalBundle) -> None:
-        self._relay = relay
-        self._signal = signal
-
-    def handle_cancelled(self, reason: int) -> None:
-        if self._signal.record != _EMPTY_RECORD:
-            self._relay.relay_signal(self._signal)
-
-
-class SignalRelay:
-    """Routes the signals that a node issues or forwards."""
-
-    def __init__(self, context: Context, router: Router, encoder: BundleEncoder) -> None:
-        self._context = context
-        self.router = router
-        self._encoder = encoder
-        self.spans: dict[int, Span] = {}  # by neighbor
-
-    def send_signal(self, signal: SignalBundle) -> None:
-        context = self._context
-        now = context.now
-        if now - signal.created > SIGNAL_LIFETIME:
-            return
-        span = self.spans.get(signal.destination)
-        if span is None or span.round_trip.outbound.find_window(now)[0] > now + MAX_DIRECT_WAIT:
-            _, next_hop = self.router.find_earliest_arrival(context.node, signal.destination, now)
-            if next_hop < 0:
-                return
-            span = self.spans[next_hop]
-        size = self._encoder.measure_signal(signal)
-        block = Block(size, size, 0, [], signal)
-        session = context.allocate_session()
-        observer = SignalExport(self, signal)
-        ExportSession(span, session, block, CONTROL, 0, ALL_LINK_TYPES, observer).start(USE_CONTROL)
-
-    def relay_signal(self, signal: SignalBundle) -> None:
-        """Send `signal` on toward its destination, unless it has reached its hop limit."""
-        if signal.hop_count < SIGNAL_HOP_LIMIT:
-            self.send_signal(msgspec.structs.replace(signal, hop_count=signal.hop_count + 1))
+MAX_HISTORY_BOUNDS: Final = 8192
+# Limits of a best-effort signal: the planned segment loss, the share of the sender's storage that
+# it frees, and the contact time that a query needs if the signal is lost.
+MAX_BEST_EFFORT_LOSS: Final = 0.01
+BEST_EFFORT_STORAGE_DIVISOR: Final = 32
+QUERY_TIME: Final = 5 * MINUTE
 
 
 class SignalAggregator(Timer):
     """Collects the dispositions owed to one neighbor. Its timer sends them as one signal.
 
-    `commit_now` makes a commit point on which later custody signals depend.
+    A signal lists every acceptance so far from its `scope_start` on. It therefore shows which
+    bundles are missing, whatever became of earlier signals. `commit_now` makes a commit point on
+    which later custody signals depend.
     """
 
     def __init__(
@@ -110,29 +46,39 @@ class SignalAggregator(Timer):
         super().__init__()
         self._context = span.context
         self._span = span
-        self._journal = journal
         self._commit_now = commit_now
         self._relay = relay
         self._status_source = status_source
-        self._delay: int = span.context.settings.custody_signal_delay
+        self._delay = span.parameters.signal_delay
+        self._max_best_effort_size: int = (
+            span.context.plan.nodes[span.peer].storage_bytes // BEST_EFFORT_STORAGE_DIVISOR
+        )
+        # The lowest custody identifier of this node's transfers that awaits a signal.
+        self.first_open_id = 1
         self._query_deadline = 0
-        self.query_count = 0  # since the neighbor's latest signal
+        self._query_count = 0  # since the neighbor's latest signal
+        self._history: list[int] = []  # the signalled acceptances
+        # The end of all identifiers up to the latest signal, and up to the one before it.
+        self._signalled_end = 0
+        self._previous_end = 0
+        # The content of the next signal.
         self._accepted: list[int] = []
         self._refused: list[int] = []
         self._unsignalled_size = 0
+        self._expiry = NEVER
         self._flags = 0
-        self._needs_commit = False  # an acceptance follows this aggregator's last commit point
-        self._commit_timer = CallbackTimer(self._commit_early)
+        self._is_requested = False
+        self._is_query = False
+        self._queried_id = NEVER
 
     def add_disposition(self, custody_id: int, count: int, is_accepted: bool) -> None:
         add_range(self._accepted if is_accepted else self._refused, custody_id, custody_id + count)
-        self._needs_commit = self._needs_commit or is_accepted
 
     def schedule_signal(self, size: int, expiry: int) -> None:
         """Set the timer after a block of `size` bytes whose first bundle expires at `expiry`."""
-        context = self._context
-        now = context.now
+        now = self._context.now
         self._unsignalled_size += size
+        self._expiry = min(self._expiry, expiry)
         if self._refused:
             self.request_signal(STATUS_SCARCE)
             return
@@ -140,86 +86,128 @@ class SignalAggregator(Timer):
         round_trip = self._span.round_trip
         guard_time = 3 * round_trip.turnaround
         if self._unsignalled_size >= self._status_source.get_signal_limit():
-            deadline = now
+            self.request_signal(0)
         elif expiry < deadline + round_trip.inbound.get_delay() + guard_time:
             # A late signal would make the sender report an expiry.
-            deadline = now
+            self.request_signal(0)
         elif deadline < self.deadline:
             start, end = round_trip.outbound.find_window(now)
-            if deadline < start <= now + MAX_DIRECT_WAIT:
+            if deadline < start <= now + self._relay.max_direct_wait:
                 deadline = start
-            deadline = min(deadline, end - guard_time)
-        context.advance_timer(self, deadline)
-        if round_trip.inbound.get_delay() <= MAX_SHORT_DELAY:
-            context.advance_timer(self._commit_timer, self.deadline - EARLY_COMMIT_LEAD)
+            self._context.advance_timer(self, min(deadline, end - guard_time))
 
     def request_signal(self, flags: int) -> None:
-        """Send a signal with the STATUS_* `flags` at the current time."""
+        """Send a reliable signal with the STATUS_* `flags` at the current time."""
         self._flags |= flags
+        self._is_requested = True
         self._context.advance_timer(self, self._context.now)
+
+    def receive_signal(self, signal: SignalBundle) -> None:
+        """Answer the neighbor's `signal` if it is a query."""
+        self._query_count = 0
+        if signal.query_start:
+            self._queried_id = min(self._queried_id, signal.query_start)
+            self.request_signal(0)
 
     def send_query(self) -> int:
         """Ask for a signal, unless a query is outstanding. Return when its answer is overdue."""
         context = self._context
         if context.now >= self._query_deadline:
             span = self._span
-            arrival = span.round_trip.outbound.find_arrival(context.now)
-            if arrival >= NEVER:
-                router = self._relay.router
-                arrival, _ = router.find_earliest_arrival(context.node, span.peer, context.now)
+            outbound = span.round_trip.outbound
+            arrival, _ = self._relay.find_route(context.node, span.peer, outbound, context.now)
             deadline = self.find_signal_deadline(arrival)
-            backoff = QUERY_BACKOFF_STEP << min(self.query_count, MAX_QUERY_BACKOFF_EXPONENT)
-            self.query_count += 1
+            backoff = QUERY_BACKOFF_STEP << min(self._query_count, MAX_QUERY_BACKOFF_EXPONENT)
+            self._query_count += 1
             self._query_deadline = (deadline if deadline < NEVER else context.now) + backoff
             if deadline < NEVER:
-                self.request_signal(STATUS_QUERY)
+                self._is_query = True
+                self.request_signal(0)
         return self._query_deadline
+
+    def apply_plan_update(self) -> None:
+        self._query_deadline = 0
+        if self.deadline < NEVER:
+            self._context.advance_timer(self, self._context.now)
 
     def find_signal_deadline(self, signal_time: int) -> int:
         """Return when a signal that the peer issues at `signal_time` is overdue, or NEVER."""
         round_trip = self._span.round_trip
+        node = self._context.node
         time = signal_time + round_trip.turnaround
         if time >= NEVER:
             return NEVER
-        if round_trip.inbound.find_window(time)[0] <= time + MAX_DIRECT_WAIT:
-            deadline = round_trip.inbound.find_arrival(time)
-            retry_deadline = round_trip.find_reply_deadline(deadline)
-            return (retry_deadline if retry_deadline < NEVER else deadline) + MINUTE
-        router = self._relay.router
-        arrival, _ = router.find_earliest_arrival(self._span.peer, self._context.node, time)
+        arrival, next_hop = self._relay.find_route(self._span.peer, node, round_trip.inbound, time)
+        if next_hop == node:
+            # Allow for one repair, unless that has to wait for a much later contact.
+            repair = round_trip.find_reply_deadline(arrival)
+            if repair <= arrival + 2 * round_trip.inbound.get_delay() + self._relay.max_direct_wait:
+                arrival = repair
         return min(NEVER, arrival + MINUTE)
 
     def fire(self) -> None:
         context = self._context
-        flags = self._flags
-        if not self._span.session_counts[CONTROL]:
-            flags |= STATUS_SETTLED
-        self._commit_acceptances()
+        if self._accepted:
+            self._commit_now()
         self._record_dispositions(self._accepted, True)
         self._record_dispositions(self._refused, False)
+        is_reliable = self._is_requested or not self._can_use_best_effort()
+        scope_start = self._signalled_end
+        if not is_reliable or not self._span.can_answer(context.now):
+            scope_start = self._previous_end  # the previous signal may be lost or overtaken
+        scope_start = min(scope_start, self._queried_id)
         signal = SignalBundle(
             context.node,
             self._span.peer,
             context.now,
             FIRST_SIGNAL_SEQUENCE + context.allocate_session(),
             1,
-            encode_signal_record(self._accepted, self._refused),
-            self._status_source.build_status(flags),
+            self._merge_acceptances(scope_start),
+            self._refused,
+            scope_start,
+            self.first_open_id if self._is_query else 0,
+            self._status_source.build_status(self._flags),
         )
+        self._previous_end = self._signalled_end
+        for ranges in (self._accepted, self._refused):
+            if ranges:
+                self._signalled_end = max(self._signalled_end, ranges[-1])
         self._accepted = []
         self._refused = []
         self._unsignalled_size = self._flags = 0
-        self._relay.send_signal(signal)
+        self._expiry = self._queried_id = NEVER
+        self._is_requested = self._is_query = False
+        self._relay.send_signal(signal, is_reliable)
 
-    def _commit_early(self) -> None:
-        self._commit_acceptances()
-        self._journal.needs_write = True
+    def _can_use_best_effort(self) -> bool:
+        """Return whether a signal is unlikely to be lost, and a query would replace it in time."""
+        now = self._context.now
+        round_trip = self._span.round_trip
+        contact = round_trip.outbound.find_contact(now)
+        if (
+            contact is None
+            or contact.start > now
+            or contact.delay + round_trip.outbound.excess_delay > MAX_SHORT_DELAY
+            or contact.loss > MAX_BEST_EFFORT_LOSS
+            or self._unsignalled_size > self._max_best_effort_size
+        ):
+            return False
+        return round_trip.find_reply_deadline(now + self._delay + QUERY_TIME) + HOUR < self._expiry
 
-    def _commit_acceptances(self) -> None:
-        self._commit_timer.cancel()
-        if self._needs_commit:
-            self._needs_commit = False
-            self._commit_now()
+    def _merge_acceptances(self, scope_start: int) -> list[int]:
+        """Return the new acceptances, and all accepted ranges that end after `scope_start`."""
+        history = self._history
+        accepted = self._accepted
+        if len(history) > MAX_HISTORY_BOUNDS:
+            del history[: MAX_HISTORY_BOUNDS // 2]
+        listed: list[int] = []
+        for bound in range(0, len(accepted), 2):
+            add_range(history, accepted[bound], accepted[bound + 1])
+            if accepted[bound] < scope_start:
+                add_range(listed, accepted[bound], accepted[bound + 1])
+        for bound in range(bisect_right(history, scope_start) & ~1, len(history), 2):
+            add_range(listed, history[bound], history[bound + 1])
+        return listed
 
     def _record_dispositions(self, ranges: list[int], accepted: bool) -> None:
         context = self._context

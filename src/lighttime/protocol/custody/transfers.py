@@ -17,7 +17,8 @@ from lighttime.ledger.schema import (
     USE_FIRST,
 )
 from lighttime.plan.constants import DAY, MINUTE, NEVER
-from lighttime.protocol.bp.block import Block, Entry
+from lighttime.protocol.bp.block import Block, Entry, SignalBundle
+from lighttime.protocol.bp.block_offsets import find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
@@ -27,43 +28,42 @@ from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ports import TransferClient
+from lighttime.protocol.ranges import find_missing, find_present
 from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
 MAX_QUERIES: Final = 4
 
 
-class CustodyTimer(Timer):
+class Transfer(ExportObserver):
+    """One block of bundles. Once abandoned, it remains for a day to accept a late signal.
+
+    Its timer is the custody timer.
+    """
+
     def __init__(self, table: TransferTable, custody_id: int) -> None:
         super().__init__()
         self._table = table
-        self._custody_id = custody_id
-
-    def fire(self) -> None:
-        self._table.get_transfer(self._custody_id).handle_timeout()
-
-
-class Transfer(ExportObserver):
-    """One block of bundles. Once abandoned, it remains for a day to accept a late signal."""
-
-    def __init__(self, table: TransferTable, custody_id: int) -> None:
-        self._table = table
         self.custody_id = custody_id
+        self.start_time = table.context.now
         self.session = table.context.allocate_session()
         self.ranges = RangeList(STATE_UNCONFIRMED, table.peer)
         self.export: ExportSession | None = None
-        self._charges: list[tuple[int, int]] = []  # (traffic class, bytes) while in flight
-        self._timer = CustodyTimer(table, custody_id)
         self._entries: list[Entry] = []
-        self._unsignalled_count = 0
+        self._charges: list[int] = []  # per entry: the traffic class, and one bundle's charge
+        self._unsignalled: list[int] = []  # ranges of custody identifiers
+        self._is_in_flight = True  # the unsignalled bundles count against the peer's credit
+        self._has_fixed_deadline = False
         self._arrival = NEVER
         self._query_count = 0
-        self._is_abandoned = False
+        self.is_abandoned = False
 
     def start(self, ranges: list[BundleRange], needs_storage: bool) -> None:
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
         table = self._table
+        key = table.get_block_key(ranges[0])
         length = charge = 0
+        custody_id = self.custody_id
         index = 0
         while index < len(ranges):
             head = ranges[index]
@@ -73,7 +73,6 @@ class Transfer(ExportObserver):
                 count += ranges[index].count
                 index += 1
             depth = head.depth + 1
-            custody_id = self.custody_id + self._unsignalled_count
             peer = table.peer
             holding.record_forwarding(
                 head.first, count, peer, depth, custody_id, self.session, head.attempt
@@ -81,10 +80,12 @@ class Transfer(ExportObserver):
             self._entries.append(
                 Entry(holding.packed_header, head.first, count, depth, head.encoded_size, head.gaps)
             )
-            self._charges.append((holding.traffic_class, count * holding.charge))
-            self._unsignalled_count += count
+            self._charges.append(holding.traffic_class)
+            self._charges.append(holding.charge)
+            custody_id += count
             length += count * head.encoded_size
             charge += count * holding.charge
+        self._unsignalled = [self.custody_id, custody_id]
         holding = ranges[0].holding
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
         if not needs_storage:
@@ -98,25 +99,38 @@ class Transfer(ExportObserver):
             red_length -= holding.green_length + get_trailer_size(holding.header)
         block = Block(length, red_length, self.custody_id, self._entries)
         self.export = ExportSession(
-            table.span, self.session, block, holding.priority, charge, holding.link_mask, self
+            table.span.exports,
+            self.session,
+            block,
+            holding.priority,
+            key,
+            charge,
+            holding.link_mask,
+            self,
         )
         self.export.start(use)
 
     def handle_radiated(self, departure: int) -> None:
-        parameters = self._table.span.parameters
-        if parameters.has_fixed_timers:
-            self._table.context.set_timer(self._timer, departure + parameters.fixed_custody_timeout)
+        deadline = self._table.span.policy.find_custody_deadline(departure)
+        if deadline < NEVER:
+            self._has_fixed_deadline = True
+            self._table.context.set_timer(self, deadline)
+
+    def handle_repair(self) -> None:
+        self._table.observer.handle_repair(self)
 
     def handle_completed(self, arrival: int) -> None:
         table = self._table
-        self.export = None
+        self._end_export()
         self._arrival = arrival
-        if not table.span.parameters.has_fixed_timers:
+        if not self._has_fixed_deadline:
             # A lower bound of the deadline: most signals arrive before it needs computing.
-            table.context.set_timer(self._timer, table.context.now + table.signal_delay + MINUTE)
+            table.context.set_timer(self, table.context.now + table.signal_delay + MINUTE)
 
     def handle_cancelled(self, reason: int) -> None:
-        self.export = None
+        if self.export is None:  # by `resend_missing`
+            return
+        self._end_export()
         if reason == REASON_SYSTEM:
             for bundle_range in self.ranges.list_ranges():
                 self._table.client.hold_range(bundle_range)
@@ -126,55 +140,114 @@ class Transfer(ExportObserver):
 
     def is_obsolete(self) -> bool:
         # An abandoned block may still arrive before its retransmission.
-        return not self.ranges.size and not self._is_abandoned
+        return not self.ranges.size and not self.is_abandoned
 
     def cancel_export(self) -> None:
         if self.export is not None:
             self.export.cancel_session(REASON_USER)
 
-    def handle_timeout(self) -> None:
+    def resend_missing(self) -> None:
+        """End the session, and reroute the bundles that the peer has not reported as intact."""
+        export = self.export
+        if export is None or not export.claimed or self.is_abandoned:
+            self.cancel_export()
+            return
         table = self._table
-        context = table.context
-        if self._is_abandoned or not self.ranges.size:
+        intact = find_intact_bundles(export.block, export.claimed)
+        self.handle_completed(export.get_arrival())
+        export.cancel_session(REASON_USER)
+        missing_ranges: list[BundleRange] = []
+        first_index = 0
+        for entry in self._entries:
+            offset: int = entry.first - first_index
+            missing = find_missing(intact, first_index, first_index + entry.count)
+            first_index += entry.count
+            holding = table.custodian.holdings.get(entry.packed_header)
+            if holding is not None:
+                for bound in range(0, len(missing), 2):
+                    missing_ranges += holding.select_ranges(
+                        missing[bound] + offset, missing[bound + 1] + offset
+                    )
+        for bundle_range in missing_ranges:
+            if bundle_range.owner is self.ranges:
+                table.forwarder.route_range(bundle_range, QUEUED_SESSION_CANCELLED)
+
+    def fire(self) -> None:
+        table = self._table
+        if self.is_abandoned or not self.ranges.size:
             self.cancel_export()
             self._close()
-            return
-        is_lost = True
-        if not table.span.parameters.has_fixed_timers:
-            deadline = table.signals.find_signal_deadline(self._arrival + table.signal_delay)
-            is_lost = self.is_disproved() or self._query_count >= MAX_QUERIES
-            if deadline > context.now and not is_lost:
-                context.set_timer(self._timer, deadline)
-                table.add_overdue(self)
-                return
-        context.ledger.record_timeout(context.now, table.peer, self.session, TIMER_CUSTODY, is_lost)
-        if is_lost:
-            self._abandon(QUEUED_CUSTODY_TIMEOUT)
+        elif self._has_fixed_deadline or self._query_count >= MAX_QUERIES:
+            self._resend_unsignalled()
         else:
-            self._query_count += 1
-            context.set_timer(self._timer, table.signals.send_query())
-            table.add_overdue(self)
+            now = table.context.now
+            deadline = table.signals.find_signal_deadline(self._arrival + table.signal_delay)
+            if deadline <= now:
+                table.context.ledger.record_timeout(
+                    now, table.peer, self.session, TIMER_CUSTODY, False
+                )
+                self._query_count += 1
+                deadline = table.signals.send_query()
+            table.context.set_timer(self, deadline)
 
-    def is_disproved(self) -> bool:
-        """Return whether the peer has sent all signals that could have covered this transfer."""
-        return self._table.settled_time > self._arrival + self._table.settling_time
+    def apply_plan_update(self) -> None:
+        if self.export is None and not self.is_abandoned and not self._has_fixed_deadline:
+            self._table.context.set_timer(self, self._table.context.now)
 
-    def apply_disposition(self, first_id: int, end_id: int, is_accepted: bool) -> None:
-        """Apply a signal for custody identifiers `first_id:end_id`."""
+    def apply_disposition(self, first_id: int, end_id: int, is_accepted: bool) -> bool:
+        """Apply a signal for custody identifiers `first_id:end_id`; return whether any is new."""
+        unsignalled = self._unsignalled
+        if not unsignalled:
+            return False
+        if first_id <= unsignalled[0] and unsignalled[-1] <= end_id:
+            identifiers = unsignalled
+            self._unsignalled = []
+        else:
+            identifiers = find_present(unsignalled, first_id, end_id)
+            self._unsignalled = find_present(unsignalled, -1, first_id)
+            self._unsignalled += find_present(unsignalled, end_id, NEVER)
+        self._end_flight(identifiers)
+        for bound in range(0, len(identifiers), 2):
+            self._dispose_bundles(identifiers[bound], identifiers[bound + 1], is_accepted)
+        if not self._unsignalled and not self.ranges.size:
+            if self.export is not None:
+                self.export.close()
+                self._end_export()
+            self._close()
+        return len(identifiers) > 0
+
+    def apply_scope(self, scope_start: int, named_end: int, created: int) -> None:
+        """Resend the bundles that a signal omits although they would have arrived by `created`.
+
+        The signal lists all acceptances from `scope_start` on, and none from `named_end` on.
+        """
+        if self.export is not None or self.is_abandoned or self._has_fixed_deadline:
+            return
+        unsignalled = self._unsignalled
+        if not unsignalled or unsignalled[0] < scope_start or not self.ranges.size:
+            return
+        # Unless the signal names this block or a later one, the delay may exceed the plan's.
+        if named_end <= self.custody_id and not self._query_count:
+            return
+        if created > self._arrival + self._table.span.round_trip.turnaround:
+            self._resend_unsignalled()
+
+    def _dispose_bundles(self, first_id: int, end_id: int, is_accepted: bool) -> None:
         table = self._table
         custody_id = self.custody_id
         for entry in self._entries:
-            offset: int = custody_id - entry.first
-            first = max(first_id, custody_id) - offset
+            if custody_id >= end_id:
+                break
+            entry_id = custody_id
             custody_id += entry.count
-            end = min(end_id, custody_id) - offset
-            if first >= end:
+            if custody_id <= first_id:
                 continue
-            self._unsignalled_count -= end - first
             holding = table.custodian.holdings.get(entry.packed_header)
             if holding is None:
                 continue
-            for bundle_range in holding.select_ranges(first, end):
+            offset: int = entry_id - entry.first
+            first = max(first_id, entry_id) - offset
+            for bundle_range in holding.select_ranges(first, min(end_id, custody_id) - offset):
                 if not is_accepted:
                     # After a timeout, the range is queued or in a later transfer.
                     if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
@@ -189,30 +262,59 @@ class Transfer(ExportObserver):
                         entry.depth,
                         bundle_range.first + offset,
                     )
-        if self._unsignalled_count <= 0 and not self.ranges.size:
-            if self.export is not None:
-                self.export.close()
-                self.export = None
-            self._close()
+
+    def _resend_unsignalled(self) -> None:
+        context = self._table.context
+        context.ledger.record_timeout(
+            context.now, self._table.peer, self.session, TIMER_CUSTODY, True
+        )
+        self._abandon(QUEUED_CUSTODY_TIMEOUT)
 
     def _abandon(self, reason: int) -> None:
         table = self._table
-        self._is_abandoned = True
-        self._end_flight()
-        table.context.set_timer(self._timer, table.context.now + DAY)
+        self.is_abandoned = True
+        self._end_flight(self._unsignalled)
+        self._is_in_flight = False
+        table.update_first_open_id()
+        table.context.set_timer(self, table.context.now + DAY)
         for bundle_range in self.ranges.list_ranges():
             table.forwarder.route_range(bundle_range, reason)
 
-    def _end_flight(self) -> None:
-        self._table.overdue.pop(self.custody_id, None)
-        for traffic_class, size in self._charges:
-            self._table.client.end_flight(traffic_class, size)
-        self._charges = []
+    def _end_export(self) -> None:
+        self.export = None
+        self._table.observer.handle_session_end()
+
+    def _end_flight(self, identifiers: list[int]) -> None:
+        """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
+        if not self._is_in_flight or not identifiers:
+            return
+        end_id = self.custody_id
+        for index, entry in enumerate(self._entries):
+            first_id = end_id
+            end_id += entry.count
+            count = 0
+            for bound in range(0, len(identifiers), 2):
+                count += max(
+                    0, min(end_id, identifiers[bound + 1]) - max(first_id, identifiers[bound])
+                )
+            if count:
+                charges = self._charges
+                self._table.client.end_flight(charges[2 * index], count * charges[2 * index + 1])
 
     def _close(self) -> None:
-        self._end_flight()
-        self._timer.cancel()
+        self._end_flight(self._unsignalled)
+        self.cancel()
         self._table.remove_transfer(self)
+
+
+class TransferObserver(Timer):
+    """Follows the LTP sessions of the transfers to one neighbor. The timer is for its own use."""
+
+    def handle_repair(self, transfer: Transfer) -> None:
+        """A report has listed missing data of `transfer`."""
+
+    def handle_session_end(self) -> None:
+        """A transfer's session has closed."""
 
 
 def _is_assembled(bundle_range: BundleRange) -> bool:
@@ -252,12 +354,11 @@ class TransferTable:
         self.signals = signals
         self.client = client
         self.signal_delay: int = self.context.settings.custody_signal_delay
-        self.settling_time = span.round_trip.turnaround
-        self.settled_time = 0  # creation time of the latest signal with STATUS_SETTLED
+        self.observer = TransferObserver()
         self.transfers: list[Transfer] = []
-        self.overdue: dict[int, Transfer] = {}
         self._custody_ids: list[int] = []
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
+        self.update_first_open_id()
 
     def start_transfer(self, ranges: list[BundleRange], needs_storage: bool) -> None:
         """Send `ranges`. Unless `needs_storage`, the peer accepts only duplicates among them."""
@@ -268,27 +369,60 @@ class TransferTable:
             self._next_custody_id += bundle_range.count
         transfer.start(ranges, needs_storage)
 
-    def get_transfer(self, custody_id: int) -> Transfer:
-        return self.transfers[bisect_left(self._custody_ids, custody_id)]
+    def get_block_key(self, bundle_range: BundleRange) -> int:
+        """Return the queue key of a block that starts with `bundle_range`."""
+        if not self.forwarder.router.orders_by_deadline:
+            return 0
+        decision = bundle_range.decision
+        expiry = bundle_range.get_expiry()
+        return expiry if decision is None else decision.adjust_queue_key(expiry)
 
     def remove_transfer(self, transfer: Transfer) -> None:
         index = bisect_left(self._custody_ids, transfer.custody_id)
-        del self._custody_ids[index]
-        del self.transfers[index]
+        self._custody_ids.pop(index)
+        self.transfers.pop(index)
+        if transfer.custody_id == self.signals.first_open_id:
+            self._set_first_open_id(index)
 
-    def add_overdue(self, transfer: Transfer) -> None:
-        self.overdue[transfer.custody_id] = transfer
+    def update_first_open_id(self) -> None:
+        self._set_first_open_id(bisect_left(self._custody_ids, self.signals.first_open_id))
 
-    def apply_disposition(self, first_id: int, count: int, is_accepted: bool) -> None:
-        left = max(0, bisect_right(self._custody_ids, first_id) - 1)
-        right = bisect_left(self._custody_ids, first_id + count)
-        for transfer in self.transfers[left:right]:
-            transfer.apply_disposition(first_id, first_id + count, is_accepted)
+    def receive_signal(self, signal: SignalBundle) -> bool:
+        """Apply the neighbor's `signal`, and return whether it has a new acceptance."""
+        self.signals.receive_signal(signal)
+        accepted = signal.accepted
+        has_accepted = self._apply_dispositions(accepted, True)
+        self._apply_dispositions(signal.refused, False)
+        if self.transfers:
+            self._apply_scope(signal.scope_start, accepted[-1] if accepted else 0, signal.created)
+        return has_accepted
 
-    def settle_transfers(self, signal_time: int) -> None:
-        """Retransmit the overdue transfers that a settled signal from `signal_time` omits."""
-        self.settled_time = max(self.settled_time, signal_time)
-        if self.overdue:
-            for transfer in list(self.overdue.values()):
-                if transfer.is_disproved():
-                    transfer.handle_timeout()
+    def apply_plan_update(self) -> None:
+        self.signals.apply_plan_update()
+        for transfer in self.transfers:
+            transfer.apply_plan_update()
+
+    def _set_first_open_id(self, index: int) -> None:
+        transfers = self.transfers
+        while index < len(transfers) and transfers[index].is_abandoned:
+            index += 1
+        self.signals.first_open_id = (
+            transfers[index].custody_id if index < len(transfers) else self._next_custody_id
+        )
+
+    def _apply_dispositions(self, ranges: list[int], is_accepted: bool) -> bool:
+        has_changed = False
+        for bound in range(0, len(ranges), 2):
+            first_id = ranges[bound]
+            end_id = ranges[bound + 1]
+            left = max(0, bisect_right(self._custody_ids, first_id) - 1)
+            for transfer in self.transfers[left : bisect_left(self._custody_ids, end_id)]:
+                has_changed |= transfer.apply_disposition(first_id, end_id, is_accepted)
+        return has_changed
+
+    def _apply_scope(self, scope_start: int, named_end: int, created: int) -> None:
+        last_start_time = created - self.span.round_trip.inbound.get_delay() // 2
+        index = max(0, bisect_right(self._custody_ids, scope_start) - 1)
+        while index < len(self.transfers) and self.transfers[index].start_time < last_start_time:
+            self.transfers[index].apply_scope(scope_start, named_end, created)
+            index += 1

@@ -1,10 +1,13 @@
 """Expands a burst into RFC 5326 segments, whose sizes equal those that `layout` computes."""
 
 import struct
+from bisect import bisect_left
 from collections.abc import Iterator
 from typing import Final
 
-from lighttime.protocol.ltp.layout import Burst
+from lighttime.plan.constants import MILLISECOND
+from lighttime.protocol.bp.block_offsets import list_bundle_starts
+from lighttime.protocol.ltp.layout import Burst, DataTransmission
 from lighttime.protocol.ltp.messages import (
     CANCEL_BY_RECEIVER,
     CANCEL_BY_RECEIVER_ACK,
@@ -50,7 +53,8 @@ def _encode_data(
     if CHECKPOINT <= segment.type <= CHECKPOINT_END_OF_BLOCK:
         fields += encode_sdnvs(segment.serial, segment.reply_serial)
         tag = EXTENSION_CHECKPOINT
-        value += struct.pack(">qq", segment.departure, segment.excess_delay)
+        reorder_time = segment.reorder_time // MILLISECOND
+        value += struct.pack(">qqI", segment.departure, segment.excess_delay, reorder_time)
     return _encode_header(segment.type, session_id, tag, value) + fields + data
 
 
@@ -78,14 +82,19 @@ def encode_burst(burst: Burst, engine: int, peer_engine: int, block_data: bytes)
     tail = transmission.tail
     originator = peer_engine if tail.type in _SENT_BY_RECEIVER else engine
     session_id = encode_sdnvs(originator, transmission.session)
-    if tail.type >= REPORT:
+    if not isinstance(transmission, DataTransmission):
         yield _encode_control(tail, session_id)
         return
-    reservation = bytes([transmission.priority]) + encode_sdnvs(transmission.charge)
+    data_format = transmission.data_format
+    bundle_starts = list_bundle_starts(tail.block) if tail.block is not None else []
     plain = Segment(GREEN_DATA if tail.type == GREEN_END_OF_BLOCK else RED_DATA)
     for index in range(burst.first, burst.end):
-        bounds: list[int] = []
-        transmission.add_data_ranges(bounds, index, index + 1)
-        start, end = bounds
-        segment = tail if index == transmission.count - 1 else plain
+        start, end = transmission.find_data_ranges([index, index + 1])
+        is_tail = index == transmission.count - 1
+        charge = data_format.charge if is_tail else transmission.plain_charge
+        reservation = bytes([transmission.priority]) + encode_sdnvs(charge)
+        if data_format.has_pointer:
+            bundle_start = bundle_starts[bisect_left(bundle_starts, start)]
+            reservation += struct.pack(">H", min(bundle_start, end) - start)
+        segment = tail if is_tail else plain
         yield _encode_data(segment, session_id, reservation, start, block_data[start:end])

@@ -1,20 +1,22 @@
-"""The sending side of an LTP session."""
+"""The sending side of LTP sessions."""
 
 from __future__ import annotations
 
 from copy import copy
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from lighttime.ledger.schema import (
-    FEEDBACK,
     TIMER_CHECKPOINT,
     USE_CHECKPOINT_RESEND,
     USE_CONTROL_RESEND,
     USE_REPAIR,
 )
-from lighttime.plan.constants import CONTROL, MINUTE, NEVER
+from lighttime.plan.constants import CONTROL, MILLISECOND, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block
-from lighttime.protocol.ltp.layout import DataTransmission, measure_header
+from lighttime.protocol.bp.block_offsets import count_bundles
+from lighttime.protocol.ltp.control import CancellationTable
+from lighttime.protocol.ltp.hop import Hop
+from lighttime.protocol.ltp.layout import DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import (
     CANCEL_BY_SENDER,
     CHECKPOINT,
@@ -26,11 +28,9 @@ from lighttime.protocol.ltp.messages import (
     Segment,
 )
 from lighttime.protocol.ltp.retry import Request
+from lighttime.protocol.ltp.send_queue import DataSender
 from lighttime.protocol.ranges import add_range, covers_prefix, find_missing, measure_ranges
-from lighttime.protocol.timers import Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.timers import Timer, round_up
 
 INACTIVITY_TIMEOUT: Final = MINUTE
 
@@ -40,11 +40,14 @@ def choose_first_serial(session: int) -> int:
     return 1 + session * 7919 % 16381
 
 
-class ExportObserver:
-    """The client service's end of an export session."""
+class ExportObserver(Timer):
+    """The client service's end of an export session. The timer is for its own use."""
 
     def handle_radiated(self, departure: int) -> None:
         """Every byte of the block has left once, the last at `departure`."""
+
+    def handle_repair(self) -> None:
+        """A report has listed missing data, which is now queued."""
 
     def handle_completed(self, arrival: int) -> None:
         """The session closed normally; if the block reached the peer, it did so by `arrival`."""
@@ -58,157 +61,198 @@ class ExportObserver:
 
 
 class Checkpoint(Request):
-    """The last segment of `transmission`, which carries the block data up to `end`."""
+    """The last segment of `transmission`."""
 
-    def __init__(self, export: ExportSession, transmission: DataTransmission, end: int) -> None:
-        super().__init__(export.span, export.session, TIMER_CHECKPOINT)
+    def __init__(self, export: ExportSession, transmission: DataTransmission, serial: int) -> None:
+        super().__init__(export.hop.prober, export.session, TIMER_CHECKPOINT)
         self._export = export
-        self._segment = transmission.tail
-        self._start = end - transmission.tail_length
-        self._end = end
+        self.transmission = transmission
+        self.serial = serial
 
     def resend(self) -> None:
-        export = self._export
-        transmission = export.build_transmission(
-            [self._start, self._end], USE_CHECKPOINT_RESEND, copy(self._segment)
+        previous = self.transmission
+        end = previous.ranges[-1]
+        self.transmission = self._export.queue_data(
+            [end - previous.tail_length, end], USE_CHECKPOINT_RESEND, copy(previous.tail), True
         )
-        export.queue_transmission(transmission)
 
     def handle_retry_limit(self) -> None:
         self._export.cancel_session(REASON_RETRY_LIMIT)
 
 
-class ExportSession(Timer):
+class ExportTable:
+    """The open export sessions toward one neighbor."""
+
+    def __init__(self, hop: Hop) -> None:
+        self.hop = hop
+        self.sessions: dict[int, ExportSession] = {}
+        self.counts = [0, 0, 0, 0]  # by priority
+        self.cancellations = CancellationTable(hop, CANCEL_BY_SENDER)
+
+    def add_session(self, export: ExportSession) -> None:
+        self.sessions[export.session] = export
+        self.counts[export.priority] += 1
+
+    def remove_session(self, export: ExportSession) -> None:
+        del self.sessions[export.session]
+        if self.counts[export.priority] >= self.hop.parameters.max_sessions:
+            self.hop.queue.requester.request_service()
+        self.counts[export.priority] -= 1
+
+
+class ExportSession(DataSender):
     """Transmits one block and repairs its red part. Its own timer detects inactivity."""
 
     def __init__(
         self,
-        span: Span,
+        table: ExportTable,
         session: int,
         block: Block,
         priority: int,
+        key: int,
         charge: int,
         link_mask: int,
         observer: ExportObserver,
     ) -> None:
-        super().__init__()
-        self.span = span
+        super().__init__(priority, key, link_mask)
+        parameters = table.hop.parameters
+        self._table = table
+        self.hop = table.hop
         self.session = session
-        self.priority = priority
-        self.link_mask = link_mask
-        self.pending: list[DataTransmission] = []
-        self.is_scheduled = False  # in the span's queue, or being radiated
-        self.is_closed = False
-        self._block = block
+        self.claimed: list[int] = []  # the block ranges that the peer has reported
+        self._is_scheduled = False  # in the send queue, or being radiated
+        self._is_closed = False
+        self.block = block
+        self._length: int = block.length
         self._red_length: int = block.red_length
-        self._charge = charge
         self._observer = observer
-        self._header_size = measure_header(span.engine, session)
+        has_pointer = (
+            parameters.has_partial_custody
+            and self._length > parameters.segment_size
+            and count_bundles(block) > 1
+        )
+        self._format = DataFormat(
+            table.hop.engine, session, parameters.segment_size, charge, has_pointer
+        )
         self._serial = choose_first_serial(session)
-        self._checkpoints: dict[int, Checkpoint] = {}
-        self._report_serials: list[int] = []
-        self._claimed: list[int] = []
+        self._checkpoints: list[Checkpoint] = []  # unanswered
+        self._report_serials: list[int] | None = None
         self._initial_count = 0  # pending transmissions that carry data for the first time
+        self._planned_arrival = 0  # the latest of all radiated segments
 
     def start(self, use: int) -> None:
         """Queue the block's first transmission, whose airtime counts as `use`."""
-        span = self.span
-        block = self._block
-        span.exports[self.session] = self
-        span.session_counts[self.priority] += 1
-        if self._block.entries:
-            span.context.payloads.open_export(self.session, block)
+        parameters = self.hop.parameters
+        self._table.add_session(self)
+        if self.priority != CONTROL:
+            self.hop.context.payloads.open_export(self.session, self.block)
         red_length = self._red_length
-        step = span.parameters.checkpoint_interval * span.parameters.segment_size or red_length
+        is_buffered = red_length == self._length and self._can_buffer(red_length)
+        step = parameters.checkpoint_interval * parameters.segment_size or red_length
         offset = 0
         while offset < red_length:
-            self._send_red([offset, min(offset + step, red_length)], use, 0)
+            self._send_red([offset, min(offset + step, red_length)], use, 0, is_buffered)
             offset += step
-        if red_length < block.length:
-            tail = Segment(GREEN_END_OF_BLOCK, 0, 0, block)
-            self.queue_transmission(self.build_transmission([red_length, block.length], use, tail))
+        if red_length < self._length:
+            tail = Segment(GREEN_END_OF_BLOCK, 0, 0, self.block)
+            self.queue_data([red_length, self._length], use, tail, False)
         self._initial_count = len(self.pending)
 
-    def build_transmission(self, ranges: list[int], use: int, tail: Segment) -> DataTransmission:
-        if self.priority == CONTROL and use in (USE_REPAIR, USE_CHECKPOINT_RESEND):
-            use = USE_CONTROL_RESEND
-        return DataTransmission(
-            self.session,
-            self.priority,
-            use,
-            tail,
-            self._charge,
-            ranges,
-            self._header_size,
-            self.span.parameters.segment_size,
+    def get_arrival(self) -> int:
+        """Return when the segments that have left reach the peer."""
+        return self._planned_arrival + self.hop.round_trip.outbound.excess_delay
+
+    def needs_link(self) -> bool:
+        """Return whether data is unsent, reported missing, or unanswered after its deadline."""
+        if self.pending or not self._checkpoints:
+            return True
+        return any(
+            checkpoint.retry_count or not checkpoint.is_waiting for checkpoint in self._checkpoints
         )
 
-    def queue_transmission(self, transmission: DataTransmission) -> None:
+    def queue_data(
+        self, ranges: list[int], use: int, tail: Segment, is_buffered: bool
+    ) -> DataTransmission:
+        if self.priority == CONTROL and use in (USE_REPAIR, USE_CHECKPOINT_RESEND):
+            use = USE_CONTROL_RESEND
+        transmission = DataTransmission(self._format, self.priority, use, tail, ranges, is_buffered)
         self.pending.append(transmission)
-        if not self.is_scheduled:
-            self.is_scheduled = True
-            self.span.queue_export(self)
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self.hop.queue.add_sender(self, False)
+        return transmission
 
-    def handle_burst_end(self, departure: int) -> None:
-        """Account for a burst of `pending[0]` whose last bit leaves at `departure`."""
-        if self.is_closed:
+    def handle_burst_start(self, arrival: int) -> None:
+        reorder_time = max(0, self._planned_arrival - arrival) + self.hop.parameters.reorder_time
+        self.pending[0].tail.reorder_time = round_up(reorder_time, MILLISECOND)
+
+    def handle_burst_end(self, departure: int, arrival: int) -> None:
+        if self._is_closed:
             return
+        self._planned_arrival = max(self._planned_arrival, arrival)
         transmission = self.pending[0]
-        is_unanswerable = False
+        is_finished = False
         if transmission.sent_count == transmission.count:
-            del self.pending[0]
-            checkpoint = self._checkpoints.get(transmission.tail.serial)
-            if checkpoint is not None:
-                checkpoint.start_timer(departure)
-            is_unanswerable = not self.span.can_answer(departure - 1)
+            self.pending.pop(0)
+            for checkpoint in self._checkpoints:
+                if checkpoint.transmission is transmission:
+                    checkpoint.answer_delay = transmission.tail.reorder_time
+                    checkpoint.start_timer(departure)
+                    break
+            is_finished = not self._red_length or not self.hop.round_trip.can_answer(departure - 1)
             if self._initial_count:
                 self._initial_count -= 1
                 if not self._initial_count:
                     self._observer.handle_radiated(departure)
         if self.pending:
-            self.span.resume_export(self)
+            self.hop.queue.add_sender(self, True)
             return
-        self.is_scheduled = False
-        if is_unanswerable or covers_prefix(self._claimed, self._red_length):
+        self._is_scheduled = False
+        if is_finished or covers_prefix(self.claimed, self._red_length):
             self.close()
-            self._observer.handle_completed(
-                self.span.round_trip.outbound.find_arrival(departure - 1)
-            )
+            self._observer.handle_completed(self.get_arrival())
         elif not self._checkpoints:
             self._start_inactivity_timer()
 
     def receive_report(self, report: Segment) -> None:
-        if report.serial in self._report_serials:
+        serial: int = report.serial
+        if self._report_serials is not None and serial in self._report_serials:
             return
-        self._report_serials.append(report.serial)
         claims = report.claims or []
         has_reneged = self._merge_claims(claims)
-        checkpoint = self._checkpoints.pop(report.reply_serial, None)
-        if checkpoint is not None:
-            checkpoint.close()
-            if self._block.entries:
-                self._record_feedback(report, measure_ranges(claims))
-        if covers_prefix(self._claimed, self._red_length):
+        if self._close_checkpoint(report.reply_serial) and self.priority != CONTROL:
+            self._record_feedback(report, measure_ranges(claims))
+        if covers_prefix(self.claimed, self._red_length):
             if not self._initial_count:
                 self.close()
                 self._observer.handle_completed(report.departure)
             return
+        if self._report_serials is None:
+            self._report_serials = []
+        self._report_serials.append(serial)
         lower, upper = (0, self._red_length) if has_reneged else (report.lower, report.upper)
-        missing = find_missing(self._claimed, lower, upper)
+        missing = find_missing(self.claimed, lower, upper)
         if missing and self._observer.is_obsolete():
             self.cancel_session(REASON_USER)
         elif missing:
-            self._send_red(missing, USE_REPAIR, report.serial)
+            self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
+            self._observer.handle_repair()
         elif not self._checkpoints:
             self._start_inactivity_timer()
 
     def fire(self) -> None:
         """Ask for a full report, because part of a split report never arrived."""
         if not self._checkpoints:
-            self._send_red([self._red_length - 1, self._red_length], USE_CHECKPOINT_RESEND, 0)
+            self._send_red([self._red_length - 1, self._red_length], USE_CHECKPOINT_RESEND, 0, True)
+
+    def update_timers(self) -> None:
+        for checkpoint in self._checkpoints:
+            checkpoint.update_timer()
+        if self.deadline < NEVER:
+            self._start_inactivity_timer()
 
     def cancel_session(self, reason: int) -> None:
-        self.span.send_cancellation(CANCEL_BY_SENDER, self.session, reason, self._header_size)
+        self._table.cancellations.send_cancellation(self.session, reason)
         self.handle_cancellation(reason)
 
     def handle_cancellation(self, reason: int) -> None:
@@ -216,20 +260,29 @@ class ExportSession(Timer):
         self._observer.handle_cancelled(reason)
 
     def close(self) -> None:
-        span = self.span
-        self.is_closed = True
+        self._is_closed = True
         self.cancel()
-        for checkpoint in self._checkpoints.values():
-            checkpoint.close()
-        self._checkpoints.clear()
-        del span.exports[self.session]
-        if self.is_scheduled:
-            span.withdraw_export(self)
-        if span.session_counts[self.priority] >= span.parameters.max_sessions:
-            span.request_service()
-        span.session_counts[self.priority] -= 1
-        if self._block.entries:
-            span.context.payloads.close_export(self.session)
+        while self._checkpoints:
+            self._checkpoints.pop().close()
+        if self._is_scheduled:
+            self.hop.withdraw_sender(self)
+        self._table.remove_session(self)
+        if self.priority != CONTROL:
+            self.hop.context.payloads.close_export(self.session)
+
+    def _can_buffer(self, size: int) -> bool:
+        hop = self.hop
+        if size <= self._format.segment_size:
+            return True
+        contact = hop.round_trip.outbound.find_contact(hop.context.now)
+        return contact is not None and hop.parameters.can_buffer(size, contact.rate)
+
+    def _close_checkpoint(self, serial: int) -> bool:
+        for index, checkpoint in enumerate(self._checkpoints):
+            if checkpoint.serial == serial:
+                self._checkpoints.pop(index).close()
+                return True
+        return False
 
     def _merge_claims(self, claims: list[int]) -> bool:
         """Add `claims`. Return True, and discard all earlier ones, if the receiver has reneged.
@@ -238,41 +291,42 @@ class ExportSession(Timer):
         reports to cover it, the receiver lost data between them in a restart.
         """
         red_length = self._red_length
-        if covers_prefix(self._claimed, red_length):
+        if covers_prefix(claims, red_length):
+            self.claimed = claims
+        if covers_prefix(self.claimed, red_length):
             return False
         for index in range(0, len(claims), 2):
-            add_range(self._claimed, claims[index], claims[index + 1])
-        if covers_prefix(claims, red_length) or not covers_prefix(self._claimed, red_length):
+            add_range(self.claimed, claims[index], claims[index + 1])
+        if not covers_prefix(self.claimed, red_length):
             return False
-        self._claimed = claims.copy()
+        self.claimed = claims.copy()
         return True
 
-    def _send_red(self, ranges: list[int], use: int, report_serial: int) -> None:
+    def _send_red(self, ranges: list[int], use: int, report_serial: int, is_buffered: bool) -> None:
         end = ranges[-1]
         segment_type = CHECKPOINT
-        if end == self._block.length:
+        if end == self._length:
             segment_type = CHECKPOINT_END_OF_BLOCK
         elif end == self._red_length:
             segment_type = CHECKPOINT_END_OF_RED
-        tail = Segment(segment_type, self._serial, report_serial, self._block)
-        transmission = self.build_transmission(ranges, use, tail)
-        self._checkpoints[self._serial] = Checkpoint(self, transmission, end)
+        tail = Segment(segment_type, self._serial, report_serial, self.block)
+        transmission = self.queue_data(ranges, use, tail, is_buffered)
+        self._checkpoints.append(Checkpoint(self, transmission, self._serial))
         self._serial += 1
-        self.queue_transmission(transmission)
 
     def _start_inactivity_timer(self) -> None:
-        context = self.span.context
+        context = self.hop.context
         start = context.now + INACTIVITY_TIMEOUT
-        deadline = self.span.round_trip.find_reply_deadline(start)
+        deadline = self.hop.round_trip.find_reply_deadline(start)
         context.set_timer(self, deadline if deadline < NEVER else start)
 
     def _record_feedback(self, report: Segment, claimed_size: int) -> None:
-        span = self.span
-        model = span.round_trip
-        now = span.context.now
-        measured = now - report.echo
+        hop = self.hop
+        model = hop.round_trip
+        now = hop.context.now
+        measured: int = now - report.echo
         expected = measured - model.outbound.excess_delay - model.inbound.excess_delay
-        scope = report.upper - report.lower
-        span.context.ledger.append(
-            now, FEEDBACK, span.peer, self.session, measured, expected, scope, scope - claimed_size
+        scope: int = report.upper - report.lower
+        hop.context.ledger.record_feedback(
+            now, hop.peer, self.session, measured, expected, scope, scope - claimed_size
         )

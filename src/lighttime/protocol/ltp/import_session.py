@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 from copy import copy
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
-from lighttime.ledger.schema import TIMEOUT, TIMER_INACTIVITY, TIMER_REPORT
-from lighttime.plan.constants import MINUTE, NEVER
+from lighttime.ledger.schema import TIMER_INACTIVITY, TIMER_REPORT
+from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.protocol.bp.block import Block
-from lighttime.protocol.ltp.control import ControlRequest
+from lighttime.protocol.bp.block_offsets import count_bundles, find_intact_bundles
+from lighttime.protocol.ltp.control import CancellationTable, ControlRequest
 from lighttime.protocol.ltp.export_session import choose_first_serial
+from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.layout import measure_header, measure_report_body
 from lighttime.protocol.ltp.messages import (
     CANCEL_BY_RECEIVER,
@@ -19,157 +21,290 @@ from lighttime.protocol.ltp.messages import (
     REPORT,
     Segment,
 )
-from lighttime.protocol.ranges import add_range, covers_prefix, find_present, measure_ranges
-from lighttime.protocol.timers import Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.ltp.transmitter import MAX_BURST_TIME
+from lighttime.protocol.ranges import (
+    add_range,
+    covers_prefix,
+    find_missing,
+    find_present,
+    measure_ranges,
+)
+from lighttime.protocol.timers import Timer, round_up
 
 # Both timeouts exceed the longest burst, so that they cannot expire inside a batch.
 GREEN_TIMEOUT: Final = 2 * MINUTE
 INACTIVITY_TIMEOUT: Final = 20 * MINUTE
 INACTIVITY_ROUND_TRIPS: Final = 3
 MAX_CLAIM_SIZE: Final = 10
+# Intact bundles wait this long for the repair of their block, which keeps their ranges undivided.
+MAX_REPAIR_WAIT: Final = 30 * SECOND
+MAX_REPORT_TIMER_PERIOD: Final = 2 * MINUTE
+
+
+def merge_data(received: list[int], ranges: list[int]) -> int:
+    """Add `ranges` to `received`, and return how many of their bytes it already had."""
+    redundant_size = 0
+    for index in range(0, len(ranges), 2):
+        start = ranges[index]
+        end = ranges[index + 1]
+        if received and start < received[-1]:
+            redundant_size += measure_ranges(find_present(received, start, end))
+        add_range(received, start, end)
+    return redundant_size
+
+
+class ImportOwner:
+    def __init__(self, hop: Hop) -> None:
+        self.hop = hop
+        self.cancellations = CancellationTable(hop, CANCEL_BY_RECEIVER)
+
+    def remove_session(self, session: ImportSession) -> None:
+        """Forget a session that is closing."""
+        raise NotImplementedError
 
 
 class Report(ControlRequest):
-    def __init__(self, owner: ImportSession, segment: Segment) -> None:
-        size = owner.header_size + measure_report_body(segment)
-        super().__init__(owner.span, owner.session, TIMER_REPORT, segment, size)
+    def __init__(self, owner: ImportSession, segment: Segment, serial: int) -> None:
+        hop = owner.hop
+        size = measure_header(hop.peer_engine, owner.session) + measure_report_body(segment)
+        super().__init__(hop, owner.session, TIMER_REPORT, segment, size)
         self._owner = owner
+        self.serial = serial
+
+    def compute_deadline(self) -> int:
+        """Round up to when the node sends its signals; the sender's timer covers a lost report.
+
+        A node then needs no event of its own for the acknowledgement (journal/block-cost.md).
+        """
+        hop = self.hop
+        deadline = super().compute_deadline()
+        if not hop.policy.uses_probes:
+            return deadline
+        if deadline <= hop.context.now:
+            return deadline + MAX_BURST_TIME  # the acknowledgement may wait for a burst
+        return round_up(deadline, min(hop.parameters.signal_delay, MAX_REPORT_TIMER_PERIOD))
 
     def handle_retry_limit(self) -> None:
         self._owner.cancel_session(REASON_RETRY_LIMIT)
 
 
+class DeferredCheckpoint(Timer):
+    """A checkpoint behind a gap, which waits for the segments that it may have overtaken."""
+
+    def __init__(self, owner: ImportSession, segment: Segment, end: int) -> None:
+        super().__init__()
+        self._owner = owner
+        self._segment = segment
+        self._end = end
+
+    def fire(self) -> None:
+        if not self._owner.is_closed:
+            self._owner.process_tail(self._segment, self._end)
+
+
 class ImportSession(Timer):
     """Collects one block, for which `charge` bytes are reserved. Its timer detects inactivity."""
 
-    def __init__(self, span: Span, session: int, charge: int) -> None:
+    def __init__(self, owner: ImportOwner, session: int, charge: int, received: list[int]) -> None:
         super().__init__()
-        self.span = span
+        self._owner = owner
+        self.hop = owner.hop
         self.session = session
-        self.header_size = measure_header(span.peer_engine, session)
-        self._charge = charge
-        self._received: list[int] = []
+        self.charge = charge  # still reserved
+        self.is_delivered = False
+        self.is_closed = False
+        self.reports: list[Report] = []  # unacknowledged
+        self.tail_count = 0
+        self._received = received
         self._last_arrival = 0
         self._block: Block | None = None
+        self._red_length = NEVER
         self._has_ended = False  # the sender has radiated the whole block
-        self._is_delivered = False
-        self._reports: dict[int, Report] = {}  # unacknowledged, by serial number
         # The sender would take a serial number of an earlier incarnation for a duplicate.
-        self._first_serial = choose_first_serial(session + span.context.incarnation)
+        self._first_serial = choose_first_serial(session + owner.hop.context.incarnation)
         self._lower_bounds: list[int] = []  # of every report so far
         self._checkpoint_serials: list[int] = []
         self._primary_upper = 0
-        span.context.set_timer(self, span.context.now + INACTIVITY_TIMEOUT)
+        self._has_claimed_all = False
+        # Partial custody: the ranges received at a checkpoint, until their intact bundles are
+        # handed to the client, and the index ranges of the bundles that it has taken.
+        self._reported: list[int] | None = None
+        self._taken: list[int] | None = None
 
-    def receive_data(self, ranges: list[int], tail: Segment | None, arrival: int) -> int:
-        """Process data segments and return how many of their bytes were already here."""
+    def receive_data(self, ranges: list[int]) -> int:
+        """Add block data, and return how many of its bytes were already here."""
+        return merge_data(self._received, ranges)
+
+    def record_activity(self, arrival: int, tail: Segment | None, end: int) -> None:
+        """Act on received segments that carry the block's charge, the last of them up to `end`."""
         self._last_arrival = arrival
-        received = self._received
-        redundant_size = 0
-        for index in range(0, len(ranges), 2):
-            start = ranges[index]
-            end = ranges[index + 1]
-            if received and start < received[-1]:
-                redundant_size += measure_ranges(find_present(received, start, end))
-            add_range(received, start, end)
         if tail is not None:
-            self._receive_tail(tail, ranges[-1])
-        return redundant_size
+            self.tail_count += 1
+            if covers_prefix(self._received, end) or not self._defer_checkpoint(tail, end):
+                self.process_tail(tail, end)
+        if not self.is_delivered and not self.is_closed and self.deadline == NEVER:
+            self.hop.context.set_timer(self, self.hop.context.now + INACTIVITY_TIMEOUT)
+
+    def process_tail(self, tail: Segment, end: int) -> None:
+        hop = self.hop
+        now = hop.context.now
+        block = self._block = tail.block
+        assert block is not None
+        self._red_length = block.red_length
+        tail_type: int = tail.type
+        # Repairs are queued behind the green part.
+        if tail_type >= CHECKPOINT_END_OF_BLOCK or tail.reply_serial:
+            self._has_ended = True
+        can_report = now < hop.round_trip.outbound.last_end
+        if tail_type != GREEN_END_OF_BLOCK and can_report:
+            self._answer_checkpoint(tail, end)
+        if not self._has_red_part():
+            self._schedule_partial_custody()
+        elif not self.is_delivered and self._has_ended:
+            self._deliver_block()
+        elif not self.is_delivered:
+            hop.context.set_timer(self, now + GREEN_TIMEOUT)
+        # On parallel links, the end of a green part can overtake the red part.
+        is_final = self._has_ended and not (
+            tail_type == GREEN_END_OF_BLOCK and hop.round_trip.inbound.has_parallel_links
+        )
+        if (self.is_delivered and not self.reports) or (is_final and not can_report):
+            self.close()
 
     def receive_report_ack(self, serial: int) -> None:
-        report = self._reports.pop(serial, None)
-        if report is None:
-            return
-        report.close()
-        if self._is_delivered and not self._reports:
-            self.close()
-        self.span.prober.record_answer(report.departure)
+        for index, report in enumerate(self.reports):
+            if report.serial == serial:
+                self.reports.pop(index).close()
+                self.hop.prober.record_answer(report.departure)
+                if self.is_delivered and not self.reports:
+                    self.close()
+                return
 
     def fire(self) -> None:
-        span = self.span
-        context = span.context
-        awaits_green = not self._is_delivered and self._has_red_part()
+        context = self.hop.context
+        self._deliver_intact()
+        awaits_green = self._has_red_part()
         deadline = self._find_green_deadline() if awaits_green else self._find_idle_deadline()
         if deadline > context.now:
             context.set_timer(self, deadline)
         elif awaits_green:
             self._deliver_block()
-            if self._reports:
-                context.set_timer(self, context.now + INACTIVITY_TIMEOUT)
-            else:
+            if not self.reports:
                 self.close()
         else:
-            context.ledger.append(context.now, TIMEOUT, span.peer, self.session, TIMER_INACTIVITY)
+            context.ledger.record_timeout(
+                context.now, self.hop.peer, self.session, TIMER_INACTIVITY, False
+            )
             self.cancel_session(REASON_RETRY_LIMIT)
+
+    def update_timers(self) -> None:
+        for report in self.reports:
+            report.update_timer()
+        if not self.is_delivered:
+            self.hop.context.advance_timer(self, self.hop.context.now + INACTIVITY_TIMEOUT)
 
     def cancel_session(self, reason: int) -> None:
         """Abandon the session. A delivered block is not cancelled: its custody signal ends it."""
         self.close()
-        if not self._is_delivered:
-            self.span.send_cancellation(CANCEL_BY_RECEIVER, self.session, reason, self.header_size)
+        if not self.is_delivered:
+            self._owner.cancellations.send_cancellation(self.session, reason)
 
     def close(self) -> None:
+        self.is_closed = True
         self.cancel()
-        for report in self._reports.values():
-            report.close()
-        self.span.remove_import(
-            self.session, self if self._is_delivered and self._reports else None
-        )
-        self._reports.clear()
-        if not self._is_delivered:
-            self.span.client.close_block(self.session, self._charge, None, self._received)
+        self._owner.remove_session(self)
+        while self.reports:
+            self.reports.pop().close()
+        if not self.is_delivered:
+            self._deliver_intact()
+            self._end_reservation()
 
     def reopen(self) -> None:
         """Prepare a closed session, whose block was delivered, to answer a repeated checkpoint."""
+        self.is_closed = False
         self._checkpoint_serials.clear()
-        self.span.context.set_timer(self, self.span.context.now + INACTIVITY_TIMEOUT)
-
-    def _receive_tail(self, tail: Segment, end: int) -> None:
-        span = self.span
-        now = span.context.now
-        self._block = tail.block
-        is_checkpoint = tail.type != GREEN_END_OF_BLOCK
-        # Repairs are queued behind the green part.
-        if tail.type >= CHECKPOINT_END_OF_BLOCK or tail.reply_serial:
-            self._has_ended = True
-        can_report = now < span.round_trip.outbound.last_end
-        if is_checkpoint and can_report:
-            self._answer_checkpoint(tail, end)
-        if not self._is_delivered and self._has_red_part():
-            if self._has_ended:
-                self._deliver_block()
-            else:
-                span.context.set_timer(self, now + GREEN_TIMEOUT)
-        # On parallel links, the end of the block can overtake earlier segments.
-        is_final = self._has_ended and not span.round_trip.inbound.has_parallel_links
-        if (self._is_delivered and not self._reports) or (is_final and not can_report):
-            self.close()
 
     def _has_red_part(self) -> bool:
-        return self._block is not None and covers_prefix(self._received, self._block.red_length)
+        return covers_prefix(self._received, self._red_length)
+
+    def _defer_checkpoint(self, checkpoint: Segment, end: int) -> bool:
+        """Return False if `checkpoint` cannot wait, as when the return contact is ending."""
+        context = self.hop.context
+        round_trip = self.hop.round_trip
+        deadline: int = context.now + checkpoint.reorder_time
+        _, window_end = round_trip.outbound.find_window(context.now)
+        if deadline == context.now or window_end < deadline + round_trip.turnaround:
+            return False
+        context.set_timer(DeferredCheckpoint(self, checkpoint, end), deadline)
+        return True
+
+    def _schedule_partial_custody(self) -> None:
+        hop = self.hop
+        block = self._block
+        if not hop.parameters.has_partial_custody or block is None or count_bundles(block) < 2:
+            return
+        self._reported = self._received.copy()
+        deadline = hop.context.now + MAX_REPAIR_WAIT
+        if hop.round_trip.find_reply_deadline(hop.context.now) > deadline:
+            self._deliver_intact()
+        else:
+            hop.context.advance_timer(self, deadline)
+
+    def _deliver_intact(self) -> None:
+        if self._reported is not None and self._block is not None:
+            intact = find_intact_bundles(self._block, self._reported)
+            self._reported = None
+            self._deliver_bundles(self._block, intact)
+
+    def _deliver_bundles(self, block: Block, intact: list[int]) -> None:
+        """Hand over those bundles in the index ranges `intact` that the client has not taken."""
+        indexes = intact
+        if self._taken is not None:
+            indexes = []
+            for bound in range(0, len(intact), 2):
+                indexes += find_missing(self._taken, intact[bound], intact[bound + 1])
+        self._taken = intact
+        if indexes:
+            self.charge -= self.hop.client.receive_bundles(
+                self.session, self.charge, block, self._received, indexes
+            )
 
     def _deliver_block(self) -> None:
-        self._is_delivered = True
-        self.span.client.close_block(self.session, self._charge, self._block, self._received)
+        block = self._block
+        assert block is not None
+        self.is_delivered = True
+        self.cancel()
+        signal = block.signal
+        if signal is None:
+            self._deliver_bundles(block, [0, count_bundles(block)])
+            self._end_reservation()
+        else:
+            self.hop.client.receive_signal_block(signal)
+
+    def _end_reservation(self) -> None:
+        self.hop.client.close_block(self.session, self.charge)
+        self.charge = 0
 
     def _answer_checkpoint(self, checkpoint: Segment, upper: int) -> None:
         """Send the report whose scope RFC 5326, 6.11 defines, in as many segments as needed."""
-        if checkpoint.serial in self._checkpoint_serials:
-            for report in self._reports.values():
-                if report.segment.reply_serial == checkpoint.serial:
+        checkpoint_serial: int = checkpoint.serial
+        if checkpoint_serial in self._checkpoint_serials:
+            for report in self.reports:
+                if report.segment.reply_serial == checkpoint_serial:
                     report.segment = copy(report.segment)
                     report.segment.echo = checkpoint.departure
                     report.resend()
+            # Late data may have completed the red part since that report.
+            if self._has_claimed_all or not self._has_red_part():
+                return
+        self._checkpoint_serials.append(checkpoint_serial)
+        if self._has_red_part():
+            self._has_claimed_all = True
+            self._send_report(checkpoint, 0, [0, self._red_length])
             return
-        self._checkpoint_serials.append(checkpoint.serial)
         lower = 0
-        report_index = checkpoint.reply_serial - self._first_serial
-        if self._block is not None and self._has_red_part():
-            upper = self._block.red_length
-        elif 0 <= report_index < len(self._lower_bounds):
+        report_index: int = checkpoint.reply_serial - self._first_serial
+        if 0 <= report_index < len(self._lower_bounds):
             lower = self._lower_bounds[report_index]
         elif not checkpoint.reply_serial and self._primary_upper < upper:
             lower = self._primary_upper
@@ -177,27 +312,32 @@ class ImportSession(Timer):
         if lower >= upper:
             lower = 0
         claims = find_present(self._received, lower, upper)
-        step = 2 * (self.span.parameters.segment_size // MAX_CLAIM_SIZE)
-        while claims:
-            part = claims[:step]
-            claims = claims[step:]
-            serial = self._first_serial + len(self._lower_bounds)
-            segment = Segment(REPORT, serial, checkpoint.serial, None, lower, part[-1], part)
-            segment.echo = checkpoint.departure
-            self._lower_bounds.append(lower)
-            report = self._reports[serial] = Report(self, segment)
-            report.send()
+        step = 2 * (self.hop.parameters.segment_size // MAX_CLAIM_SIZE)
+        index = 0
+        while index < len(claims):
+            part = claims[index : index + step]
+            self._send_report(checkpoint, lower, part)
             lower = part[-1]
+            index += step
+
+    def _send_report(self, checkpoint: Segment, lower: int, claims: list[int]) -> None:
+        serial = self._first_serial + len(self._lower_bounds)
+        segment = Segment(REPORT, serial, checkpoint.serial, None, lower, claims[-1], claims)
+        segment.echo = checkpoint.departure
+        self._lower_bounds.append(lower)
+        report = Report(self, segment, serial)
+        self.reports.append(report)
+        report.send()
 
     def _find_green_deadline(self) -> int:
         """Return when the green part, which may continue in the next contact, counts as lost."""
-        inbound = self.span.round_trip.inbound
+        inbound = self.hop.round_trip.inbound
         light_time = inbound.get_delay()
         start, _ = inbound.find_window(max(0, self._last_arrival - light_time) + GREEN_TIMEOUT)
         return (start + light_time if start < NEVER else self._last_arrival) + GREEN_TIMEOUT
 
     def _find_idle_deadline(self) -> int:
-        round_trip = self.span.round_trip
+        round_trip = self.hop.round_trip
         deadline = self._last_arrival
         for _ in range(INACTIVITY_ROUND_TRIPS):
             deadline += INACTIVITY_TIMEOUT

@@ -1,6 +1,5 @@
 """Segment sizes and times, computed per stretch of equal segments instead of per segment."""
 
-from bisect import bisect_right
 from typing import Final
 
 from lighttime.plan.cursor import compute_airtime, compute_volume
@@ -9,9 +8,17 @@ from lighttime.protocol.ranges import add_range
 
 # A segment has at most one private header extension, with a tag byte and a length byte.
 RESERVATION_EXTENSION_SIZE: Final = 3  # priority byte; the charge follows as an SDNV
-CHECKPOINT_TIMING_SIZE: Final = 16  # added to the reservation: departure and excess delay
+BUNDLE_POINTER_SIZE: Final = 2
+CHECKPOINT_TIMING_SIZE: Final = 20  # added to the reservation: departure, excess, reorder time
 REPORT_TIMING_SIZE: Final = 26  # departure, excess delay and echo, 8 bytes each
 MAX_HEADER_SIZE: Final = 80
+# Columns of a stretch.
+_INDEX: Final = 0
+_POSITION: Final = 1
+_OFFSET: Final = 2
+_LENGTH: Final = 3
+_SIZE: Final = 4
+_STRETCH_WIDTH: Final = 5
 
 
 def measure_sdnv(value: int) -> int:
@@ -47,7 +54,6 @@ class Transmission:
         self.use = use
         self.tail = tail
         self.size = size
-        self.charge = 0
         self.count = 1
         self.sent_count = 0
 
@@ -59,82 +65,137 @@ class Transmission:
         """Return how many leading segments fit in `size` encoded bytes."""
         return 1 if size >= self.size else 0
 
-    def add_data_ranges(self, ranges: list[int], first: int, end: int) -> None:
-        """Add the block data of segments `first:end` to `ranges`."""
+
+class DataFormat:
+    """What the data segments of one session share."""
+
+    def __init__(
+        self, engine: int, session: int, segment_size: int, charge: int, has_pointer: bool
+    ) -> None:
+        self.session = session
+        self.segment_size = segment_size
+        self.charge = charge
+        self.has_pointer = has_pointer  # to the first bundle that starts in the segment
+        self.header_size = measure_header(engine, session)
+        # The client service number takes one byte.
+        self.fixed_size = self.header_size + RESERVATION_EXTENSION_SIZE + 1
+        if has_pointer:
+            self.fixed_size += BUNDLE_POINTER_SIZE
+        # For the radio: when the receiver reads the session's state. No batch spans these times.
+        self.action_times: list[int] = []
 
 
 class DataTransmission(Transmission):
-    """The data segments that carry `ranges` of a block; the last one is `tail`."""
+    """The data segments that carry `ranges` of a block; the last one is `tail`.
+
+    If `is_buffered`, only `tail` carries the block's charge.
+    """
 
     def __init__(
         self,
-        session: int,
+        data_format: DataFormat,
         priority: int,
         use: int,
         tail: Segment,
-        charge: int,
         ranges: list[int],
-        header_size: int,
-        segment_size: int,
+        is_buffered: bool,
     ) -> None:
-        super().__init__(session, priority, use, tail, 0)
-        self.charge = charge
+        super().__init__(data_format.session, priority, use, tail, 0)
+        self.data_format = data_format
+        self.ranges = ranges
+        self.plain_charge = 0 if is_buffered else data_format.charge
+        self.tail_length = 0  # block data in `tail`
+        self._tail_position = 0
         # Per stretch: its first segment's index, encoded position and block offset, and each
-        # segment's data length and encoded size.
-        self._indexes: list[int] = []
-        self._positions: list[int] = []
-        self._stretches: list[tuple[int, int, int]] = []
-        # The client service number takes one byte.
-        fixed_size = header_size + RESERVATION_EXTENSION_SIZE + measure_sdnv(charge) + 1
-        index = position = length = 0
-        for range_index in range(0, len(ranges), 2):
-            offset = ranges[range_index]
-            end = ranges[range_index + 1]
-            while offset < end:
-                length = min(segment_size, end - offset)
-                offset_size = measure_sdnv(offset)
-                same_size_count = ((1 << 7 * offset_size) - offset + length - 1) // length
-                count = min((end - offset) // length, same_size_count)
-                size = fixed_size + offset_size + measure_sdnv(length) + length
-                self._indexes.append(index)
-                self._positions.append(position)
-                self._stretches.append((offset, length, size))
-                index += count
-                position += count * size
-                offset += count * length
-        if tail.type <= CHECKPOINT_END_OF_BLOCK:
-            position += CHECKPOINT_TIMING_SIZE
-            position += measure_sdnv(tail.serial) + measure_sdnv(tail.reply_serial)
-        self.count = index
-        self.size = position
-        self.tail_length = length
+        # segment's data length and encoded size. Built when the transmission is first divided.
+        self._stretches: list[int] | None = None
+        self._measure_stretches(None)
 
     def get_size_before(self, index: int) -> int:
         if index == 0:
             return 0
-        if index == self.count:
-            return self.size
-        stretch = bisect_right(self._indexes, index) - 1
-        size = self._stretches[stretch][2]
-        return self._positions[stretch] + (index - self._indexes[stretch]) * size
+        if index >= self.count - 1:
+            return self.size if index == self.count else self._tail_position
+        stretches = self._get_stretches()
+        row = _find_stretch(stretches, _INDEX, index)
+        size = stretches[row + _SIZE]
+        return stretches[row + _POSITION] + (index - stretches[row + _INDEX]) * size
 
     def count_segments_within(self, size: int) -> int:
-        if size >= self.size:
-            return self.count
-        stretch = bisect_right(self._positions, size) - 1
-        count = (size - self._positions[stretch]) // self._stretches[stretch][2]
-        return min(self._indexes[stretch] + count, self.count - 1)
+        if size >= self._tail_position:
+            return self.count if size >= self.size else self.count - 1
+        stretches = self._get_stretches()
+        row = _find_stretch(stretches, _POSITION, size)
+        count = (size - stretches[row + _POSITION]) // stretches[row + _SIZE]
+        return stretches[row + _INDEX] + count
 
-    def add_data_ranges(self, ranges: list[int], first: int, end: int) -> None:
-        indexes = self._indexes
-        stretch = bisect_right(indexes, first) - 1 if first else 0
-        while first < end:
-            offset, length, _ = self._stretches[stretch]
-            offset += (first - indexes[stretch]) * length
-            stretch += 1
-            stop = min(end, indexes[stretch]) if stretch < len(indexes) else end
-            add_range(ranges, offset, offset + (stop - first) * length)
-            first = stop
+    def find_data_ranges(self, segments: list[int]) -> list[int]:
+        """Return the block data of the segment index ranges `segments`. Do not modify it."""
+        if segments[1] - segments[0] == self.count:
+            return self.ranges
+        ranges: list[int] = []
+        stretches = self._get_stretches()
+        for bound in range(0, len(segments), 2):
+            first = segments[bound]
+            end = segments[bound + 1]
+            row = _find_stretch(stretches, _INDEX, first)
+            while first < end:
+                length = stretches[row + _LENGTH]
+                offset = stretches[row + _OFFSET] + (first - stretches[row + _INDEX]) * length
+                row += _STRETCH_WIDTH
+                stop = min(end, stretches[row + _INDEX]) if row < len(stretches) else end
+                add_range(ranges, offset, offset + (stop - first) * length)
+                first = stop
+        return ranges
+
+    def _get_stretches(self) -> list[int]:
+        if self._stretches is None:
+            self._stretches = []
+            self._measure_stretches(self._stretches)
+        return self._stretches
+
+    def _measure_stretches(self, stretches: list[int] | None) -> None:
+        """Set the totals, and append a row per stretch to `stretches` unless it is None."""
+        data_format = self.data_format
+        ranges = self.ranges
+        charge_size = measure_sdnv(self.plain_charge)
+        fixed_size = data_format.fixed_size + charge_size
+        index = position = length = size = 0
+        for bound in range(0, len(ranges), 2):
+            offset = ranges[bound]
+            end = ranges[bound + 1]
+            while offset < end:
+                length = min(data_format.segment_size, end - offset)
+                offset_size = measure_sdnv(offset)
+                same_size_count = ((1 << 7 * offset_size) - offset + length - 1) // length
+                count = min((end - offset) // length, same_size_count)
+                size = fixed_size + offset_size + measure_sdnv(length) + length
+                if stretches is not None:
+                    stretches += [index, position, offset, length, size]
+                index += count
+                position += count * size
+                offset += count * length
+        self.count = index
+        self.tail_length = length
+        self._tail_position = position - size
+        self.size = position + measure_sdnv(data_format.charge) - charge_size
+        tail = self.tail
+        if tail.type <= CHECKPOINT_END_OF_BLOCK:
+            self.size += CHECKPOINT_TIMING_SIZE
+            self.size += measure_sdnv(tail.serial) + measure_sdnv(tail.reply_serial)
+
+
+def _find_stretch(stretches: list[int], column: int, value: int) -> int:
+    """Return the start of the last row of `stretches` whose `column` is at most `value`."""
+    low = 0
+    high = len(stretches) // _STRETCH_WIDTH
+    while high - low > 1:
+        middle = (low + high) >> 1
+        if stretches[middle * _STRETCH_WIDTH + column] <= value:
+            low = middle
+        else:
+            high = middle
+    return low * _STRETCH_WIDTH
 
 
 class Burst:

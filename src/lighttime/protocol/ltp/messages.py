@@ -40,6 +40,7 @@ class Segment(msgspec.Struct, array_like=True, gc=False):
     departure: int = 0  # when this segment's last bit left
     excess_delay: int = 0  # measured less planned delay toward this segment's sender
     echo: int = 0  # reports: `departure` of the latest checkpoint answered
+    reorder_time: int = 0  # checkpoints: how long after this one earlier segments may arrive
 
 
 class Batch(msgspec.Struct, array_like=True, gc=False):
@@ -48,6 +49,12 @@ class Batch(msgspec.Struct, array_like=True, gc=False):
     session: int
     # Reservation extension of data segments.
     priority: int
-    charge: int  # storage that the whole block needs
+    charge: int  # storage that the whole block needs; 0 if these segments reserve none
     ranges: list[int]  # block data carried, `tail`'s included
     tail: Segment | None  # the last segment, unless it is plain data
+
+
+def is_passive(batch: Batch) -> bool:
+    """Return whether receiving `batch` causes no transmission and advances no timer."""
+    tail = batch.tail
+    return not batch.charge if tail is None else tail.type == REPORT_ACK

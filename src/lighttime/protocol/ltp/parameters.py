@@ -5,7 +5,8 @@ from typing import Final, TypeVar
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.cursor import compute_volume
 from lighttime.plan.model import Plan
-from lighttime.plan.settings import HopSettings, Settings
+from lighttime.plan.overrides import get_hop_settings
+from lighttime.plan.settings import Settings
 
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
@@ -13,8 +14,12 @@ BLOCKS_PER_STORE: Final = 50
 # Without a return contact, one lost segment loses its whole block.
 MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
+# Limits of the data that may precede the checkpoint which reserves its storage.
+MAX_BUFFERED_SIZE: Final = 65_536
+MAX_BUFFERED_AIRTIME: Final = SECOND
+BUFFERS_PER_STORE: Final = 200
+MAX_REORDER_TIME: Final = SECOND
 
-_NO_OVERRIDES: Final = HopSettings()
 _T = TypeVar("_T")
 
 
@@ -26,7 +31,7 @@ class HopParameters:
     """Global settings with the overrides of the hop from `node` to `peer` applied."""
 
     def __init__(self, plan: Plan, settings: Settings, node: int, peer: int) -> None:
-        hop = settings.hops.get(plan.format_hop(node, peer), _NO_OVERRIDES)
+        hop = get_hop_settings(settings, plan.format_hop(node, peer))
         timers = settings.timers
         ltp = settings.ltp
         self.has_fixed_timers: bool = timers.policy == "fixed"
@@ -44,6 +49,17 @@ class HopParameters:
         self._block_size: int = hop.block_size or ltp.block_size or 0
         storage = min(plan.nodes[node].storage_bytes, plan.nodes[peer].storage_bytes)
         self._max_block_size: int = min(MAX_BLOCK_SIZE, storage // BLOCKS_PER_STORE)
+        self._max_buffered_size: int = min(
+            MAX_BUFFERED_SIZE, plan.nodes[peer].storage_bytes // BUFFERS_PER_STORE
+        )
+        self.reorder_time: int = min(MAX_REORDER_TIME, self.margin // 2)
+        self.has_partial_custody: bool = settings.custody.partial_blocks
+        self.has_selective_resend: bool = settings.custody.selective_resend
+        self.signal_delay: int = settings.custody_signal_delay
+
+    def can_buffer(self, size: int, rate: int) -> bool:
+        """Return whether the peer's input buffer keeps `size` bytes until their checkpoint."""
+        return size <= min(self._max_buffered_size, compute_volume(MAX_BUFFERED_AIRTIME, rate))
 
     def get_block_size(self, rate: int, loss: float, can_repair: bool) -> int:
         """Return the aggregation limit in bytes. A block always takes at least one bundle."""

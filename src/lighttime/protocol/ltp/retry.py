@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 from collections import deque
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
-from lighttime.ledger.schema import TIMEOUT
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol.context import Context
+from lighttime.protocol.ltp.timer_policy import TimerPolicy
 from lighttime.protocol.timers import Timer
-
-if TYPE_CHECKING:
-    from lighttime.protocol.ltp.span import Span
 
 BACKOFF_STEP: Final = 2 * SECOND
 MAX_BACKOFF_EXPONENT: Final = 4
@@ -18,16 +16,27 @@ MAX_BACKOFF_EXPONENT: Final = 4
 SILENCE_THRESHOLD: Final = 3
 
 
+class SilenceObserver:
+    def handle_silence(self) -> None:
+        """A timer expired while the peer has not answered for several timeouts."""
+        raise NotImplementedError
+
+    def handle_silence_end(self) -> None:
+        raise NotImplementedError
+
+
 class Request(Timer):
     """A segment that is resent until the peer answers it or the retry limit is reached."""
 
-    def __init__(self, span: Span, session: int, timer_kind: int) -> None:
+    def __init__(self, prober: Prober, session: int, timer_kind: int) -> None:
         super().__init__()
-        self.span = span
+        self.prober = prober
         self.session = session
         self.timer_kind = timer_kind
         self.retry_count = 0
         self.departure = 0
+        self.answer_delay = 0  # how long the peer may defer its answer
+        self.is_waiting = False  # it has left, and its answer is not overdue
         self.is_closed = False
 
     def resend(self) -> None:
@@ -40,37 +49,45 @@ class Request(Timer):
         """Start the timer; the segment's last bit leaves at `departure`."""
         if not self.is_closed:
             self.departure = departure
-            self.span.context.set_timer(self, self.compute_deadline())
+            self.is_waiting = True
+            self.prober.context.set_timer(self, self.compute_deadline())
+
+    def update_timer(self) -> None:
+        """Recompute the deadline after a change of the plan."""
+        if self.is_waiting:
+            self.prober.context.set_timer(self, self.compute_deadline())
 
     def compute_deadline(self) -> int:
-        span = self.span
-        if span.parameters.has_fixed_timers:
-            return self.departure + span.parameters.fixed_timeout
-        return span.round_trip.find_reply_deadline(self.departure - 1)
+        deadline = self.prober.policy.find_reply_deadline(self.departure, self.retry_count)
+        return deadline + self.answer_delay if self.prober.policy.uses_probes else deadline
 
     def close(self) -> None:
         self.is_closed = True
-        self.deadline = NEVER
+        self.is_waiting = False
+        self.cancel()
 
     def fire(self) -> None:
-        if self.span.parameters.has_fixed_timers:
+        if self.postpone():
+            return
+        if self.prober.policy.uses_probes:
+            self.prober.add_overdue(self)
+        else:
             self.retry()
-        elif not self.postpone():
-            self.span.prober.add_overdue(self)
 
     def postpone(self) -> bool:
         """Restart the timer and return True if newly measured delays put the deadline ahead."""
+        context = self.prober.context
         deadline = self.compute_deadline()
-        if deadline <= self.span.context.now:
-            return False
-        self.span.context.set_timer(self, deadline)
-        return True
+        self.is_waiting = deadline > context.now
+        if self.is_waiting:
+            context.set_timer(self, deadline)
+        return self.is_waiting
 
     def retry(self) -> None:
-        span = self.span
-        can_resend = self.retry_count < span.parameters.max_retries
-        span.context.ledger.append(
-            span.context.now, TIMEOUT, span.peer, self.session, self.timer_kind, int(can_resend)
+        prober = self.prober
+        can_resend = self.retry_count < prober.policy.parameters.max_retries
+        prober.context.ledger.record_timeout(
+            prober.context.now, prober.peer, self.session, self.timer_kind, can_resend
         )
         if can_resend:
             self.retry_count += 1
@@ -82,60 +99,81 @@ class Request(Timer):
 class Prober(Timer):
     """Resends one overdue request per round trip, until an answer proves the others lost."""
 
-    def __init__(self, span: Span) -> None:
+    def __init__(
+        self, context: Context, peer: int, policy: TimerPolicy, observer: SilenceObserver
+    ) -> None:
         super().__init__()
-        self._span = span
-        self._overdue: deque[Request] = deque()
+        self.context = context
+        self.peer = peer
+        self.policy = policy
+        self._observer = observer
+        self._overdue: deque[Request] | None = None  # an empty deque takes 600 bytes per neighbor
         self._answered_departure = 0
         self._answer_time = 0
+        self._probe_time = 0
         self._probe_count = 0
         self._timeout_count = 0
         self.is_silent = False
+
+    def is_probing(self) -> bool:
+        """Return whether the latest probe is unanswered."""
+        return self._probe_count > 0 and self._answer_time <= self._probe_time
 
     def add_overdue(self, request: Request) -> None:
         if request.departure < self._answered_departure:
             request.retry()
             return
-        span = self._span
+        if self._probe_count and not self.is_probing():
+            self.resend_lost()
+        if self._overdue is None:
+            self._overdue = deque()
         self._overdue.append(request)
         if self.deadline == NEVER:
             # While answers keep arriving, this one may be queued behind them.
-            span.context.set_timer(self, self._answer_time + 2 * span.parameters.margin)
+            self.context.set_timer(self, self._answer_time + 2 * self.policy.parameters.margin)
         self._timeout_count += 1
         if self._timeout_count >= SILENCE_THRESHOLD and self._probe_count:
             self.is_silent = True
-            span.client.handle_silence()
+            self._observer.handle_silence()
 
     def record_answer(self, departure: int) -> None:
-        """Note an answer to a segment that left at `departure`; earlier overdue ones are lost."""
-        self._answer_time = self._span.context.now
+        """Note an answer to a segment that left at `departure`. This transmits nothing."""
+        self._answer_time = self.context.now
         if departure > self._answered_departure:
             self._answered_departure = departure
+
+    def resend_lost(self) -> None:
+        """After an answer, resend the overdue requests that left before the answered one."""
         overdue = self._overdue
-        while overdue and (overdue[0].is_closed or overdue[0].departure < departure):
+        if overdue is None:
+            return
+        while overdue and (overdue[0].is_closed or overdue[0].departure < self._answered_departure):
             request = overdue.popleft()
             if not request.is_closed and not request.postpone():
                 request.retry()
-        if not overdue:
-            self.deadline = NEVER
         self._end_silence()
 
     def fire(self) -> None:
-        span = self._span
-        while self._overdue:
-            request = self._overdue.popleft()
+        if not self.is_probing() and self._probe_count:
+            self.resend_lost()
+        overdue = self._overdue
+        while overdue:
+            request = overdue.popleft()
             if not request.is_closed and not request.postpone():
                 backoff = BACKOFF_STEP << min(self._probe_count, MAX_BACKOFF_EXPONENT)
                 self._probe_count += 1
-                now = span.context.now
-                deadline = span.round_trip.find_reply_deadline(now)
-                span.context.set_timer(self, (deadline if deadline < NEVER else now) + backoff)
+                now = self._probe_time = self.context.now
+                deadline = self.policy.round_trip.find_reply_deadline(now)
+                self.context.set_timer(self, (deadline if deadline < NEVER else now) + backoff)
                 request.retry()
                 return
         self._end_silence()
 
     def _end_silence(self) -> None:
+        if not self._overdue:
+            self._overdue = None
+            self.cancel()
         self._probe_count = self._timeout_count = 0
         if self.is_silent:
             self.is_silent = False
-            self._span.client.handle_silence_end()
+            self._observer.handle_silence_end()

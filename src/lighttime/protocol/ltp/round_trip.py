@@ -2,6 +2,7 @@
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.cursor import ContactCursor, compute_airtime, find_next_window
+from lighttime.plan.model import ContactTable
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.protocol.ltp.messages import Segment
@@ -13,15 +14,20 @@ class Direction:
     def __init__(self, context: Context, links: list[int]) -> None:
         self._links = links
         self.has_parallel_links = len(links) > 1
-        self._cursors = [ContactCursor(context.plan.contacts, link) for link in links]
         # A control segment waits for at most one segment, and is at most as long as one.
         self._allowance = 2 * (context.settings.ltp.segment_size + MAX_HEADER_SIZE)
         self._measured_delay = 0
         self.excess_delay = 0
-        table = context.plan.contacts
+        self._cursors: list[ContactCursor] = []
         self.last_end = 0  # the end of the last contact
         self.last_reply_times: list[int] = []  # per link, one round trip after its last contact
-        for link in links:
+        self.load_contacts(context.plan.contacts)
+
+    def load_contacts(self, table: ContactTable) -> None:
+        self._cursors = [ContactCursor(table, link) for link in self._links]
+        self.last_end = 0
+        self.last_reply_times = []
+        for link in self._links:
             row = int(table.offsets[link + 1]) - 1
             if row >= table.offsets[link]:
                 self.last_end = max(self.last_end, int(table.end[row]))
@@ -46,12 +52,26 @@ class Direction:
     def find_window(self, time: int) -> tuple[int, int]:
         return find_next_window(self._cursors, time)
 
+    def find_contact(self, time: int) -> ContactCursor | None:
+        """Return the slowest of the first contacts to be open from `time` on."""
+        found: ContactCursor | None = None
+        first_departure = NEVER
+        for cursor in self._cursors:
+            cursor.seek(time)
+            departure = max(time, cursor.start)
+            if departure < first_departure or (
+                found is not None and departure == first_departure and cursor.rate < found.rate
+            ):
+                found = cursor
+                first_departure = departure
+        return found
+
     def get_delay(self) -> int:
         """Return the latest measured delay."""
         return self._measured_delay
 
     def measure_delay(self, link: int, departure: int, arrival: int) -> None:
-        cursor = self._cursors[self._links.index(link)]
+        cursor = self._cursors[self._links.index(link) if self.has_parallel_links else 0]
         cursor.seek(departure - 1)
         self._measured_delay = arrival - departure
         self.excess_delay = max(0, self._measured_delay - cursor.delay)
@@ -67,6 +87,28 @@ class RoundTripModel:
         self.inbound = Direction(context, inbound_links)
         self.margin = margin
         self.turnaround: int = context.settings.processing_delay + margin
+        self._answerable_until = -1
+
+    def load_contacts(self, table: ContactTable) -> None:
+        """Replace the planned contacts, and keep the measured delays."""
+        self.outbound.load_contacts(table)
+        self.inbound.load_contacts(table)
+        self._answerable_until = -1
+
+    def can_answer(self, departure: int) -> bool:
+        """Return whether the plan has a return contact for a segment that leaves at `departure`."""
+        if departure <= self._answerable_until:
+            return True
+        if departure >= self.inbound.last_end:
+            return False
+        # If a later segment is answered, so is this one.
+        later = max(
+            departure, (departure + min(self.outbound.last_end, self.inbound.last_end)) // 2
+        )
+        if self.find_reply_deadline(later) < NEVER:
+            self._answerable_until = later
+            return True
+        return self.find_reply_deadline(departure) < NEVER
 
     def find_reply_deadline(self, time: int) -> int:
         """Return the deadline of the reply to a segment that is ready at `time`, or NEVER."""

@@ -2,77 +2,38 @@
 
 from __future__ import annotations
 
-from collections import deque
 from typing import Final
 
-from lighttime.ledger.schema import CANCEL, USE_CONTROL
-from lighttime.plan.constants import CONTROL, DAY, EXPEDITED, MINUTE, NEVER
-from lighttime.protocol.bp.block import Block
+from lighttime.ledger.schema import USE_CONTROL
+from lighttime.plan.constants import MINUTE, NEVER
+from lighttime.plan.cursor import find_next_window
 from lighttime.protocol.context import Context
-from lighttime.protocol.ltp.control import Cancellation
-from lighttime.protocol.ltp.export_session import ExportSession
-from lighttime.protocol.ltp.import_session import ImportSession
-from lighttime.protocol.ltp.layout import Transmission, measure_header, measure_sdnv
+from lighttime.protocol.ltp.export_session import ExportTable
+from lighttime.protocol.ltp.hop import Hop, SpanClient
+from lighttime.protocol.ltp.import_table import ImportTable
+from lighttime.protocol.ltp.layout import measure_header, measure_sdnv
 from lighttime.protocol.ltp.messages import (
     CANCEL_BY_RECEIVER,
     CANCEL_BY_RECEIVER_ACK,
     CANCEL_BY_SENDER,
     CANCEL_BY_SENDER_ACK,
-    REASON_SYSTEM,
     REASON_USER,
     REPORT,
     REPORT_ACK,
     Batch,
     Segment,
 )
-from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ltp.retry import Prober, Request
-from lighttime.protocol.ltp.round_trip import RoundTripModel
-from lighttime.protocol.ltp.transmitter import Transmitter
-from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.ltp.send_queue import ControlTransmission, ServiceRequester
 from lighttime.protocol.timers import CallbackTimer
 
-# Late segments of this many closed imports are recognized and discarded.
-CLOSED_IMPORT_LIMIT: Final = 256
+__all__ = ["Span", "SpanClient"]
+
 # Added to the planned time of the last reply on a link, for delays that exceed the plan.
 LAST_REPLY_TIMEOUT: Final = 10 * MINUTE
 
 
-class SpanClient:
-    """The bundle layer, as one span sees it."""
-
-    def get_ready_time(self, transmitter: Transmitter) -> int:
-        """Return the earliest time at which `open_block` has bundles for `transmitter`."""
-        raise NotImplementedError
-
-    def has_expedited(self, type_bit: int) -> bool:
-        """Return whether an expedited bundle that may use this link type is queued."""
-        raise NotImplementedError
-
-    def open_block(self, priority: int, transmitter: Transmitter) -> bool:
-        """Start an export session at `priority` and return True, if bundles are ready."""
-        raise NotImplementedError
-
-    def reserve_block(self, session: int, priority: int, charge: int) -> bool:
-        """Reserve `charge` bytes for an inbound block, or return False."""
-        raise NotImplementedError
-
-    def close_block(
-        self, session: int, charge: int, block: Block | None, received: list[int]
-    ) -> None:
-        """End a reservation, and take the `received` ranges of `block` unless it is None."""
-        raise NotImplementedError
-
-    def handle_silence(self) -> None:
-        """A timer expired while the peer has not answered for several timeouts."""
-        raise NotImplementedError
-
-    def handle_silence_end(self) -> None:
-        raise NotImplementedError
-
-
-class Span:
+class Span(ServiceRequester):
     """Sessions in both directions with `peer`, and the transmitters of all links to it.
 
     A span that has new work adds itself to `service_queue`; its owner calls `serve` once the
@@ -88,35 +49,22 @@ class Span:
         client: SpanClient,
         service_queue: list[Span],
     ) -> None:
-        plan = context.plan
         self.context = context
         self.peer = peer
-        self.client = client
-        self.engine: int = plan.nodes[context.node].number
-        self.peer_engine: int = plan.nodes[peer].number
-        self.parameters = HopParameters(plan, context.settings, context.node, peer)
-        self.round_trip = RoundTripModel(
-            context, [radio.link for radio in radios], inbound_links, self.parameters.margin
-        )
-        self.exports: dict[int, ExportSession] = {}
-        self.session_counts = [0, 0, 0, 0]  # open exports by priority
-        self.cancellations: dict[tuple[int, int], Cancellation] = {}  # by (type, session)
-        self.control_queue: deque[tuple[Transmission, Request | None]] = deque()
-        self._export_queues: list[list[ExportSession]] = [[], [], [], []]
-        self._queued_export_count = 0
-        self._imports: dict[int, ImportSession] = {}
-        # A delivered import whose report was never acknowledged is kept, to answer a late probe.
-        self._closed_imports: dict[int, ImportSession | None] = {}
         self._service_queue = service_queue
         self._needs_service = False
-        self._answerable_until = -1
-        self.prober = Prober(self)
-        self.transmitters = [
-            Transmitter(self, radio, 1 << int(plan.link_type[radio.link])) for radio in radios
-        ]
-        outbound, inbound = self.round_trip.outbound, self.round_trip.inbound
-        for time in sorted({*outbound.last_reply_times, *inbound.last_reply_times}):
-            context.set_timer(CallbackTimer(self._close_stalled), time + LAST_REPLY_TIMEOUT)
+        self._hop = hop = Hop(context, peer, radios, inbound_links, client, self)
+        self.parameters = hop.parameters
+        self.round_trip = hop.round_trip
+        self.policy = hop.policy
+        self.prober = hop.prober
+        self.transmitters = hop.transmitters
+        self.exports = ExportTable(hop)
+        self.imports = ImportTable(hop)
+        self.session_counts = self.exports.counts  # open exports by priority
+        self._schedules = [radio.schedule for radio in radios]
+        self._stall_timer = CallbackTimer(self._close_stalled)
+        self._start_stall_timer()
 
     def request_service(self) -> None:
         if not self._needs_service:
@@ -124,171 +72,102 @@ class Span:
             self._service_queue.append(self)
 
     def serve(self) -> None:
-        self._needs_service = False
+        # A lone transmitter sees the work that it causes itself, so that needs no second pass.
+        is_lone = self._needs_service = len(self.transmitters) == 1
         for transmitter in self.transmitters:
             transmitter.serve()
+        if is_lone:
+            self._needs_service = False
 
     def can_answer(self, departure: int) -> bool:
-        """Return whether the plan has a return contact for a segment that leaves at `departure`."""
-        if departure <= self._answerable_until:
-            return True
-        if self.round_trip.find_reply_deadline(departure + DAY) < NEVER:
-            self._answerable_until = departure + DAY
-            return True
-        return self.round_trip.find_reply_deadline(departure) < NEVER
+        return self.round_trip.can_answer(departure)
 
-    def queue_control(self, transmission: Transmission, request: Request | None) -> None:
-        self.control_queue.append((transmission, request))
-        self.request_service()
-
-    def queue_export(self, export: ExportSession) -> None:
-        self._insert_export(export, len(self._export_queues[export.priority]))
-
-    def resume_export(self, export: ExportSession) -> None:
-        self._insert_export(export, 0)
-
-    def dequeue_export(self, export: ExportSession) -> None:
-        self._export_queues[export.priority].remove(export)
-        self._queued_export_count -= 1
-
-    def withdraw_export(self, export: ExportSession) -> None:
-        """Stop transmitting a closed session."""
-        for transmitter in self.transmitters:
-            if transmitter.export is export:
-                transmitter.preempt()
-                return
-        self.dequeue_export(export)
-        self.request_service()
-
-    def find_export(self, priority: int, type_bit: int) -> ExportSession | None:
-        for export in self._export_queues[priority]:
-            if export.link_mask & type_bit:
-                return export
-        return None
-
-    def get_ready_time(self, transmitter: Transmitter) -> int:
-        """Return the earliest time, not before now, at which there is work for `transmitter`."""
-        now = self.context.now
-        if self.control_queue:
-            return now
-        if self._queued_export_count:
-            for priority in range(CONTROL + 1):
-                if self.find_export(priority, transmitter.type_bit) is not None:
-                    return now
-        return max(now, self.client.get_ready_time(transmitter))
-
-    def has_urgent_work(self, type_bit: int, priority: int) -> bool:
-        """Return whether a burst at `priority` must yield at the next segment boundary."""
-        if priority == CONTROL:
-            return False
-        if self.control_queue or self.find_export(CONTROL, type_bit) is not None:
-            return True
-        return priority < EXPEDITED and (
-            self.find_export(EXPEDITED, type_bit) is not None or self.client.has_expedited(type_bit)
-        )
-
-    def send_cancellation(
-        self, segment_type: int, session: int, reason: int, header_size: int
-    ) -> None:
-        now = self.context.now
-        is_sender = int(segment_type == CANCEL_BY_SENDER)
-        self.context.ledger.append(now, CANCEL, self.peer, session, is_sender, reason)
-        key = (segment_type, session)
-        if now < self.round_trip.outbound.last_end and key not in self.cancellations:
-            cancellation = Cancellation(self, session, Segment(segment_type, reason), header_size)
-            self.cancellations[key] = cancellation
-            cancellation.send()
-
-    def remove_import(self, session: int, unacknowledged: ImportSession | None) -> None:
-        self._imports.pop(session, None)
-        self._closed_imports[session] = unacknowledged
-        if len(self._closed_imports) > CLOSED_IMPORT_LIMIT:
-            del self._closed_imports[next(iter(self._closed_imports))]
+    def find_radio_window(self) -> tuple[int, int]:
+        """Return the current or next time span in which a radio is on, or (NEVER, NEVER)."""
+        return find_next_window(self._schedules, self.context.now)
 
     def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
         """Process `batch`, whose last bit arrived at `arrival`; return its redundant bytes."""
         tail = batch.tail
-        if tail is not None and tail.type <= REPORT and tail.serial:
-            self.round_trip.record_timing(link, tail, arrival)
-        if batch.ranges:
-            return self._receive_data(batch, arrival)
         if tail is not None:
-            self._receive_control(batch.session, tail)
-        return 0
+            segment_type: int = tail.type
+            if segment_type <= REPORT and tail.serial:
+                self.round_trip.record_timing(link, tail, arrival)
+            if segment_type >= REPORT:
+                self._receive_control(batch.session, segment_type, tail)
+                return 0
+        return self.imports.receive_batch(batch, arrival)
+
+    def apply_plan_update(self) -> None:
+        """Follow the contacts of a new `context.plan`. Open sessions continue."""
+        context = self.context
+        self.round_trip.load_contacts(context.plan.contacts)
+        for export in self.exports.sessions.values():
+            export.update_timers()
+        for receiver in self.imports.sessions.values():
+            receiver.update_timers()
+        self.exports.cancellations.update_timers()
+        self.imports.cancellations.update_timers()
+        if self.prober.deadline < NEVER:
+            context.advance_timer(self.prober, self.round_trip.find_reply_deadline(context.now))
+        round_trip_time = 2 * self.round_trip.inbound.get_delay()
+        context.set_timer(self._stall_timer, context.now + round_trip_time + LAST_REPLY_TIMEOUT)
+        self.request_service()
+
+    def _start_stall_timer(self) -> None:
+        round_trip = self.round_trip
+        for time in round_trip.outbound.last_reply_times + round_trip.inbound.last_reply_times:
+            if time + LAST_REPLY_TIMEOUT > self.context.now:
+                self.context.advance_timer(self._stall_timer, time + LAST_REPLY_TIMEOUT)
 
     def _close_stalled(self) -> None:
         """After the last contact of a link, end the sessions that can no longer progress."""
         now = self.context.now
+        self._start_stall_timer()
         usable_types = 0
         for transmitter in self.transmitters:
             transmitter.radio.schedule.seek(now)
             if transmitter.radio.schedule.start < NEVER:
                 usable_types |= transmitter.type_bit
         can_answer = self.can_answer(now)
-        for export in list(self.exports.values()):
+        for export in list(self.exports.sessions.values()):
             if not export.link_mask & usable_types or not (can_answer or export.pending):
                 export.cancel_session(REASON_USER)
-        if not can_answer:
-            for cancellation in list(self.cancellations.values()):
-                cancellation.handle_retry_limit()
+        if not can_answer or not usable_types:
+            self.exports.cancellations.discard_requests()
+            self.imports.close_unanswerable()
+        if self._stall_timer.deadline == NEVER:
+            self.imports.clear_buffer()
 
-    def _receive_data(self, batch: Batch, arrival: int) -> int:
-        session = batch.session
-        receiver = self._imports.get(session)
-        if receiver is None:
-            cancellation = self.cancellations.get((CANCEL_BY_RECEIVER, session))
-            if cancellation is not None:
-                # This may be the peer's only probe, so an overdue cancellation must answer it.
-                if batch.tail is not None and cancellation.deadline == NEVER:
-                    cancellation.resend()
-                return 0
-            if session in self._closed_imports:
-                unacknowledged = self._closed_imports[session]
-                if unacknowledged is not None and batch.tail is not None:
-                    self._imports[session] = unacknowledged
-                    unacknowledged.reopen()
-                    unacknowledged.receive_data(batch.ranges, batch.tail, arrival)
-                return measure_ranges(batch.ranges)
-            if not self.client.reserve_block(session, batch.priority, batch.charge):
-                self.remove_import(session, None)
-                header_size = measure_header(self.peer_engine, session)
-                self.send_cancellation(CANCEL_BY_RECEIVER, session, REASON_SYSTEM, header_size)
-                return 0
-            receiver = self._imports[session] = ImportSession(self, session, batch.charge)
-        return receiver.receive_data(batch.ranges, batch.tail, arrival)
-
-    def _receive_control(self, session: int, segment: Segment) -> None:
-        segment_type = segment.type
+    def _receive_control(self, session: int, segment_type: int, segment: Segment) -> None:
+        hop = self._hop
         if segment_type == REPORT:
-            size = measure_header(self.engine, session) + measure_sdnv(segment.serial)
-            self._send_ack(session, Segment(REPORT_ACK, segment.serial), size)
-            if session in self.exports:
-                self.exports[session].receive_report(segment)
+            serial: int = segment.serial
+            size = measure_header(hop.engine, session) + measure_sdnv(serial)
+            self._send_ack(session, Segment(REPORT_ACK, serial), size, not hop.policy.uses_probes)
+            export = self.exports.sessions.get(session)
+            if export is not None:
+                export.receive_report(segment)
             self.prober.record_answer(segment.echo)
+            self.prober.resend_lost()
         elif segment_type == REPORT_ACK:
-            if session in self._imports:
-                self._imports[session].receive_report_ack(segment.serial)
+            receiver = self.imports.sessions.get(session)
+            if receiver is not None:
+                receiver.receive_report_ack(segment.serial)
         elif segment_type == CANCEL_BY_SENDER:
-            size = measure_header(self.peer_engine, session)
-            self._send_ack(session, Segment(CANCEL_BY_SENDER_ACK), size)
-            if session in self._imports:
-                self._imports[session].close()
+            size = measure_header(hop.peer_engine, session)
+            self._send_ack(session, Segment(CANCEL_BY_SENDER_ACK), size, True)
+            self.imports.close_session(session)
         elif segment_type == CANCEL_BY_RECEIVER:
-            size = measure_header(self.engine, session)
-            self._send_ack(session, Segment(CANCEL_BY_RECEIVER_ACK), size)
-            if session in self.exports:
-                self.exports[session].handle_cancellation(segment.serial)
+            size = measure_header(hop.engine, session)
+            self._send_ack(session, Segment(CANCEL_BY_RECEIVER_ACK), size, True)
+            if session in self.exports.sessions:
+                self.exports.sessions[session].handle_cancellation(segment.serial)
+        elif segment_type == CANCEL_BY_SENDER_ACK:
+            self.exports.cancellations.receive_ack(session)
         else:
-            # The type of a cancellation's acknowledgement is its own type plus one.
-            cancellation = self.cancellations.pop((segment_type - 1, session), None)
-            if cancellation is not None:
-                cancellation.close()
-                self.prober.record_answer(cancellation.departure)
+            self.imports.cancellations.receive_ack(session)
 
-    def _send_ack(self, session: int, segment: Segment, size: int) -> None:
-        self.queue_control(Transmission(session, CONTROL, USE_CONTROL, segment, size), None)
-
-    def _insert_export(self, export: ExportSession, index: int) -> None:
-        self._export_queues[export.priority].insert(index, export)
-        self._queued_export_count += 1
-        self.request_service()
+    def _send_ack(self, session: int, segment: Segment, size: int, is_urgent: bool) -> None:
+        transmission = ControlTransmission(session, USE_CONTROL, segment, size, None)
+        self._hop.queue.add_control(transmission, is_urgent)

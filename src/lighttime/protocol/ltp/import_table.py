@@ -1,0 +1,118 @@
+"""Directs the data segments from one neighbor to their import sessions."""
+
+from typing import Final
+
+from lighttime.plan.constants import CONTROL
+from lighttime.protocol.ltp.hop import Hop
+from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, merge_data
+from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, REASON_SYSTEM, Batch
+from lighttime.protocol.ranges import measure_ranges
+
+# Late segments of this many closed sessions are recognized and discarded.
+CLOSED_SESSION_LIMIT: Final = 256
+# The input buffer keeps the data of this many sessions until their first checkpoint.
+BUFFERED_SESSION_LIMIT: Final = 8
+
+
+class ImportTable(ImportOwner):
+    def __init__(self, hop: Hop) -> None:
+        super().__init__(hop)
+        self.sessions: dict[int, ImportSession] = {}
+        self.buffered: dict[int, list[int]] = {}  # block ranges without a reservation, by session
+        # A delivered session whose report was never acknowledged is kept, to answer a late probe.
+        self._closed: dict[int, ImportSession | None] = {}
+
+    def receive_batch(self, batch: Batch, arrival: int) -> int:
+        """Process data segments, and return how many of their bytes were already here."""
+        session: int = batch.session
+        ranges = batch.ranges
+        tail = batch.tail
+        is_active = tail is not None or batch.charge > 0
+        receiver = self.sessions.get(session)
+        redundant_size = 0
+        if receiver is not None:
+            redundant_size = receiver.receive_data(ranges)
+        elif session in self._closed or session in self.cancellations.requests:
+            return self._receive_late_batch(batch, arrival)
+        elif not is_active:
+            return self._buffer_data(session, ranges)
+        elif tail is not None and batch.priority == CONTROL and tail.type == GREEN_END_OF_BLOCK:
+            # A best-effort signal is one segment, so it needs no session.
+            assert tail.block is not None and tail.block.signal is not None
+            self.hop.client.receive_signal_block(tail.block.signal)
+            return 0
+        elif self.hop.client.reserve_block(session, batch.priority, batch.charge):
+            received = self.buffered.pop(session, []) if self.buffered else []
+            if received and not batch.charge:  # the client stores none of this block
+                self.hop.context.payloads.close_import(self.hop.peer, session)
+            receiver = self.sessions[session] = ImportSession(self, session, batch.charge, received)
+            redundant_size = receiver.receive_data(ranges)
+        else:
+            self.close_session(session)
+            self.cancellations.send_cancellation(session, REASON_SYSTEM)
+            return 0
+        if is_active:
+            receiver.record_activity(arrival, tail, ranges[-1])
+        return redundant_size
+
+    def close_session(self, session: int) -> None:
+        """End `session`, and discard its later segments."""
+        if session in self.sessions:
+            self.sessions[session].close()
+            return
+        if session in self.buffered:
+            self._discard_buffered(session)
+        self._add_closed(session, None)
+
+    def close_unanswerable(self) -> None:
+        """Stop waiting for acknowledgements, because the plan has no round trip left."""
+        self.cancellations.discard_requests()
+        for receiver in list(self.sessions.values()):
+            if receiver.is_delivered:
+                receiver.close()
+
+    def clear_buffer(self) -> None:
+        for session in list(self.buffered):
+            self._discard_buffered(session)
+
+    def remove_session(self, session: ImportSession) -> None:
+        del self.sessions[session.session]
+        if session.is_delivered and session.reports:
+            self._add_closed(session.session, session)
+        elif not session.is_delivered or session.tail_count > 1 or self._can_reorder():
+            self._add_closed(session.session, None)
+
+    def _can_reorder(self) -> bool:
+        """Return whether a repeated checkpoint may follow the acknowledgement of its report."""
+        return self.hop.round_trip.inbound.has_parallel_links or not self.hop.policy.uses_probes
+
+    def _add_closed(self, session: int, unacknowledged: ImportSession | None) -> None:
+        self._closed[session] = unacknowledged
+        if len(self._closed) > CLOSED_SESSION_LIMIT:
+            del self._closed[next(iter(self._closed))]
+
+    def _buffer_data(self, session: int, ranges: list[int]) -> int:
+        if session not in self.buffered:
+            if len(self.buffered) >= BUFFERED_SESSION_LIMIT:
+                self._discard_buffered(min(self.buffered))
+            self.buffered[session] = []
+            self.hop.context.payloads.open_import(self.hop.peer, session)
+        return merge_data(self.buffered[session], ranges)
+
+    def _discard_buffered(self, session: int) -> None:
+        del self.buffered[session]
+        self.hop.context.payloads.close_import(self.hop.peer, session)
+
+    def _receive_late_batch(self, batch: Batch, arrival: int) -> int:
+        cancellation = self.cancellations.requests.get(batch.session)
+        if cancellation is not None:
+            # This may be the peer's only probe, so an overdue cancellation must answer it.
+            if batch.tail is not None and not cancellation.is_waiting:
+                cancellation.resend()
+            return 0
+        unacknowledged = self._closed[batch.session]
+        if unacknowledged is not None and batch.tail is not None:
+            self.sessions[batch.session] = unacknowledged
+            unacknowledged.reopen()
+            unacknowledged.record_activity(arrival, batch.tail, batch.ranges[-1])
+        return measure_ranges(batch.ranges)

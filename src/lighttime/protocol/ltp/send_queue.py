@@ -1,0 +1,91 @@
+"""The segments that wait for a link to one neighbor."""
+
+from lighttime.plan.constants import CONTROL
+from lighttime.protocol.ltp.layout import DataTransmission, Transmission
+from lighttime.protocol.ltp.messages import Segment
+from lighttime.protocol.ltp.retry import Request
+from lighttime.protocol.timers import Timer
+
+
+class ControlTransmission(Transmission):
+    """A control segment. Its departure starts the timer of `request`."""
+
+    def __init__(
+        self, session: int, use: int, segment: Segment, size: int, request: Request | None
+    ) -> None:
+        super().__init__(session, CONTROL, use, segment, size)
+        self.request = request
+
+
+class DataSender(Timer):
+    """A session that has data segments to send. Within a priority, the least `key` is first."""
+
+    def __init__(self, priority: int, key: int, link_mask: int) -> None:
+        super().__init__()
+        self.priority = priority
+        self.key = key
+        self.link_mask = link_mask
+        self.pending: list[DataTransmission] = []
+
+    def handle_burst_start(self, arrival: int) -> None:
+        """Prepare a burst of `pending[0]` whose last bit is planned to arrive at `arrival`."""
+        raise NotImplementedError
+
+    def handle_burst_end(self, departure: int, arrival: int) -> None:
+        """Account for that burst, whose last bit leaves at `departure`."""
+        raise NotImplementedError
+
+
+class ServiceRequester:
+    def request_service(self) -> None:
+        """Make the transmitters examine the queue at the end of the current event."""
+        raise NotImplementedError
+
+
+class SendQueue:
+    """Control segments in order of arrival, and senders by priority and key."""
+
+    def __init__(self, requester: ServiceRequester) -> None:
+        self.requester = requester
+        self.control: list[ControlTransmission] = []
+        self.has_urgent_control = False  # one of `control` may not wait for the end of a burst
+        self.sender_count = 0
+        self._senders: list[list[DataSender]] = [[], [], [], []]
+
+    def add_control(self, transmission: ControlTransmission, is_urgent: bool) -> None:
+        self.control.append(transmission)
+        self.has_urgent_control = self.has_urgent_control or is_urgent
+        self.requester.request_service()
+
+    def remove_first_control(self) -> None:
+        self.control.pop(0)
+        if not self.control:
+            self.has_urgent_control = False
+
+    def add_sender(self, sender: DataSender, is_resumed: bool) -> None:
+        """Queue `sender` behind those with an equal key or, if `is_resumed`, ahead of them."""
+        senders = self._senders[sender.priority]
+        key = sender.key if is_resumed else sender.key + 1
+        low = 0
+        high = len(senders)
+        while low < high:
+            middle = (low + high) >> 1
+            if senders[middle].key < key:
+                low = middle + 1
+            else:
+                high = middle
+        senders.insert(low, sender)
+        self.sender_count += 1
+        self.requester.request_service()
+
+    def remove_sender(self, sender: DataSender) -> None:
+        self._senders[sender.priority].remove(sender)
+        self.sender_count -= 1
+
+    def find_sender(self, priority: int, type_bit: int) -> DataSender | None:
+        """Return the first sender at `priority` that may use the link type `type_bit`."""
+        if self.sender_count:
+            for sender in self._senders[priority]:
+                if sender.link_mask & type_bit:
+                    return sender
+        return None

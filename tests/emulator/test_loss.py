@@ -1,0 +1,34 @@
+import pytest
+
+from lighttime.emulator.loss import REFERENCE_SEGMENT_SIZE, PoissonLoss
+from lighttime.plan.cursor import ContactCursor
+from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
+from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, Segment
+from lighttime.protocol.ranges import find_present, measure_ranges
+from tests.support.scenarios import make_fault, make_run_config
+
+SEGMENT_COUNT = 500_000
+LOSS = 0.01
+
+
+def find_lost_segments(burst_length, first=0, end=SEGMENT_COUNT):
+    fault = make_fault("a", "b", loss=LOSS, burst=burst_length)
+    contact = ContactCursor(make_run_config([("a", "b", 0, 9000)], faults=[fault]).actual, 0)
+    contact.seek(0)
+    data_format = DataFormat(1, 1, REFERENCE_SEGMENT_SIZE, 0, False)
+    ranges = [0, SEGMENT_COUNT * REFERENCE_SEGMENT_SIZE]
+    transmission = DataTransmission(data_format, 0, 0, Segment(GREEN_END_OF_BLOCK), ranges, False)
+    burst = Burst(transmission, 0, contact.rate)
+    lost = PoissonLoss(seed=1, link=0).find_lost_segments(contact, burst, first, end)
+    return find_present(lost, first, end)
+
+
+@pytest.mark.parametrize("burst_length", [1, 4, 20])
+def test_burst_sets_the_number_of_consecutive_losses_but_not_the_loss_rate(burst_length):
+    lost = find_lost_segments(burst_length)
+    assert measure_ranges(lost) == pytest.approx(LOSS * SEGMENT_COUNT, rel=0.2)
+    assert measure_ranges(lost) / (len(lost) // 2) == pytest.approx(burst_length, rel=0.05)
+
+
+def test_losses_do_not_depend_on_which_segments_are_examined():
+    assert find_lost_segments(4, 1234, 9876) == find_present(find_lost_segments(4), 1234, 9876)

@@ -1,0 +1,73 @@
+"""The plugins of examples/plugin, found through the entry points of its pyproject.toml."""
+
+import tomllib
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from lighttime.ledger import schema
+from lighttime.plan import plugins
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.settings_file import load_settings
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "plugin"
+
+
+@pytest.fixture(autouse=True)
+def install_example(tmp_path, monkeypatch):
+    project = tomllib.loads((EXAMPLE_DIRECTORY / "pyproject.toml").read_text())["project"]
+    lines = []
+    for group, entry_points in project["entry-points"].items():
+        lines += [f"[{group}]", "broken = lighttime_example:missing"]
+        lines += [f"{name} = {value}" for name, value in entry_points.items()]
+    metadata_directory = tmp_path / "lighttime_example-1.0.dist-info"
+    metadata_directory.mkdir()
+    (metadata_directory / "METADATA").write_text("Name: lighttime-example\nVersion: 1.0\n")
+    (metadata_directory / "entry_points.txt").write_text("\n".join(lines))
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
+    plugins._find_entry_points.cache_clear()
+    yield
+    plugins._find_entry_points.cache_clear()
+
+
+def test_backoff_policy_doubles_the_checkpoint_timeout():
+    run = RecordedRun(
+        make_run_config(
+            both_ways("a", "b", 0, 2000),
+            [make_flow("a", "b")],
+            faults=[make_fault("a", "b", 0, 300)],
+            settings=["timers.policy=backoff", "timers.round_trip=6 s"],
+        )
+    )
+    times = [r.time for r in run.select_records(schema.TIMEOUT, timer=schema.TIMER_CHECKPOINT)]
+    assert [round((later - time) / SECOND) for time, later in pairwise(times)] == [20, 40, 80, 160]
+    assert run.sum_field(schema.DELIVER) == 1
+
+
+def test_spin_loss_model_loses_the_start_of_each_revolution():
+    run = RecordedRun(
+        make_run_config(
+            both_ways("a", "b", 0, 2000, 1e6, 1, 0.25),
+            [make_flow("a", "b", count=12, start=0.5, priority=2)],
+            settings=["loss_model=spin"],
+        )
+    )
+    first_starts = {r.start for r in run.select_records(schema.TRANSMIT, use=schema.USE_FIRST)}
+    received_starts = first_starts & {r.start for r in run.select_records(schema.RECEIVE, node="b")}
+    assert sorted(start // SECOND for start in received_starts) == list(range(3, 12))
+    assert run.sum_field(schema.DELIVER) == 12
+
+
+def test_unknown_name_lists_the_installed_ones():
+    with pytest.raises(InputError, match="expected one of fixed, plan, backoff, broken, got 'x'"):
+        load_settings(assignments=["timers.policy=x"])
+
+
+def test_entry_point_that_cannot_be_loaded_is_named():
+    with pytest.raises(InputError, match=r"'broken' of lighttime\.loss_models from lighttime_ex"):
+        plugins.LOSS_MODELS.load_factory("broken")

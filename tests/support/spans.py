@@ -1,0 +1,179 @@
+"""Two LTP spans that exchange single segments, without agents or the emulator."""
+
+from functools import partial
+
+from lighttime.ledger.schema import USE_FIRST
+from lighttime.ledger.writer import LedgerWriter
+from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, NORMAL, SECOND
+from lighttime.plan.cursor import ContactCursor
+from lighttime.protocol.bp.block import Block, Entry
+from lighttime.protocol.bp.payload_port import PayloadPort
+from lighttime.protocol.context import Context
+from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
+from lighttime.protocol.ltp.layout import DataTransmission
+from lighttime.protocol.ltp.messages import Batch
+from lighttime.protocol.ltp.radio import Radio
+from lighttime.protocol.ltp.span import Span, SpanClient
+from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.timers import CallbackTimer
+from tests.support.scenarios import both_ways, make_scenario, to_nanoseconds
+
+SEGMENT_SIZE = 1000
+
+
+class NoPayloads(PayloadPort):
+    def ignore_call(self, *_):
+        pass
+
+    open_import = close_import = open_export = close_export = ignore_call
+
+
+class RecordingObserver(ExportObserver):
+    result = None
+
+    def handle_completed(self, arrival):
+        self.result = "completed"
+
+    def handle_cancelled(self, reason):
+        self.result = f"cancelled with reason {reason}"
+
+
+class SegmentRadio(Radio):
+    def __init__(self, engine, link):
+        super().__init__(link, ContactCursor(engine.context.plan.contacts, link))
+        self._engine = engine
+
+    def start_burst(self, burst):
+        for index in range(burst.first, burst.end - 1):
+            timer = CallbackTimer(partial(self._send_unless_last, burst, index))
+            self._engine.context.set_timer(timer, burst.get_start_time(index + 1))
+
+    def finish_burst(self, burst):
+        self.busy_until = burst.get_start_time(burst.end)
+        self._send_segment(burst, burst.end - 1)
+
+    def _send_unless_last(self, burst, index):
+        if index < burst.end - 1:
+            self._send_segment(burst, index)
+
+    def _send_segment(self, burst, index):
+        transmission = burst.transmission
+        tail = transmission.tail if index == transmission.count - 1 else None
+        ranges, charge = [], 0
+        if isinstance(transmission, DataTransmission):
+            ranges = transmission.find_data_ranges([index, index + 1])
+            charge = transmission.data_format.charge if tail else transmission.plain_charge
+        batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
+        self._engine.carry_batch(batch, burst.get_start_time(index + 1) + self.schedule.delay)
+
+
+class Engine(SpanClient):
+    """A span and its client. `get_extra_delay(batch)` returns seconds, or None for a loss."""
+
+    def __init__(self, scenario, node):
+        self.context = Context(
+            0, scenario.plan, scenario.settings, node, 0, LedgerWriter(), NoPayloads()
+        )
+        self.service_queue = []
+        radios = [SegmentRadio(self, node)]
+        self.span = Span(self.context, 1 - node, radios, [1 - node], self, self.service_queue)
+        self.peer = None
+        self.get_extra_delay = lambda batch: 0
+        self.sent = []
+        self.free_size = NEVER
+        self.reserved_size = 0
+        self.deliveries = []  # (seconds, session, bundle index ranges)
+
+    def send_block(self, count, size, *, priority=NORMAL, key=0):
+        """Send `count` bundles of `size` bytes, and return the session's observer."""
+        length = count * size
+        block = Block(length, length, 1, [Entry(b"", 0, count, 1, size, ())])
+        observer = RecordingObserver()
+        session = self.context.allocate_session()
+        ExportSession(
+            self.span.exports, session, block, priority, key, length, ALL_LINK_TYPES, observer
+        ).start(USE_FIRST)
+        return observer
+
+    def drop_once(self, matches):
+        """Lose the first segment for which `matches(batch)` is true."""
+        self.get_extra_delay = lambda batch: (
+            None if matches(batch) and sum(map(matches, self.sent)) == 1 else 0
+        )
+
+    def list_segments(self, segment_type):
+        return [batch.tail for batch in self.sent if has_type(segment_type)(batch)]
+
+    def measure_sent_data(self):
+        return sum(measure_ranges(batch.ranges) for batch in self.sent)
+
+    def carry_batch(self, batch, arrival):
+        self.sent.append(batch)
+        extra_delay = self.get_extra_delay(batch)
+        if extra_delay is not None:
+            arrival += to_nanoseconds(extra_delay)
+            receive = partial(self.peer.span.receive_batch, self.context.node, arrival, batch)
+            self.peer.context.set_timer(CallbackTimer(receive), arrival + SECOND)
+
+    def get_ready_time(self, transmitter):
+        return NEVER
+
+    def get_queue_key(self, priority, transmitter):
+        return NEVER
+
+    def has_expedited(self, type_bit):
+        return False
+
+    def open_block(self, priority, transmitter):
+        return False
+
+    def reserve_block(self, session, priority, charge):
+        self.reserved_size += charge * (charge <= self.free_size)
+        return charge <= self.free_size
+
+    def receive_bundles(self, session, charge, block, received, indexes):
+        self.deliveries.append((self.context.now / SECOND, session, indexes))
+        size = measure_ranges(indexes) * block.entries[0].encoded_size
+        self.reserved_size -= size
+        return size
+
+    def close_block(self, session, charge):
+        self.reserved_size -= charge
+
+    def handle_silence(self):
+        pass
+
+    def handle_silence_end(self):
+        pass
+
+
+def has_type(segment_type):
+    return lambda batch: batch.tail is not None and batch.tail.type == segment_type
+
+
+def has_offset(offset):
+    return lambda batch: batch.ranges[:1] == [offset]
+
+
+def connect_engines(*settings, delay=1):
+    """Return a sender and a receiver that a 1 Mbit/s link joins for a day."""
+    settings = [f"ltp.segment_size={SEGMENT_SIZE}", *settings]
+    scenario = make_scenario(both_ways("a", "b", 0, 86_400, 1e6, delay), settings=settings)
+    sender, receiver = Engine(scenario, 0), Engine(scenario, 1)
+    sender.peer, receiver.peer = receiver, sender
+    return sender, receiver
+
+
+def run_until(engine, seconds):
+    """Process the events of `engine` and its peer up to `seconds`."""
+    engines = (engine, engine.peer)
+    while True:
+        for member in engines:
+            while member.service_queue:
+                member.service_queue.pop().serve()
+        context = min((member.context for member in engines), key=Context.get_next_deadline)
+        for member in engines:
+            member.context.now = min(context.get_next_deadline(), to_nanoseconds(seconds))
+        if context.get_next_deadline() > context.now:
+            return
+        context.fire_next()
