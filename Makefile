@@ -7,7 +7,7 @@ FROM_SOURCE := PYTHONPATH=$(CURDIR)/src
 # Two workers per core, because the tests of paced runs mostly wait.
 PYTEST := $(BIN)/pytest --quiet --numprocesses $$((2 * $$(nproc))) --maxprocesses 8
 
-.PHONY: install install-dev demo test test-installed lint
+.PHONY: install install-dev demo test test-installed test-lowest lint
 
 install: $(VENV)/.installed
 
@@ -37,6 +37,15 @@ test: $(VENV)/.installed-dev
 # The protocol tests again, on the compiled modules.
 test-installed: $(VENV)/.installed-dev install
 	$(PYTEST) tests/protocol tests/emulator
+
+# The main job, on the lowest version of each dependency that pyproject.toml permits.
+test-lowest: LOWEST := build/lowest
+test-lowest:
+	$(PYTHON) -m venv $(LOWEST)
+	sed -n 's/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > $(LOWEST)/constraints.txt
+	LIGHTTIME_COMPILE=0 $(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile \
+		--constraint $(LOWEST)/constraints.txt . hypothesis pytest pytest-xdist
+	$(LOWEST)/bin/pytest --quiet tests/docs/test_readme.py tests/ledger tests/transport
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

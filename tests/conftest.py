@@ -12,10 +12,38 @@ settings.load_profile("deterministic")
 
 KERNEL_WARM_UP_SCRIPTS = [
     "from lighttime.emulator.node_process import warm_up; warm_up()",
-    "from lighttime.solvers.derived import derive_settings\n"
+    "from lighttime.plan.settings import Settings\n"
+    "from lighttime.solvers.derived_forecast import forecast_traffic\n"
     "from tests.support.tuning import make_relay_scenario\n"
-    "derive_settings(make_relay_scenario().plan)",
+    "forecast_traffic(make_relay_scenario().plan, Settings())",
 ]
+
+# `.ci/run` cannot install these.
+EXPECTED_SKIP_REASONS = ("HDTN's programs are not on PATH", "reference scenarios")
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--strict-skips", action="store_true", help="fail a test that is skipped unexpectedly"
+    )
+
+
+def reject_unexpected_skip(config, report):
+    if report.skipped and config.getoption("--strict-skips"):
+        message = str(report.longrepr)
+        if not any(reason in message for reason in EXPECTED_SKIP_REASONS):
+            report.outcome, report.longrepr = "failed", f"unexpected skip: {message}"
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    return reject_unexpected_skip(item.config, (yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report(collector):
+    return reject_unexpected_skip(collector.config, (yield))
 
 
 @pytest.hookimpl(optionalhook=True)
