@@ -114,13 +114,14 @@ def time_run_directory(run_config, ledgers, copy_count, directory):
         write_store(store_directory, shift_ledger(run_config.plan, ledgers[original], copy))
     for _ in range(3):
         start = time.perf_counter()
-        export_stores(stores, directory / "ledger")
+        export_stores(stores, directory)
         export_end = time.perf_counter()
         summary = audit_run(directory)
         assert summary.has_passed, summary.violations
         print(
             f"{summary.record_count:,} records, {summary.bundles.offered:,} bundles: "
-            f"export {export_end - start:.1f} s, audit {time.perf_counter() - export_end:.1f} s"
+            f"export and local stage {export_end - start:.1f} s, "
+            f"cross-node stages {time.perf_counter() - export_end:.1f} s"
         )
 
 

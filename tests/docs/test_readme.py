@@ -39,7 +39,8 @@ def test_command_reference_lists_every_option():
     sections = re.findall(
         r"^## `(\w+)(.*?)(?=^## |\Z)", (ROOT / "docs/commands.md").read_text(), re.M | re.S
     )
-    assert len(sections) == 16
+    commands = re.findall(r"^  (\w+)  ", run_shell("lighttime --help", ROOT), re.M)
+    assert sorted(command for command, _ in sections) == sorted(commands) != []
     for command, section in sections:
         options = re.findall(r"^  (--[\w-]+)", run_shell(f"lighttime {command} --help", ROOT), re.M)
         assert [option for option in options if option not in section] == [], command

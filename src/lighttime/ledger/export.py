@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 from lighttime.ledger.checksum import CHECKSUM_KEY, CHECKSUM_PLACEHOLDER, write_checksum
 from lighttime.ledger.columns import COLUMN_NAMES, ROW_COLUMN, batch_rows, sort_by_kind, view_rows
 from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.plan.model import IntArray
 
 FORMAT_VERSION: Final = "2"
 VERSION_KEY: Final = "lighttime.ledger.format_version"
@@ -25,6 +26,15 @@ _SCHEMA: Final = pa.schema([pa.field(name, pa.int64(), nullable=False) for name 
 
 def get_ledger_path(ledger_directory: Path, node: int) -> Path:
     return ledger_directory / f"{node:05d}.parquet"
+
+
+def _wrap_columns(columns: IntArray) -> Any:
+    """Return an Arrow table. `pa.array` would import pandas, which takes half a second."""
+    arrays = [
+        pa.Array.from_buffers(pa.int64(), len(column), [None, pa.py_buffer(column)])
+        for column in columns
+    ]
+    return pa.Table.from_arrays(arrays, schema=_SCHEMA)
 
 
 def export_ledger(chunks: Iterable[bytes], ledger_directory: Path, node: int) -> None:
@@ -46,7 +56,7 @@ def export_ledger(chunks: Iterable[bytes], ledger_directory: Path, node: int) ->
             for index, rows in enumerate(batch_rows(map(view_rows, chunks), BATCH_ROW_COUNT)):
                 columns = sort_by_kind(rows)
                 columns[ROW_COLUMN] += index * BATCH_ROW_COUNT
-                writer.write_table(pa.table(list(columns), schema=_SCHEMA), _ROW_GROUP_SIZE)
+                writer.write_table(_wrap_columns(columns), _ROW_GROUP_SIZE)
             writer.add_key_value_metadata(
                 {VERSION_KEY: FORMAT_VERSION, CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
             )

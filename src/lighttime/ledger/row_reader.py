@@ -46,10 +46,12 @@ def read_rows(ledger_directory: Path, node: int) -> Iterator[IntArray]:
     path = get_ledger_path(ledger_directory, node)
     _verify_file(path)
     with open_file(path) as file:
+        if not file.metadata.num_rows:
+            return
         is_single_batch = _get_version(file) == _SINGLE_BATCH_VERSION
-        row_count = max(1, file.metadata.num_rows) if is_single_batch else BATCH_ROW_COUNT
+        row_count = file.metadata.num_rows if is_single_batch else BATCH_ROW_COUNT
         for index, batch in enumerate(file.iter_batches(row_count, use_threads=False)):
-            columns = [batch[name].to_numpy() for name in COLUMN_NAMES]
+            columns = [np.from_dlpack(batch[name]) for name in COLUMN_NAMES]
             order = columns[ROW_COLUMN].argsort()
             first_row = index * row_count
             if (columns[ROW_COLUMN].take(order) != np.arange(len(order)) + first_row).any():
