@@ -16,18 +16,22 @@ if TYPE_CHECKING:
     from lighttime.plan.errors import InputError as InputError
     from lighttime.scenario.loader import load_scenario as load_scenario
     from lighttime.tuner.result import TuningOptions as TuningOptions
+    from lighttime.tuner.sweep.execution import sweep_scenario as sweep_scenario
+    from lighttime.tuner.sweep.result import SweepOptions as SweepOptions
     from lighttime.tuner.tuning import tune_scenario as tune_scenario
 else:
     _MODULES = {
         "InputError": "plan.errors",
         "Run": "api",
         "RunError": "cluster.manifest",
+        "SweepOptions": "tuner.sweep.result",
         "TuningOptions": "tuner.result",
         "load_scenario": "scenario.loader",
         "open_run": "api",
         "resume_run": "api",
         "run_scenario": "api",
         "stop_run": "api",
+        "sweep_scenario": "tuner.sweep.execution",
         "tune_scenario": "tuner.tuning",
     }
     __all__ = list(_MODULES)

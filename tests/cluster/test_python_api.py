@@ -60,7 +60,7 @@ def test_tuning_takes_strings_for_paths_and_the_duration(
         duration="1 h", run_directories=[str(reference_directory)], is_plan_only=True
     )
     result = lighttime.tune_scenario(str(scenario_directory), str(tmp_path), options)
-    assert "rover" in result.settings.nodes
+    assert result.findings.tables
     assert (tmp_path / "settings.toml").exists()
 
 
@@ -71,6 +71,8 @@ def test_tuning_takes_strings_for_paths_and_the_duration(
         ("target", "dtn7"),
         ("margin", 50),
         ("job_count", 0),
+        ("fixed_keys", "timers.*"),
+        ("executor", "dask"),
         ("run_directories", "first"),
     ],
 )

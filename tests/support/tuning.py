@@ -1,9 +1,13 @@
 """A small relay network for tuner tests."""
 
+from concurrent.futures import Executor, Future
+
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.samples import SampleModel
+from lighttime.tuner.trials.log import TrialLog
+from lighttime.tuner.trials.runner import Observer, TrialRunner
+from lighttime.tuner.trials.samples import SampleModel
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 
@@ -17,8 +21,20 @@ def make_relay_scenario(loss=0.0, **options):
     return make_scenario(contacts, [flow], **options)
 
 
-def make_sample_model(scenario):
-    return SampleModel(scenario.plan, scenario.plan.contacts, scenario.error_model)
+class InlineExecutor(Executor):
+    def submit(self, function, *arguments):
+        future = Future()
+        try:
+            future.set_result(function(*arguments))
+        except OSError as error:
+            future.set_exception(error)
+        return future
+
+
+def create_runner(scenario, workers=(None,), memory_bytes=None):
+    model = SampleModel(scenario)
+    log = TrialLog(None, model)
+    return TrialRunner(model, log, InlineExecutor(), list(workers), Observer(), memory_bytes)
 
 
 def replay_scenario(scenario, settings):

@@ -5,14 +5,11 @@ import pytest
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Policy
 from lighttime.plan.settings import Settings
-from lighttime.plan.settings_file import format_settings, load_settings
-from lighttime.solvers.derived import derive_settings
 from lighttime.solvers.derived_forecast import forecast_traffic
+from lighttime.solvers.derived_hops import derive_hop_values
 from lighttime.solvers.derived_profiles import build_hop_profiles
-from lighttime.tuner.ranges import flatten_settings
-from lighttime.tuner.workbook import derive_workbook_settings
 from tests.support.scenarios import both_ways, make_flow, make_scenario
-from tests.support.tuning import make_relay_scenario, replay_scenario
+from tests.support.tuning import replay_scenario
 
 
 def test_return_contact_gap_sets_the_custody_timer():
@@ -22,10 +19,9 @@ def test_return_contact_gap_sets_the_custody_timer():
     hop = build_hop_profiles(plan)[0]
     assert (hop.return_gap, hop.return_gap_start) == (3600 * SECOND, 50 * SECOND)
     assert hop.unanswered_airtime == 70 * SECOND
-    derivation = derive_settings(plan)
-    assert derivation.settings.hops["a->b"].round_trip == 43 * SECOND
-    assert derivation.settings.hops["a->b"].custody_timeout > 3640 * SECOND
-    assert "return-contact gap of 1 h" in derivation.reasons["hops.a->b.custody_timeout"]
+    values = derive_hop_values(plan, Settings(), hop, 1000)
+    assert values["round_trip"] == 43 * SECOND
+    assert values["custody_timeout"] > 3640 * SECOND
 
 
 def test_forecast_carries_a_backlog_to_later_contacts():
@@ -52,29 +48,10 @@ def test_forecast_counts_blocks_that_wait_for_a_repair():
     assert forecast.peak_storage[1] == pytest.approx(measured, rel=0.2)
 
 
-def test_derived_settings_deliver_and_every_value_has_a_reason(tmp_path):
-    scenario = make_relay_scenario(storage={"relay": 500_000})
-    derivation = derive_settings(scenario.plan)
-    assert derivation.settings.nodes["relay"].storage == 500_000
-    assert dict(flatten_settings(derivation.settings)).keys() == derivation.reasons.keys()
-    path = tmp_path / "settings.toml"
-    path.write_text(format_settings(derivation.settings, derivation.reasons))
-    assert load_settings(path, plan=scenario.plan) == derivation.settings
-    assert replay_scenario(scenario, derivation.settings).is_fully_delivered
-
-
-def test_plan_without_flows_or_return_links_is_derived():
-    settings = derive_settings(make_scenario([("a", "b", 0, 100, 1e6, 1, 0.01)]).plan).settings
-    assert settings.hops["a->b"].block_size == 5 * 1400
-    assert not settings.flows
-
-
-def test_workbook_window_covers_one_round_trip():
-    contacts = both_ways("a", "b", 0, 10_000, 2e6, 22 * 60, 0.1)
-    plan = make_scenario(contacts, [make_flow("a", "b", size=64_000)]).plan
-    hop = derive_workbook_settings(plan, Settings(), "fixed").hops["a->b"]
-    assert (hop.block_size, hop.max_retries) == (64_000, 6)
-    assert hop.max_sessions == pytest.approx(2 * 1320 * 250_000 * 0.99 / 64_000, rel=1e-3)
+def test_hop_without_a_return_link_gets_small_blocks():
+    plan = make_scenario([("a", "b", 0, 100, 1e6, 1, 0.01)]).plan
+    values = derive_hop_values(plan, Settings(), build_hop_profiles(plan)[0], 1000)
+    assert values["block_size"] == 5 * 1400
 
 
 def test_forecast_intersects_repeated_link_policies():

@@ -1,53 +1,17 @@
 import numpy as np
 import pytest
 
-from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import list_hop_names
-from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.learning import MeasuredRun, _differs_significantly, learn_from_runs
-from lighttime.tuner.outcome import create_row_reader, measure_outcome
+from lighttime.tuner.learning.corrections import _differs_significantly, learn_from_runs
+from lighttime.tuner.learning.runs import measure_pilot_run
+from lighttime.tuner.trials.samples import Sample
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
-from tests.support.tuning import make_relay_scenario, make_sample_model, replay_scenario
-
-
-def measure_run(scenario):
-    run_config = build_run_config(scenario, payload_mode="virtual")
-    reader = create_row_reader(run_in_process(run_config))
-    return MeasuredRun("run", run_config.plan, run_config.settings, reader)
+from tests.support.tuning import make_relay_scenario
 
 
 def learn_from_scenario(scenario):
-    return learn_from_runs(make_sample_model(scenario), [measure_run(scenario)])
-
-
-def test_outcome_agrees_with_the_audit():
-    scenario = make_relay_scenario(0.02, settings=["flows.science.lifetime=900s"])
-    run, summary = measure_run(scenario), replay_scenario(scenario, None)
-    outcome = measure_outcome(run.plan, run.read_records)
-    assert 0 < outcome.delivered_bytes == summary.bytes.delivered < outcome.offered_bytes
-    assert outcome.max_latency[0] / SECOND == pytest.approx(summary.flows[0].max_latency_s)
-    assert outcome.peak_storage == [node.peak_storage_bytes for node in summary.nodes]
-    airtime = summary.airtime_s
-    expected_waste = airtime.repair + airtime.spurious + airtime.control
-    assert outcome.wasted_airtime / SECOND == pytest.approx(expected_waste)
-
-
-def test_declined_bytes_are_attributed_to_the_full_node():
-    contacts = both_ways("a", "b", 100, 200, 1e6, 20) + both_ways("b", "c", 1000, 1100)
-    flow = make_flow("a", "c", count=50, size=20_000)
-    run = measure_run(make_scenario(contacts, [flow], storage={"b": 600_000}))
-    source, relay, destination = measure_outcome(run.plan, run.read_records).declined_bytes
-    assert source == destination == 0
-    assert relay >= 400_000
-
-
-def test_blocks_cancelled_for_lack_of_space_count_as_declined():
-    contacts = both_ways("a", "b", 100, 5000, 1e6, 60, 0.05)
-    flow = make_flow("a", "b", count=50, size=100_000)
-    run = measure_run(make_scenario(contacts, [flow], storage={"b": 1_000_000}))
-    outcome = measure_outcome(run.plan, run.read_records)
-    assert outcome.declined_bytes[1] == outcome.retransmitted_bytes[0] > 3_000_000
+    return learn_from_runs(scenario, [measure_pilot_run(scenario, 600)])
 
 
 def test_run_that_follows_the_plan_contradicts_nothing():
@@ -69,19 +33,28 @@ def test_run_that_follows_the_plan_contradicts_nothing():
 def test_changed_link_is_estimated(column, value, expected, phrase):
     scenario = make_relay_scenario(faults=[make_fault("relay", "earth", **{column: value})])
     model, findings = learn_from_scenario(scenario)
-    is_changed = model.contacts.link == list_hop_names(model.plan).index("relay->earth")
+    is_changed = model.contacts.link == list_hop_names(scenario.plan).index("relay->earth")
     measured, planned = getattr(model.contacts, column), getattr(scenario.plan.contacts, column)
     assert measured[is_changed] == pytest.approx(expected, rel=0.2 if column == "loss" else 1e-3)
     assert np.array_equal(measured[~is_changed], planned[~is_changed])
     assert any("relay->earth" in text and phrase in text for text in findings.contradictions)
 
 
-def test_silent_outages_are_classified_and_repeated():
+def test_silent_outages_are_classified_per_class_of_link_and_repeated():
     faults = [make_fault("relay", "earth", 1300, 1400), make_fault("relay", "earth", 3310, 3400)]
-    model, findings = learn_from_scenario(make_relay_scenario(faults=faults))
-    assert model.error_model.lost == model.error_model.cut_short > 0
+    scenario = make_relay_scenario(faults=faults)
+    run = measure_pilot_run(scenario, 600)
+    assert learn_from_runs(scenario, [run])[0].error_models == []
+    model, findings = learn_from_runs(make_relay_scenario(), [run])
+    ((links, error_model),) = model.error_models
+    assert error_model.lost == error_model.cut_short > 0
+    names = list_hop_names(model.scenario.plan)
+    assert {names[link] for link in links} == {"relay->earth", "earth->relay"}
+    samples = [model.build_scenario(Sample(seed)).actual for seed in range(5)]
+    times = sum(np.bincount(item.link, item.end - item.start, len(names)) for item in samples)
+    assert np.flatnonzero(times < 5 * 800 * SECOND).tolist() == links
     assert any(text.startswith("2 of") for text in findings.contradictions)
-    actual = model.build_scenario(model.list_search_samples(0, 2)[0]).actual
+    actual = model.build_scenario(Sample(0, run_index=0)).actual
     lost_time = (model.contacts.end - model.contacts.start).sum() - (
         actual.end - actual.start
     ).sum()
@@ -96,9 +69,9 @@ def test_run_without_transmissions_changes_nothing():
 
 
 def test_run_of_another_network_is_refused():
-    run = measure_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
+    run = measure_pilot_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]), 600)
     with pytest.raises(ValueError, match="shares no link"):
-        learn_from_runs(make_sample_model(make_relay_scenario()), [run])
+        learn_from_runs(make_relay_scenario(), [run])
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -5,14 +5,14 @@ import pytest
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.output import claim_directory
-from lighttime.tuner.runner import Observer, open_runner
-from lighttime.tuner.samples import Sample
-from lighttime.tuner.worker import Trial, run_trial
+from lighttime.tuner.trials.log import claim_directory
+from lighttime.tuner.trials.runner import Observer, open_runner
+from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.trials.worker import Trial
 from tests.support.cluster import Testbed
 from tests.support.commands import capture_command
 from tests.support.scenarios import make_fault
-from tests.support.tuning import make_relay_scenario, make_sample_model, replay_scenario
+from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 SCENARIO = make_relay_scenario(faults=[make_fault("relay", "earth", delay=20)])
 
@@ -33,7 +33,7 @@ def run_tune(tmp_path, capsys):
 def test_tuned_settings_are_confirmed_and_the_run_teaches_the_delay(tmp_path, run_tune):
     output = run_tune("--jobs", 1)
     assert "the audit passed and every byte was delivered" in output
-    assert "A pilot run contradicted the plan" in output
+    assert "the light time is 20 s, planned 10 s" in output
     directory = tmp_path / "out"
     summary = replay_scenario(SCENARIO, load_settings(directory / "settings.toml"))
     confirmation = json.loads((directory / "tuning.json").read_text())["confirmation"]
@@ -57,7 +57,7 @@ def test_existing_files_are_never_overwritten(tmp_path, run_tune):
     path.write_text("# edited")
     run_tune("--plan-only")
     assert (path.parent / "previous" / path.name).read_text() == "# edited"
-    with claim_directory(path.parent):
+    with claim_directory(path.parent, "tune", []):
         assert "another lighttime tune" in run_tune("--plan-only", expected_status=2)
 
 
@@ -69,6 +69,8 @@ def test_existing_files_are_never_overwritten(tmp_path, run_tune):
         (["--duration", "0"], "nothing to tune"),
         (["--from-run", "missing"], "missing"),
         (["--hosts", "missing.toml"], "missing.toml"),
+        (["--fix", "timers.polcy"], "did you mean 'timers.policy'"),
+        (["--fix", "timers.policy=plan"], "expected only a key"),
         (["--target", "dtn7"], "dtn7"),
     ],
 )
@@ -77,13 +79,13 @@ def test_bad_input_is_refused(run_tune, options, message):
 
 
 def test_trial_on_a_host_equals_the_local_one(tmp_path):
-    model, trial = make_sample_model(make_relay_scenario(0.01)), Trial(Settings(), Sample(1))
+    model, trial = SampleModel(make_relay_scenario(0.01)), Trial(Settings(), Sample(1))
     messages = []
     observer = Observer()
     observer.show_message = messages.append
     with Testbed(tmp_path) as testbed:
         hosts_path = testbed.write_hosts_file([testbed.start_daemon("host", port=0)])
-        with open_runner(model, tmp_path / "trials", observer, 1, hosts_path) as runner:
+        with open_runner(model, tmp_path, observer, 1, hosts_path) as runner:
             (outcome,) = runner.run_trials("", [trial])
     assert messages == []
-    assert outcome == run_trial(model, trial, None, 600).outcome
+    assert [outcome] == create_runner(model.scenario).run_trials("", [trial]) != [None]

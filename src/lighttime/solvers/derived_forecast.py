@@ -6,6 +6,7 @@ A block with a lost segment occupies both ends of its hop until a contact can ca
 """
 
 import heapq
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Final
 
@@ -43,9 +44,10 @@ def _build_batches(plan: Plan, max_bundle_size: int) -> IntArray:
         if count := flow.count_submissions(plan.end):
             batch_count = max(1, min(count, limit, MAX_BATCHES_PER_FLOW))
             bounds = np.arange(batch_count + 1) * count // batch_count
-            times = flow.start + bounds * flow.interval
-            size = np.diff(bounds) * compute_charge(flow.size, max_bundle_size)
-            columns = times[1:] - flow.interval, times[:-1], np.full(batch_count, index), size
+            overhead = compute_charge(flow.size, max_bundle_size) - flow.size
+            size = np.diff(flow.sum_sizes(bounds) + bounds * overhead)
+            times = flow.get_times(bounds[1:] - 1), flow.get_times(bounds[:-1])
+            columns = *times, np.full(batch_count, index), size
             batches.append(np.column_stack(columns))
     merged = np.concatenate(batches)
     return merged[merged[:, 0].argsort(kind="stable")]
@@ -173,10 +175,13 @@ def forecast_traffic(plan: Plan, settings: Settings) -> Forecast:
     columns += [np.array(return_link), table.offsets, table.start, table.end, table.rate]
     columns.append(table.delay + settings.processing_delay)
     link_masks = np.full((len(plan.flows), len(plan.nodes)), ALL_LINK_TYPES)
+    link_masks[:, [not node.transit for node in plan.nodes]] = 0
+    flow_indexes = defaultdict(list)
+    for index, flow in enumerate(plan.flows):
+        link_masks[index, flow.source.node] = ALL_LINK_TYPES
+        flow_indexes[flow.source, flow.destination].append(index)
     for policy in plan.policies:
-        for index, flow in enumerate(plan.flows):
-            if (flow.source, flow.destination) == (policy.source, policy.destination):
-                link_masks[index, policy.node] &= policy.link_mask
+        link_masks[flow_indexes[policy.source, policy.destination], policy.node] &= policy.link_mask
     flows = [(flow.source.node, flow.destination.node, flow.priority) for flow in plan.flows]
     link_gaps = np.zeros(len(hops), dtype=np.int64)
     gaps = (table.start[1:] - table.end[:-1]) * (table.link[1:] == table.link[:-1])

@@ -1,35 +1,42 @@
 """The options and the result of tuning."""
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final, get_args
 
-from lighttime.analysis.summary import EXIT_AUDIT_FAILED, EXIT_UNDELIVERED, Summary
+from lighttime.analysis.summary import EXIT_AUDIT_FAILED, EXIT_UNDELIVERED
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
-from lighttime.tuner.diagnosis import Diagnosis
-from lighttime.tuner.learning import Findings
-from lighttime.tuner.outcome import Outcome
-from lighttime.tuner.samples import Sample
-from lighttime.tuner.sizing import Sizing
-from lighttime.tuner.space import Target
+from lighttime.scenario.changes import Change, change_settings
+from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.learning.corrections import Findings
+from lighttime.tuner.remedies.contingencies import Contingency
+from lighttime.tuner.remedies.diagnosis import Diagnosis
+from lighttime.tuner.search.limits import Limit
+from lighttime.tuner.search.stages import MeasuredChange
+from lighttime.tuner.search.targets import Target
+from lighttime.tuner.search.validation import Validation
+from lighttime.tuner.trials.runner import check_worker_options
 
-VALIDATION_SAMPLE_COUNT: Final = 30
+DEFAULT_BUDGET_SECONDS: Final = 600
 
 
 @dataclass(frozen=True)
 class TuningOptions:
-    budget_seconds: float = 600
+    budget_seconds: float = DEFAULT_BUDGET_SECONDS
     target: Target = "lighttime"
-    margin: float = 0.5  # fraction added to the smallest sufficient lifetimes and budgets
-    seed: int = 0  # of the search and its samples
+    margin: float = 0.5  # fraction added to the estimated worst latencies and storage peaks
+    seed: int = 0  # of the samples
     duration: str | None = None  # of the traffic, such as "1 d"
     run_directories: Sequence[Path | str] = ()  # measured runs to learn from
     hosts_path: Path | str | None = None
     job_count: int | None = None
     is_plan_only: bool = False
+    fixed_keys: Sequence[str] = ()  # patterns of the settings that must not change
+    executor: Executor | None = None  # runs the trials, `job_count` at a time
 
     def __post_init__(self) -> None:
         if not (isinstance(self.budget_seconds, int | float) and self.budget_seconds > 0):
@@ -38,42 +45,10 @@ class TuningOptions:
             raise InputError(describe_unknown_name("target", self.target, get_args(Target)))
         if not 0 <= self.margin <= 10:
             raise InputError(f"margin must be from 0 to 10, where 0.5 is 50%: {self.margin!r}")
-        if self.job_count is not None and self.job_count < 1:
-            raise InputError(f"job_count must be at least 1: {self.job_count!r}")
-        if isinstance(self.run_directories, Path | str):
-            raise InputError(f"run_directories must be a list of paths: {self.run_directories!r}")
-
-
-@dataclass(frozen=True)
-class Validation:
-    """Replays on samples that the search never saw. An unfinished replay has the outcome None."""
-
-    samples: list[Sample]
-    outcomes: list[Outcome | None]
-
-    @property
-    def complete_count(self) -> int:
-        return sum(outcome.is_complete for outcome in self.outcomes if outcome)
-
-    @property
-    def lossless_count(self) -> int:
-        return sum(outcome.is_lossless for outcome in self.outcomes if outcome)
-
-    @property
-    def finished_count(self) -> int:
-        return sum(outcome is not None for outcome in self.outcomes)
-
-    @property
-    def has_passed(self) -> bool:
-        """Whether at most one in `VALIDATION_SAMPLE_COUNT` samples failed or did not finish."""
-        failure_count = len(self.samples) - self.complete_count
-        return failure_count * VALIDATION_SAMPLE_COUNT <= len(self.samples)
-
-
-@dataclass(frozen=True)
-class Confirmation:
-    run_directory: str
-    summary: Summary
+        for name in "run_directories", "fixed_keys":
+            if isinstance(getattr(self, name), Path | str):
+                raise InputError(f"{name} must be a list: {getattr(self, name)!r}")
+        check_worker_options(self.job_count, self.hosts_path, self.executor)
 
 
 @dataclass
@@ -81,27 +56,44 @@ class TuningResult:
     """The content of `tuning.json`."""
 
     settings: Settings
-    reasons: dict[str, str]  # by dotted key, as is `safe_ranges`
+    starting_settings: Settings
     findings: Findings
-    format_version: int = 1
+    format_version: int = 2
+    changes: list[MeasuredChange] = field(default_factory=list)
+    limits: list[Limit] = field(default_factory=list)
+    reasons: dict[str, str] = field(default_factory=dict)  # by dotted key, as is `safe_ranges`
     safe_ranges: dict[str, str] = field(default_factory=dict)
-    sizing: Sizing | None = None
+    tried_count: int = 0  # combinations of changes that the search replayed
+    period_count: int = 1  # each sample has the traffic of one of this many periods
     before: Validation | None = None  # of the starting settings
     validation: Validation | None = None
     confirmation: Confirmation | None = None
+    contingencies: list[Contingency] = field(default_factory=list)  # worst first
     diagnosis: Diagnosis | None = None
     notes: list[str] = field(default_factory=list)
-    is_incomplete: bool = False  # the budget ended before confirmation, or a trial failed
+    is_incomplete: bool = False  # the budget ended before a verdict, or a trial failed
     replay_count: int = 0  # excludes trials that were read from the log
     wall_time_s: float = 0
 
+    def set_changes(self, changes: Sequence[MeasuredChange], limits: Sequence[Limit] = ()) -> None:
+        """Make `settings` the starting settings with `changes` and `limits`."""
+        self.changes, self.limits = list(changes), list(limits)
+        self.settings, self.reasons = self.starting_settings, {}
+        steps: list[Change] = [item.change for item in changes] + [item.change for item in limits]
+        for step in steps:
+            self.settings = change_settings(self.settings, [step])
+            self.reasons |= {item.partition("=")[0]: step.description for item in step.assignments}
+        self.safe_ranges = {item.key: f"{item.value} to {item.stated_value}" for item in limits}
+
+    @property
+    def has_misses(self) -> bool:
+        return bool(
+            self.diagnosis
+            or (self.validation and self.validation.has_failed)
+            or (self.confirmation and not self.confirmation.is_on_time)
+        )
+
     def get_exit_status(self) -> int:
-        status = self.confirmation.summary.get_exit_status(True) if self.confirmation else 0
-        if self.is_incomplete or status == EXIT_AUDIT_FAILED:
+        if self.is_incomplete or (self.confirmation and not self.confirmation.summary.has_passed):
             return EXIT_AUDIT_FAILED
-        if self.diagnosis:
-            return EXIT_UNDELIVERED
-        if (validation := self.validation) and not validation.has_passed:
-            has_failure = validation.complete_count < validation.finished_count
-            return EXIT_UNDELIVERED if has_failure else EXIT_AUDIT_FAILED
-        return status
+        return EXIT_UNDELIVERED if self.has_misses else 0

@@ -1,334 +1,251 @@
-"""The replay stages of tuning, in order, and their shares of the time budget."""
+"""The replay stages of tuning, in order."""
 
-import math
+import statistics
 import time
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Final
 
 from lighttime.plan.settings import Settings
-from lighttime.plan.units import describe_duration, describe_size
-from lighttime.protocol.timers import round_up
-from lighttime.scenario.resolve import resolve_plan
-from lighttime.solvers.derived import Derivation, add_limits, list_limit_keys, round_up_lifetime
-from lighttime.solvers.derived_hops import Explained, round_up_significant
-from lighttime.tuner.diagnosis import diagnose_shortfall
-from lighttime.tuner.evaluation import Evaluator
-from lighttime.tuner.margins import MARGIN_TRIAL_COUNT, widen_wasteful_limits
-from lighttime.tuner.ranges import find_safe_ranges
-from lighttime.tuner.report import pair_outcomes
-from lighttime.tuner.result import (
-    VALIDATION_SAMPLE_COUNT,
-    Confirmation,
-    TuningOptions,
-    TuningResult,
-    Validation,
+from lighttime.solvers.capacity import CapacityBound
+from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.remedies.contingencies import list_losses, rank_contingencies
+from lighttime.tuner.remedies.diagnosis import diagnose_misses, prove_impossible
+from lighttime.tuner.result import DEFAULT_BUDGET_SECONDS, TuningOptions, TuningResult
+from lighttime.tuner.search.budget import (
+    TimeBudget,
+    choose_period_count,
+    compute_max_trial_seconds,
+    estimate_trial_seconds,
 )
-from lighttime.tuner.runner import TrialRunner
-from lighttime.tuner.samples import Sample, draw_samples
-from lighttime.tuner.scale import RESOLUTION
-from lighttime.tuner.search import ProtocolSearch, compute_cost
-from lighttime.tuner.shortfall import minimize_shortfall
-from lighttime.tuner.sizing import LimitSizer, Sizing
-from lighttime.tuner.space import SearchSpace
-from lighttime.tuner.sufficiency import Outcomes
-from lighttime.tuner.worker import Trial
+from lighttime.tuner.search.combinations import Experiment
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.limits import Limit, MeasuredLimits
+from lighttime.tuner.search.stages import MeasuredChange, Outcomes, SettingsSearch, sort_worst_first
+from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validator
+from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.samples import Sample, Sampler
+from lighttime.tuner.trials.worker import Trial, list_trials
 
-SIZING_SAMPLE_COUNT: Final = 32
-MIN_SAMPLE_COUNT: Final = 8  # suffices if samples differ only in their segment losses
-SHORTFALL_SAMPLE_COUNT: Final = 2
-SEARCH_SHARE: Final = 0.12  # of the time for search and sizing
-SIZING_BATCH_COUNT: Final = 14  # fewer samples are used if this many batches do not fit
-MIN_BATCH_COUNT: Final = 5  # the same, for going below `MIN_SAMPLE_COUNT`
-BATCHES_PER_BUDGET: Final = 26  # that all stages need to converge
-MAX_MARGIN_SHARE: Final = 0.4  # of the time for sizing
-MAX_FINAL_SHARE: Final = 0.5  # of the budget, for validation, confirmation and safe ranges
-CONFIRMATION_COST: Final = 6  # its CPU time in trial times, beside one trial time of latency
+SEARCH_SAMPLE_COUNT: Final = 16
+DIAGNOSIS_SAMPLE_COUNT: Final = 4
+IMPOSSIBLE_PLAN_SECONDS: Final = 50  # for all stages, unless the budget exceeds the default
+CONFIRMATION_COST: Final = 6  # its CPU time in trial times, beside two trial times of latency
 CONFIRMATION_STARTUP: Final = 5  # seconds
-BATCH_SLACK: Final = 0.5  # in validation batches; what remains of it probes the safe ranges
-TIMEOUT_FACTOR: Final = 2  # a trial is aborted at this multiple of the expected time
-MIN_CANDIDATE_FACTOR: Final = 1.5  # a candidate may take this multiple of the fastest trial's time
-MIN_TIMEOUT: Final = 10  # seconds
+MAX_CONFIRMATION_SHARE: Final = 0.5  # of the budget
+
+Option = tuple[list[MeasuredChange], list[Limit]]
 
 
 class TuningSession:
-    """Fills `result`. `confirm` is the only access to the scenario's actual contacts.
-
-    It returns None if the budget ends first.
-    """
+    """Fills `result`. `confirm` runs settings on node processes, or returns None on a timeout."""
 
     def __init__(
         self,
-        space: SearchSpace,
         runner: TrialRunner,
         options: TuningOptions,
+        fixed_keys: FixedKeys,
         result: TuningResult,
         confirm: Callable[[Settings], Confirmation | None],
+        deadline: float,
     ) -> None:
-        self._space = space
         self._runner = runner
         self._options = options
         self._result = result
         self._confirm = confirm
-        sample_count = (
-            SIZING_SAMPLE_COUNT if runner.model.has_random_outages() else MIN_SAMPLE_COUNT
-        )
-        self._samples = runner.model.list_search_samples(options.seed, sample_count)
-        self._search = ProtocolSearch(space, runner, self._samples, options.seed)
-        self._candidate = space.list_initial_candidates()[0]
-        self._limits = space.max_limits
-        self._widened_limits = space.max_limits  # by `widen_wasteful_limits`
-        self._overloaded_run: int | None = None  # a measured run that no settings fully deliver
+        self._confirmations: list[tuple[Settings, Confirmation | None]] = []
+        self._start, self._required_changes = result.settings, result.changes
+        self._sampler = Sampler(runner.model, options.seed)
+        self._unseen_samples: list[Sample] = []
+        self._budget = TimeBudget(runner, deadline, 0)
+        self._search = SettingsSearch(runner, self._budget, fixed_keys)
 
-    def run_stages(self, starting_settings: Settings) -> None:
-        runner, result = self._runner, self._result
-        references = self._search_protocol()
-        if not references:
-            result.is_incomplete = True
+    def run_stages(self) -> None:
+        result, budget = self._result, self._budget
+        short_deadline = time.monotonic() + IMPOSSIBLE_PLAN_SECONDS
+        proof = prove_impossible(self._runner.model.corrected_plan, self._start)
+        self._fit_samples()
+        samples = self._sampler.draw_search_samples(SEARCH_SAMPLE_COUNT)
+        if proof:
+            reserved_seconds, budget.reserved_seconds = budget.reserved_seconds, 0
+            if self._options.budget_seconds <= DEFAULT_BUDGET_SECONDS:
+                min_deadline = time.monotonic() + 4 * budget.trial_seconds
+                budget.deadline = min(budget.deadline, max(short_deadline, min_deadline))
+            self._diagnose_misses(samples[:1], proof)
+            budget.reserved_seconds = reserved_seconds
+        if result.diagnosis and budget.remaining_seconds < 8 * budget.trial_seconds:
+            result.notes.append("To reduce the shortfall by settings, pass a --budget above 10m.")
+        elif outcomes := self._measure_settings(self._start, samples):
+            self._improve_settings(outcomes, proof)
+        else:
             result.notes.append(
-                "No replay finished within the budget, so these are the plan-only settings. "
+                "No replay finished within the budget, so the settings are unchanged. "
                 "Repeat the command with a larger --budget or a shorter --duration."
             )
+        is_verified = result.confirmation and result.validation and result.validation.has_passed
+        result.is_incomplete = bool(self._runner.error_count) or not (
+            is_verified or result.has_misses
+        )
+
+    def _fit_samples(self) -> None:
+        """Divide the traffic into periods if too few whole replays fit in the budget."""
+        runner, budget = self._runner, self._budget
+        trial = Trial(self._start, self._sampler.draw_search_samples(1)[0])
+        seconds, setup_seconds = estimate_trial_seconds(runner, trial, budget.deadline)
+        if seconds + setup_seconds > compute_max_trial_seconds(runner, budget.deadline):
+            self._result.period_count = choose_period_count(runner, seconds, budget.deadline)
+        self._sampler = Sampler(runner.model, self._options.seed, self._result.period_count)
+        budget.trial_seconds = setup_seconds + seconds / self._result.period_count
+        budget.reserved_seconds = min(
+            CONFIRMATION_STARTUP + seconds * (2 + CONFIRMATION_COST / runner.worker_count),
+            MAX_CONFIRMATION_SHARE * budget.remaining_seconds,
+        )
+
+    def _measure_settings(self, settings: Settings, samples: list[Sample]) -> Outcomes:
+        count = self._budget.count_trials(self._budget.allocate_time(0.12))
+        trials = list_trials(settings, samples)
+        self._runner.run_trials("Measuring", trials[:count], self._budget.allocate_time(0.6))
+        results = dict(zip(samples, map(self._runner.get_result, trials), strict=True))
+        if times := [
+            item.seconds + item.setup_seconds for item in results.values() if item.outcome
+        ]:
+            self._budget.trial_seconds = statistics.fmean(times)
+        return {sample: item.outcome for sample, item in results.items() if item.outcome}
+
+    def _improve_settings(self, outcomes: Outcomes, proof: CapacityBound | None) -> None:
+        result = self._result
+        failures = self._search_and_validate(outcomes, "validation")
+        has_time = self._budget.count_trials(self._budget.allocate_time(0.4)) > len(
+            self._unseen_samples
+        )
+        if failures and failures.keys().isdisjoint(outcomes) and has_time:
+            # The search saw none of these cases. They are no longer unseen, so others validate.
+            samples = [*sort_worst_first(failures)[: SEARCH_SAMPLE_COUNT // 2], *outcomes]
+            outcomes = self._measure_settings(self._start, samples)
+            failures |= self._search_and_validate(outcomes, "revalidation")
+            failures = self._list_failures(list(failures))
+        result.tried_count = self._search.tried_count
+        self._confirm_result()
+        if proof and result.settings == self._start:
             return
-        lossless = {sample: item for sample, item in references.items() if item.is_lossless}
-        if any(sample.run_index is not None for sample in references.keys() - lossless.keys()):
-            lossless = {}  # a measured outage did happen, so the limits must cover it too
-        worst = min(references, key=lambda sample: references[sample].delivered_bytes)
-        is_overloaded = not references[worst].is_complete
-        self._overloaded_run = worst.run_index if is_overloaded else None
-        # Logged now, so that late stages cannot use up the time for the before-and-after table.
-        unseen_samples = self._draw_unseen_samples("validation")
-        seconds = TIMEOUT_FACTOR * runner.estimate_seconds(1)
-        self._validate_settings(
-            starting_settings, unseen_samples[: runner.slot_count], time.monotonic() + seconds
+        samples = sort_worst_first(failures)
+        if observed := [sample for sample in samples if sample.is_observed]:
+            self._diagnose_misses(observed[:DIAGNOSIS_SAMPLE_COUNT], proof)
+        elif failures and result.has_misses:
+            self._diagnose_misses(samples[:DIAGNOSIS_SAMPLE_COUNT], proof)
+            if result.diagnosis and not result.diagnosis.remedies:
+                # The worst random outages can be incurable although typical ones are not.
+                self._diagnose_misses(samples[len(samples) // 2 :][:DIAGNOSIS_SAMPLE_COUNT], proof)
+        elif result.has_misses and result.period_count == 1:
+            self._diagnose_misses([Sample(self._runner.model.scenario.seed, True)], proof)
+
+    def _list_failures(self, samples: list[Sample]) -> Outcomes:
+        """Return the finished replays of the result that missed submissions."""
+        results = map(self._runner.get_result, list_trials(self._result.settings, samples))
+        outcomes = zip(samples, (item.outcome for item in results), strict=True)
+        return {sample: item for sample, item in outcomes if item and not item.is_on_time}
+
+    def _search_and_validate(self, outcomes: Outcomes, purpose: str) -> Outcomes:
+        """Set the result to the best option that is no worse than the start on unseen samples.
+
+        Return its failures.
+        """
+        result = self._result
+        changes = self._required_changes + self._search.find_changes(self._start, outcomes)
+        result.set_changes(changes)
+        options: list[Option] = [(changes, []), (self._required_changes, [])]
+        if limits := self._derive_limits(self._measure_settings(result.settings, list(outcomes))):
+            options.insert(0, (changes, limits))
+        share = 0.5 if self._list_failures(list(outcomes)) else 1  # the rest is for the diagnosis
+        samples = self._unseen_samples = self._sampler.draw_samples(
+            purpose, VALIDATION_SAMPLE_COUNT
         )
-        if self._overloaded_run is not None or not lossless:
-            self._diagnose_sample(worst, references)  # the main result, so it precedes sizing
-        needs_diagnosis = is_overloaded and not result.diagnosis
-        sizing = result.sizing = self._size_limits(lossless or references, needs_diagnosis)
-        self._apply_margin(sizing, self._options.margin)
-        is_replaced = result.diagnosis and self._reduce_shortfall(starting_settings, references)
-        if is_replaced:
-            lossless = {}  # the sized limits and their safe ranges no longer apply
-        validation = self._validate_result("validation")
-        if is_replaced and validation.complete_count == len(validation.samples):
-            result.diagnosis = None
-        passed_count = validation.lossless_count if is_overloaded else validation.complete_count
-        if lossless and passed_count < validation.finished_count:
-            validation = self._widen_margin(sizing, validation)
-        if needs_diagnosis and not validation.has_passed:
-            self._diagnose_sample(worst, references)
-
-        confirmation = result.confirmation = self._confirm(result.settings)
-        is_short = confirmation and not confirmation.summary.is_fully_delivered
-        if confirmation and confirmation.summary.has_passed and is_short:
-            bundles = confirmation.summary.bundles
-            if not result.diagnosis or (lossless and bundles.delivered < bundles.accepted):
-                self._restore_scenario_limits(confirmation)
-        result.before = self._validate_settings(starting_settings, validation.samples)
-        if not result.before.finished_count:
-            result.notes.append("The budget ended before a replay of the starting settings did.")
-        if self._space.target == "lighttime" and self._is_worse_than_start():
-            result.settings, result.reasons, result.safe_ranges = starting_settings, {}, {}
-            result.validation = result.before
-            result.confirmation = self._confirm(starting_settings)
-            result.notes.append("Keep your settings: the search's result delivered less, or later.")
-        elif lossless:
-            result.safe_ranges |= find_safe_ranges(
-                self._space, runner, self._candidate, self._limits, sizing.hardest_sample
-            )
-        is_verified = validation.finished_count and result.confirmation
-        result.is_incomplete = bool(runner.error_count) or not is_verified
-
-    def _is_worse_than_start(self) -> bool:
-        before, after = (
-            (
-                sum(item.undelivered_bytes for item in outcomes),
-                sum(item.p99_latency for item in outcomes) * tolerance,
-            )
-            for outcomes, tolerance in zip(pair_outcomes(self._result), (1.02, 1), strict=True)
-        )
-        return after > before
-
-    def _diagnose_sample(self, sample: Sample, references: Outcomes) -> None:
-        runner = self._runner
-        trial = Trial(self._space.build_settings(self._candidate), sample)
-        deadline = self._compute_sizing_deadline(0 if self._result.validation else 1)
-        runner.timeout = max(runner.timeout, TIMEOUT_FACTOR * max(runner.list_recent_seconds()))
-        with runner.reserve_time(runner.deadline - deadline):
-            self._result.diagnosis = diagnose_shortfall(runner, trial, references[sample])
-
-    def _reduce_shortfall(self, starting_settings: Settings, references: Outcomes) -> bool:
-        """Return whether other settings, which deliver more, replaced the result."""
-        runner, result = self._runner, self._result
-        origins = [Derivation(result.settings, result.reasons)]
-        if self._space.target == "lighttime":
-            origins.append(Derivation(starting_settings, {}))
-        plan = resolve_plan(self._space.plan, starting_settings)
-        samples = [sample for sample, outcome in references.items() if not outcome.is_complete]
-        with runner.reserve_time(runner.deadline - self._compute_sizing_deadline()):
-            best = minimize_shortfall(runner, plan, origins, samples[:SHORTFALL_SAMPLE_COUNT])
-        if best is origins[0]:
-            return False
-        result.settings, result.reasons, result.safe_ranges = best.settings, best.reasons, {}
-        result.notes.append("Settings outside the search delivered more, and replaced its winner.")
-        return True
-
-    def _estimate_final_seconds(self, other_seconds: float) -> float:
-        """Return the time to reserve for the confirming run and for `other_seconds` of trials."""
-        runner = self._runner
-        trial_times = 1 + CONFIRMATION_COST / runner.slot_count
-        seconds = CONFIRMATION_STARTUP + trial_times * max(runner.list_recent_seconds())
-        return min(seconds + other_seconds, MAX_FINAL_SHARE * (runner.deadline - time.monotonic()))
-
-    def _compute_sizing_deadline(self, batch_count: int = 1) -> float:
-        """Return when sizing must end, if `batch_count` batches as large as validation follow."""
-        runner = self._runner
-        batch_seconds = runner.estimate_seconds(len(self._draw_unseen_samples("validation")))
-        seconds = (batch_count + BATCH_SLACK) * batch_seconds
-        return runner.deadline - self._estimate_final_seconds(seconds)
-
-    def _search_protocol(self) -> Outcomes:
-        """Return the winner's outcomes with maximal limits."""
-        runner, space, search = self._runner, self._space, self._search
-        if not search.replay_initial_candidates():
-            return {}
-        now, deadline = time.monotonic(), self._compute_sizing_deadline()
-        # Small blocks are slow to replay: drop the candidates whose limits could not be sized.
-        runner.timeout = max(
-            MIN_TIMEOUT,
-            MIN_CANDIDATE_FACTOR * min(runner.list_recent_seconds()),
-            (runner.deadline - now)
-            / (BATCHES_PER_BUDGET * math.ceil(len(self._samples) / runner.slot_count)),
-        )
-        winner = search.find_best_candidate(now + SEARCH_SHARE * (deadline - now))
-        samples = self._select_sizing_samples(deadline)
-        # The search saw few samples, so its winner can deliver less than a cautious candidate.
-        best: Outcomes = {}
-        for candidate in winner, space.widen_windows(winner), space.list_initial_candidates()[0]:
-            evaluator = Evaluator(space, runner, candidate, deadline + runner.estimate_seconds(1))
-            outcomes = evaluator.run_samples(
-                "Measuring demands", space.max_limits, list(best) or samples
-            )
-            if not best or compute_cost([*map(outcomes.get, best)]) < compute_cost(
-                [*best.values()]
-            ):
-                self._candidate, best = candidate, outcomes
-            if best and all(outcome.is_complete for outcome in best.values()):
+        validator = Validator(self._runner, samples, self._budget.allocate_time(share))
+        for changes, limits in options:
+            result.set_changes(changes)
+            unlimited = result.settings
+            result.set_changes(changes, limits)
+            if validator.accepts_settings(result.settings, unlimited, self._start):
                 break
-        return best
+        validator.compare_settings(result.starting_settings, result.settings, samples[:8])
+        result.validation = validator.get_validation(result.settings)
+        result.before = validator.get_validation(result.starting_settings)
+        return self._list_failures([*outcomes, *samples])
 
-    def _select_sizing_samples(self, deadline: float) -> list[Sample]:
-        trial_count = self._runner.count_trials(deadline)
-        min_count = min(MIN_SAMPLE_COUNT, trial_count // MIN_BATCH_COUNT)
-        count = max(1, min_count, trial_count // SIZING_BATCH_COUNT)
-        return self._samples[: round_up(count, self._runner.slot_count)]
-
-    def _size_limits(self, references: Outcomes, needs_diagnosis: bool) -> Sizing:
-        deadline = self._compute_sizing_deadline(3 if needs_diagnosis else 1)
-        slowest_seconds = max(self._runner.list_recent_seconds())
-        self._runner.timeout = max(MIN_TIMEOUT, TIMEOUT_FACTOR * slowest_seconds)
-        evaluator = Evaluator(
-            self._space, self._runner, self._candidate, deadline, has_timeout=True
+    def _derive_limits(self, outcomes: Outcomes) -> list[Limit]:
+        settings, summary = self._result.settings, None
+        if not outcomes or not all(outcome.is_on_time for outcome in outcomes.values()):
+            return []
+        if self._result.period_count > 1:
+            # A period starts with empty stores, so only a whole run shows slowly growing backlogs.
+            start_time = time.monotonic()
+            confirmation = self._confirm_settings(settings)
+            self._budget.reserved_seconds = 1.2 * (time.monotonic() - start_time)
+            trial_count = self._budget.count_trials(self._budget.allocate_time(1))
+            if (
+                not (confirmation and confirmation.is_on_time)
+                or trial_count < 2 * VALIDATION_SAMPLE_COUNT
+            ):
+                self._budget.reserved_seconds = 0
+                return []
+            summary = confirmation.summary
+        plan = self._runner.model.corrected_plan
+        measured = MeasuredLimits(
+            plan, settings, [*outcomes.values()], self._options.margin, summary
         )
-        margin_seconds = min(
-            self._runner.estimate_seconds(MARGIN_TRIAL_COUNT),
-            MAX_MARGIN_SHARE * (deadline - time.monotonic()),
+        return self._search.choose_limits(settings, outcomes, measured)
+
+    def _confirm_settings(self, settings: Settings) -> Confirmation | None:
+        for confirmed_settings, confirmation in self._confirmations:
+            if confirmed_settings == settings:
+                return confirmation
+        self._confirmations.append((settings, self._confirm(settings)))
+        return self._confirmations[-1][1]
+
+    def _confirm_result(self) -> None:
+        """Confirm the result, while the workers replay a sample with one pass or node lost."""
+        runner, result, budget = self._runner, self._result, self._budget
+        budget.reserved_seconds = 0
+        sample = self._unseen_samples[0]
+        baseline = (
+            None if result.has_misses else runner.get_result(Trial(result.settings, sample)).outcome
         )
-        sizer = LimitSizer(replace(evaluator, deadline=deadline - margin_seconds), references)
-        sizing = sizer.minimize_limits()
-        self._widened_limits = sizing.limits
-        if sizing.samples:
-            self._widened_limits = widen_wasteful_limits(
-                evaluator, references, sizing.limits, self._options.margin, sizer.uses_windows
-            )
-        return sizing
+        losses = list_losses(runner.model.scenario.plan, baseline) if baseline else []
+        trials = [Trial(result.settings, sample, (loss,)) for loss in losses]
+        runner.start_trials(trials[: runner.worker_count // 2], budget.deadline, budget.timeout)
+        result.confirmation = self._confirm_settings(result.settings)
+        if result.limits and not self._confirms_limits():
+            result.notes.append("The derived lifetimes and budgets failed the confirming run.")
+            validator = Validator(runner, self._unseen_samples, budget.deadline)
+            validator.replay_samples(result.settings)
+            result.validation = validator.get_validation(result.settings)
+        elif baseline:
+            label = "Replaying lost passes and nodes"
+            outcomes = runner.run_trials(label, trials, budget.deadline, budget.timeout)
+            result.contingencies = rank_contingencies(baseline, losses, outcomes)
 
-    def _set_limits(self, limits: list[Explained]) -> None:
-        space = self._space
-        derivation = add_limits(space.plan, space.derive_protocol(self._candidate), limits)
-        self._result.settings, self._result.reasons = derivation.settings, derivation.reasons
-        self._limits = [value for value, _ in limits]
+    def _confirms_limits(self) -> bool:
+        """Return whether the confirming run supports the result's limits; if not, remove them."""
+        result, confirmation = self._result, self._result.confirmation
+        earlier = [item for _, item in self._confirmations[:-1] if item]
+        if confirmation is None and not earlier:
+            return True
+        if (
+            confirmation
+            and confirmation.is_on_time
+            and not any(map(confirmation.is_worse_than, earlier))
+        ):
+            return True
+        result.set_changes(result.changes)
+        result.confirmation = self._confirm_settings(result.settings)
+        return False
 
-    def _apply_margin(self, sizing: Sizing, margin: float) -> None:
-        plan = self._space.plan
-        limits = []
-        for index, key in enumerate(list_limit_keys(plan)):
-            is_lifetime = index < len(plan.flows)
-            describe = describe_duration if is_lifetime else describe_size
-            round_limit = round_up_lifetime if is_lifetime else round_up_significant
-            minimum, maximum = sizing.limits[index], self._space.max_limits[index]
-            extra_factor = self._widened_limits[index] / (minimum * (1 + self._options.margin))
-            factor, margin_text = 1 + margin, f"{margin:.0%}"
-            if extra_factor > RESOLUTION:
-                factor *= extra_factor
-                effect = "retransmissions" if is_lifetime else "back-pressure"
-                margin_text = f"{factor - 1:.0%}, to avoid {effect}"
-            value = round_limit(minimum * factor)
-            if sizing.is_verified:
-                self._result.safe_ranges[key] = f"{describe(minimum)} to {describe(maximum)}"
-            cap = f", capped by the {'plan' if is_lifetime else 'hardware'}" * (value > maximum)
-            reason = f"{describe(minimum)} {sizing.describe_basis(index)}"
-            limits.append((min(value, maximum), f"{reason}; plus a margin of {margin_text}{cap}."))
-        self._set_limits(limits)
-
-    def _draw_unseen_samples(self, purpose: str) -> list[Sample]:
-        count = VALIDATION_SAMPLE_COUNT if self._runner.model.is_random() else 1
-        samples = draw_samples(self._options.seed, purpose, count)
-        # Every other sample repeats an overloading outage, with unseen losses.
-        samples[::2] = [Sample(sample.seed, self._overloaded_run) for sample in samples[::2]]
-        return samples
-
-    def _validate_settings(
-        self, settings: Settings, samples: list[Sample], deadline: float = math.inf
-    ) -> Validation:
-        trials = [Trial(settings, sample) for sample in samples]
-        is_result = settings is self._result.settings
-        label = "Validating" if is_result else "Replaying starting settings"
-        outcomes = self._runner.run_trials(
-            label, trials, deadline, has_timeout=False, is_typical=is_result
+    def _diagnose_misses(self, samples: list[Sample], proof: CapacityBound | None) -> None:
+        result, search = self._result, self._search
+        experiment = Experiment(
+            self._runner, "Trying remedies", result.settings, samples, self._budget.deadline
         )
-        return Validation(samples, outcomes)
-
-    def _validate_result(self, purpose: str) -> Validation:
-        samples = self._draw_unseen_samples(purpose)
-        deadline = self._runner.deadline - self._estimate_final_seconds(0) / 2
-        self._result.validation = self._validate_settings(self._result.settings, samples, deadline)
-        return self._result.validation
-
-    def _widen_margin(self, sizing: Sizing, validation: Validation) -> Validation:
-        """Double the margin. The samples that prompted this are no longer unseen: draw others."""
-        margin = self._options.margin
-        deadline = self._runner.deadline - self._estimate_final_seconds(0)
-        if not margin or self._runner.count_trials(deadline) < len(validation.samples):
-            return validation
-        self._result.notes.append(
-            f"With a margin of {margin:.0%}, {validation.complete_count} of "
-            f"{validation.finished_count} samples delivered every byte, so the margin was doubled "
-            "and validated on new samples."
-        )
-        self._apply_margin(sizing, 2 * margin)
-        return self._validate_result("revalidation")
-
-    def _restore_scenario_limits(self, failed: Confirmation) -> None:
-        """Fall back to settings that were known before the confirming run, and confirm those."""
-        result, flows = self._result, self._space.plan.flows
-        limits = [max(flow.lifetime, self._limits[index]) for index, flow in enumerate(flows)]
-        limits += self._space.max_limits[len(flows) :]
-        default = self._space.list_initial_candidates()[0]
-        if (limits, default) == (self._limits, self._candidate) or result.validation is None:
-            return
-        self._candidate = default
-        shortfall = describe_size(failed.summary.bytes.offered - failed.summary.bytes.delivered)
-        reason = "Not minimized: the minimized limits failed the confirming run."
-        self._set_limits([(limit, reason) for limit in limits])
-        result.safe_ranges = {}
-        result.validation = self._validate_settings(result.settings, result.validation.samples)
-        result.confirmation = self._confirm(result.settings)
-        result.notes.append(
-            f"The minimized limits left {shortfall} undelivered in {failed.run_directory}: the "
-            "scenario's actual contacts are worse than the samples. The derived protocol settings "
-            "and the scenario's own lifetimes and storage were restored. To size the limits for "
-            "those outages, tune again with "
-            f"--from-run {(result.confirmation or failed).run_directory}"
+        corrections = search.list_corrections(result.settings)
+        result.diagnosis = (
+            diagnose_misses(experiment, search.fixed_keys, self._options.margin, proof, corrections)
+            or result.diagnosis
         )

@@ -1,97 +1,86 @@
 """The tuner's entry point."""
 
-import threading
 import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Final
 
-from lighttime.analysis.summary import read_summary
-from lighttime.cluster.launch.launcher import Launcher
-from lighttime.cluster.manifest import RunError, read_manifest
-from lighttime.ledger.reader import open_ledger
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import IntArray
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import build_run_config, resolve_plan
-from lighttime.scenario.run_config_files import load_run_config
-from lighttime.solvers.derived import add_limits, derive_global_settings, derive_limits
-from lighttime.tuner.learning import Findings, MeasuredRun, learn_from_runs
-from lighttime.tuner.outcome import create_row_reader, measure_outcome
-from lighttime.tuner.output import TRIAL_LOG_NAME, claim_directory, find_unused_path, write_outputs
-from lighttime.tuner.result import Confirmation, TuningOptions, TuningResult
-from lighttime.tuner.runner import Observer, open_runner
-from lighttime.tuner.samples import SampleModel
+from lighttime.scenario.resolve import resolve_plan
+from lighttime.tuner.confirmation import confirm_settings
+from lighttime.tuner.learning.corrections import Findings, learn_from_runs
+from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
+from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.result import TuningOptions, TuningResult
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.limits import forecast_limits
+from lighttime.tuner.search.proposals import HopClasses
+from lighttime.tuner.search.stages import MeasuredChange
+from lighttime.tuner.search.targets import TARGET_MODELS, list_target_changes
 from lighttime.tuner.session import TuningSession
-from lighttime.tuner.space import SearchSpace
-from lighttime.tuner.worker import TrialTimeout, replay_locally
+from lighttime.tuner.trials.log import claim_directory
+from lighttime.tuner.trials.runner import Observer, open_runner
+from lighttime.tuner.trials.samples import SampleModel
 
-REPLAY_SHARE: Final = 0.98  # of the budget; the rest is for start-up and the output files
-MIN_CONFIRMATION_SECONDS: Final = 60  # a confirming run gets this long, even beyond the budget
-MAX_PILOT_SHARE: Final = 0.15  # of the budget
-
-
-def load_measured_run(run_directory: Path) -> MeasuredRun:
-    """Open a finished run's ledger, plan and settings, without its actual contacts."""
-    if any(item.promise == "evidence" for item in read_summary(run_directory).violations):
-        raise InputError(f"{run_directory}: the run's ledger is incomplete")
-    ledger = open_ledger(run_directory / "ledger")
-    run_config = load_run_config(run_directory / "input")
-    if ledger.nodes != list(range(len(run_config.plan.nodes))):
-        raise InputError(f"{run_directory / 'ledger'}: expected one file per node")
-
-    def read_records(kind: int) -> dict[str, IntArray]:
-        return {column.name: column.to_numpy() for column in ledger.read_records(kind)}
-
-    return MeasuredRun(str(run_directory), run_config.plan, run_config.settings, read_records)
+REPLAY_SHARE: Final = 0.97  # of the budget; the rest is for start-up and the output files
+PILOT_SHARE: Final = 0.02  # of the budget
 
 
-def _learn_from_pilot_run(
-    scenario: Scenario, model: SampleModel, deadline: float
+def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb: str) -> Scenario:
+    """Load `scenario` if it is a path, and end its traffic after `duration`."""
+    if not isinstance(scenario, Scenario):
+        scenario = load_scenario(scenario)
+    end = None if duration is None else parse_duration(str(duration))
+    plan = resolve_plan(scenario.plan, Settings(), end)
+    if not any(flow.count_submissions(plan.end) for flow in plan.flows):
+        raise InputError(
+            f"{scenario.name}: no flow submits anything, so there is nothing to {verb}"
+        )
+    return replace(scenario, plan=plan)
+
+
+def _build_model(
+    scenario: Scenario, options: TuningOptions, observer: Observer
 ) -> tuple[SampleModel, Findings]:
-    """Replay the scenario with default settings, and learn from the ledger if it is not nominal."""
-    settings = derive_global_settings(scenario.settings).settings
-    run_config = build_run_config(scenario, settings, payload_mode="virtual")
-    try:
-        read_records = create_row_reader(replay_locally(run_config, deadline))
-    except TrialTimeout:
-        return model, Findings()
-    run = MeasuredRun("the pilot run", run_config.plan, settings, read_records)
-    learned_model, findings = learn_from_runs(model, [run])
-    if findings.contradictions or not measure_outcome(run_config.plan, read_records).is_complete:
-        return learned_model, findings
-    return model, Findings()
+    runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
+    model, findings = learn_from_runs(scenario, runs)
+    differs_from_plan = scenario.faults or (scenario.actual and not model.has_random_outages())
+    if differs_from_plan and not runs and not options.is_plan_only:
+        observer.show_progress("Measuring a pilot run", 0, 1)
+        run = measure_pilot_run(scenario, PILOT_SHARE * options.budget_seconds)
+        learned_model, findings = learn_from_runs(scenario, [run])
+        # Every sample repeats the pilot run's outages anyway.
+        model = SampleModel(scenario, learned_model.contacts)
+    if (rate_share := TARGET_MODELS[options.target].rate_share) == 1:
+        return model, findings
+    links = tuple(range(len(scenario.plan.link_source)))
+    change = Change("", links=links, rate_increase=rate_share - 1)
+    corrected = change_scenario(replace(scenario, plan=model.corrected_plan), change).plan.contacts
+    return replace(model, scenario=change_scenario(scenario, change), contacts=corrected), findings
 
 
-def _confirm_settings(
-    scenario: Scenario,
-    output_directory: Path,
-    observer: Observer,
-    deadline: float,
-    settings: Settings,
-) -> Confirmation | None:
-    """Run the scenario itself on node processes. Return None if `deadline` stops the run."""
-    run_directory = find_unused_path(output_directory / "confirmation")
-    observer.show_progress("Confirming on node processes", 0, 1)
-    launcher = Launcher(run_directory, on_warning=observer.show_message)
-    seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
-    timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX), launcher.request_stop)
-    timer.start()
-    try:
-        launcher.start_run(build_run_config(scenario, settings, payload_mode="virtual"))
-        has_timed_out = timer.finished.is_set()
-    finally:
-        timer.cancel()
-    manifest = read_manifest(run_directory)
-    if manifest.plan_time >= manifest.plan_end:
-        return Confirmation(str(run_directory), read_summary(run_directory))
-    if not has_timed_out:
-        raise RunError(f"the confirming run {run_directory} was stopped")
-    return None
+def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
+    """Make the changes that need no replay."""
+    plan, settings = model.corrected_plan, result.settings
+    fixed_keys = FixedKeys(plan, options.fixed_keys)
+    changes = list_target_changes(plan, settings, options.target)
+    if options.is_plan_only and not changes:
+        changes += map(HopClasses(plan, settings).derive_change, ("round_trip", "custody_timeout"))
+    permitted = fixed_keys.filter_changes(changes)
+    if any(map(fixed_keys.is_fixed, TARGET_MODELS[options.target].assignments)):
+        result.notes.append(f"--fix pins keys that the model of {options.target.upper()} sets.")
+    result.set_changes([MeasuredChange(change) for change in permitted])
+    if options.is_plan_only:
+        limits = forecast_limits(plan, result.settings)
+        limits = [limit for limit in limits if not fixed_keys.is_fixed(limit.key)]
+        result.set_changes(result.changes, limits)
+        result.notes.append("These settings come from the plan alone; no replay checked them.")
 
 
 def tune_scenario(
@@ -106,41 +95,22 @@ def tune_scenario(
     """
     start_time = time.monotonic()
     options, observer = options or TuningOptions(), observer or Observer()
-    output_directory = Path(output_directory)
-    if not isinstance(scenario, Scenario):
-        scenario = load_scenario(scenario)
-    duration = None if options.duration is None else parse_duration(str(options.duration))
-    plan = resolve_plan(scenario.plan, Settings(), duration)
-    if not any(flow.count_submissions(plan.end) for flow in plan.flows):
-        raise InputError(f"{scenario.name}: no flow submits anything, so there is nothing to tune")
-    scenario = replace(scenario, plan=plan)
-    runs = [load_measured_run(Path(directory)) for directory in options.run_directories]
+    directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
-    model, findings = learn_from_runs(SampleModel(plan, plan.contacts, scenario.error_model), runs)
-    with claim_directory(output_directory):
-        if not (runs or model.has_random_outages() or options.is_plan_only):
-            observer.show_progress("Measuring a pilot run", 0, 1)
-            pilot_deadline = time.monotonic() + MAX_PILOT_SHARE * options.budget_seconds
-            model, findings = _learn_from_pilot_run(scenario, model, pilot_deadline)
-        space = SearchSpace(model.corrected_plan, scenario.settings, options.target)
-        derived = space.derive_protocol(space.list_initial_candidates()[0])
-        derived = add_limits(plan, derived, derive_limits(space.plan, derived.settings))
-        result = TuningResult(derived.settings, derived.reasons, findings)
-        if model.measured_outages and not runs:
-            result.notes.append(
-                "A pilot run contradicted the plan or left bytes undelivered, so the tuner learned "
-                "from its ledger. The confirming run repeats the same outages."
-            )
-        if options.is_plan_only:
-            result.notes.append("These settings come from the plan alone; no replay checked them.")
-        else:
-            log_path = output_directory / TRIAL_LOG_NAME
-            hosts_path = Path(options.hosts_path) if options.hosts_path else None
-            confirm = partial(_confirm_settings, scenario, output_directory, observer, deadline)
-            with open_runner(model, log_path, observer, options.job_count, hosts_path) as runner:
-                runner.deadline = deadline
-                TuningSession(space, runner, options, result, confirm).run_stages(scenario.settings)
+    scenario = prepare_scenario(scenario, options.duration, "tune")
+    patterns = [*options.fixed_keys, *TARGET_MODELS[options.target].fixed_keys]
+    fixed_keys = FixedKeys(scenario.plan, patterns)
+    model, findings = _build_model(scenario, options, observer)
+    result = TuningResult(scenario.settings, scenario.settings, findings)
+    with claim_directory(directory, "tune", OUTPUT_NAMES):
+        _derive_from_plan(model, options, result)
+        if not options.is_plan_only:
+            confirm = partial(confirm_settings, scenario, directory, observer, deadline)
+            with open_runner(
+                model, directory, observer, options.job_count, options.hosts_path, options.executor
+            ) as runner:
+                TuningSession(runner, options, fixed_keys, result, confirm, deadline).run_stages()
             result.replay_count = runner.replay_count
         result.wall_time_s = time.monotonic() - start_time
-        write_outputs(output_directory, scenario, options.target, result)
+        write_outputs(directory, scenario, options.target, result)
     return result

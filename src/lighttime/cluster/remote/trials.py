@@ -5,17 +5,22 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Final
 
-import zstandard
+import msgspec
 
+from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
 from lighttime.cluster.placement.layout import HostEntry
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.messages import RunTrial
 from lighttime.cluster.remote.remote_host import DaemonClient
 from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import save_run_config
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.transport.cluster_key import read_key
+
+_LIMITS_NAME: Final = "limits.json"
+_RESULT_NAME: Final = "result.json"
 
 
 @dataclass(frozen=True)
@@ -26,8 +31,8 @@ class TrialHost:
     core_count: int
     key: bytes = field(repr=False)
 
-    def run_trial(self, run_config: RunConfig) -> list[bytes]:
-        """Return what `emulator.in_process.run_in_process(replay)` returns.
+    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
+        """Return what `measure_replay` returns on this host.
 
         Raise OSError if the host is lost, so that the trial can be retried elsewhere, and
         `RunError` if the trial itself fails.
@@ -37,12 +42,20 @@ class TrialHost:
             contextlib.closing(DaemonClient(self.entry, self.key)) as client,
         ):
             save_run_config(run_config, Path(name, "input"))
+            Path(name, "input", _LIMITS_NAME).write_bytes(msgspec.json.encode(limits))
             client.send_request(RunTrial(), Path(name, "input"))
-            client.download_files(Path(name, "ledger"))
-            return [
-                zstandard.decompress(Path(name, "ledger", str(node)).read_bytes())
-                for node in range(len(run_config.plan.nodes))
-            ]
+            client.download_files(Path(name, "output"))
+            result = Path(name, "output", _RESULT_NAME).read_bytes()
+        return msgspec.json.decode(result, type=TrialResult)
+
+
+def serve_trial(directory: Path) -> None:
+    """Replay `directory/input`, and write the result to `directory/ledger` for the daemon."""
+    input_directory = directory / "input"
+    limits = msgspec.json.decode((input_directory / _LIMITS_NAME).read_bytes(), type=ReplayLimits)
+    result = measure_replay(load_run_config(input_directory), limits)
+    (directory / "ledger").mkdir()
+    (directory / "ledger" / _RESULT_NAME).write_bytes(msgspec.json.encode(result))
 
 
 @contextlib.contextmanager

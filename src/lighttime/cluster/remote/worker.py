@@ -7,15 +7,9 @@ from pathlib import Path
 
 
 def run_trial(directory: Path) -> None:
-    """Replay `directory/input` in-process; write node `i`'s ledger rows to `directory/ledger/i`."""
-    import zstandard
+    from lighttime.cluster.remote.trials import serve_trial
 
-    from lighttime.emulator.in_process import run_in_process
-    from lighttime.scenario.run_config_files import load_run_config
-
-    (directory / "ledger").mkdir()
-    for node, rows in enumerate(run_in_process(load_run_config(directory / "input"))):
-        (directory / "ledger" / str(node)).write_bytes(zstandard.compress(rows, 1))
+    serve_trial(directory)
 
 
 def export_run(directory: Path) -> None:

@@ -1,0 +1,1 @@
+"""In-process replays that are measured as they run, and keep no ledger."""

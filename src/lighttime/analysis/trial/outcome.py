@@ -1,0 +1,96 @@
+"""What a trial measures. Times are nanoseconds, and counts are submissions."""
+
+import msgspec
+
+from lighttime.plan.model import Plan
+from lighttime.plan.name_classes import MAX_CLASS_COUNT, classify_names
+
+
+class ClassOutcome(msgspec.Struct, frozen=True):
+    """The submissions of one priority, in one class of flows or in all. Late ones are delivered."""
+
+    name: str
+    priority: int
+    offered_count: int
+    offered_bytes: int
+    delivered_count: int
+    delivered_bytes: int
+    late_count: int
+    late_bytes: int
+    mean_latency: int
+    median_latency: int
+    p99_latency: int
+    max_latency: int
+    max_deadline_share: float  # the largest ratio of a latency to its deadline
+
+    @property
+    def missed_count(self) -> int:
+        return self.offered_count - self.delivered_count + self.late_count
+
+
+class Pass(msgspec.Struct, frozen=True):
+    link: int
+    start: int
+    end: int
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    priorities: list[ClassOutcome]  # indexed by priority
+    classes: list[ClassOutcome]  # in order of first occurrence in `list_flow_classes`
+    undelivered_counts: list[int]  # per flow
+    airtime: list[int]  # per link
+    wasted_airtime: int  # of repairs, retransmissions and control segments
+    sent_bytes: list[int]  # per node
+    peak_storage: list[int]  # per node
+    critical_passes: list[Pass]  # whose loss would probably delay the most traffic the longest
+
+    @property
+    def offered_bytes(self) -> int:
+        return sum(item.offered_bytes for item in self.priorities)
+
+    @property
+    def delivered_bytes(self) -> int:
+        return sum(item.delivered_bytes for item in self.priorities)
+
+    @property
+    def undelivered_bytes(self) -> int:
+        return self.offered_bytes - self.delivered_bytes
+
+    @property
+    def missed_bytes(self) -> int:
+        return self.undelivered_bytes + sum(item.late_bytes for item in self.priorities)
+
+    @property
+    def missed_count(self) -> int:
+        """The number of undelivered or late submissions."""
+        return sum(item.missed_count for item in self.priorities)
+
+    @property
+    def late_count(self) -> int:
+        return sum(item.late_count for item in self.priorities)
+
+    @property
+    def undelivered_count(self) -> int:
+        return self.missed_count - self.late_count
+
+    @property
+    def max_latency(self) -> int:
+        return max(item.max_latency for item in self.priorities)
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.undelivered_count
+
+    @property
+    def is_on_time(self) -> bool:
+        return not self.missed_count
+
+
+def list_flow_classes(plan: Plan) -> list[tuple[str, int]]:
+    """Return the name and priority of each flow's `ClassOutcome`. Many names are pooled."""
+    patterns = classify_names(flow.class_name for flow in plan.flows)
+    is_pooled = len(patterns) > MAX_CLASS_COUNT
+    return [
+        (patterns[flow.class_name] if is_pooled else flow.class_name, flow.priority)
+        for flow in plan.flows
+    ]

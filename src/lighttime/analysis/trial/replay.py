@@ -1,0 +1,72 @@
+"""One in-process replay within limits of time and memory."""
+
+import mmap
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from lighttime.analysis.trial.meter import OutcomeMeter
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.emulator.in_process import Simulation
+from lighttime.scenario.run_config import RunConfig
+
+MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
+STEP_COUNT: Final = 2000  # timeout checks per replay
+DRAIN_INTERVAL: Final = 0.25  # seconds
+
+
+class ReplayLimits(msgspec.Struct, frozen=True):
+    seconds: float = MAX_TIMEOUT
+    memory_bytes: int | None = None  # resident in the whole process
+
+
+class TrialResult(msgspec.Struct, frozen=True):
+    """With neither `outcome` nor `error`, the trial reached one of its limits."""
+
+    seconds: float = 0  # of event processing
+    setup_seconds: float = 0
+    plan_time: int = 0  # that the replay reached
+    is_out_of_memory: bool = False
+    outcome: Outcome | None = None
+    error: str = ""
+
+
+def _exceeds_memory(limit: int | None) -> bool:
+    if limit is None:
+        return False
+    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE > limit
+
+
+def stream_replay(
+    run_config: RunConfig, limits: ReplayLimits, add_rows: Callable[[list[bytes]], None]
+) -> TrialResult:
+    """Pass each node's new ledger rows to `add_rows` until the plan ends or a limit is reached.
+
+    The limits are polled, because an exception from a signal handler aborts code compiled by mypyc.
+    """
+    setup_time = time.monotonic()
+    simulation = Simulation(run_config)
+    start_time = drain_time = time.monotonic()
+    is_out_of_memory = False
+    for step in range(1, STEP_COUNT + 1):
+        now = time.monotonic()
+        if now > drain_time + DRAIN_INTERVAL:
+            add_rows([store.take_ledger_rows() for store in simulation.stores])
+            drain_time, is_out_of_memory = time.monotonic(), _exceeds_memory(limits.memory_bytes)
+        if is_out_of_memory or now > start_time + limits.seconds:
+            break
+        simulation.run_until(run_config.plan.end * step // STEP_COUNT)
+    add_rows(simulation.close())
+    seconds = time.monotonic() - start_time
+    return TrialResult(seconds, start_time - setup_time, simulation.now, is_out_of_memory)
+
+
+def measure_replay(run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
+    meter = OutcomeMeter(run_config)
+    result = stream_replay(run_config, limits, meter.add_rows)
+    if result.plan_time < run_config.plan.end:
+        return result
+    return msgspec.structs.replace(result, outcome=meter.build_outcome())

@@ -1,0 +1,79 @@
+"""What the commands that run trials share."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import BrokenExecutor
+from dataclasses import replace
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn
+
+from lighttime.cli.launching import EXIT_INCOMPLETE
+from lighttime.cluster.manifest import RunError
+from lighttime.plan.settings_file import load_settings
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.model import Scenario
+from lighttime.tuner.trials.runner import Observer
+
+OutputOption = Annotated[
+    Path, typer.Option("--out", metavar="DIR", help="Output directory; reuse it to resume.")
+]
+HostsOption = Annotated[
+    Path | None, typer.Option("--hosts", help="Run the trials on the hosts in this file.")
+]
+JobsOption = Annotated[
+    int | None,
+    typer.Option("--jobs", min=1, max=1024, help="Parallel trials per host (default: cores)."),
+]
+
+
+class ConsoleObserver(Observer):
+    """Prints a line for each stage and, on a terminal, a bar for the current batch."""
+
+    def __init__(self, progress: Progress) -> None:
+        self._progress = progress
+        self._task = progress.add_task("Analyzing the plan", total=1)
+        self._start_time = time.monotonic()
+        self._label = ""
+
+    def show_progress(self, label: str, finished_count: int, total_count: int) -> None:
+        if label != self._label:
+            self._label = label
+            self.show_message(f"[{time.monotonic() - self._start_time:4.0f} s] {label}")
+        self._progress.update(
+            self._task, description=label, completed=finished_count, total=total_count
+        )
+
+    def show_message(self, text: str) -> None:
+        self._progress.console.out(text, highlight=False)
+
+
+def load_with_settings(scenario_path: Path, settings_path: Path | None) -> Scenario:
+    scenario = load_scenario(scenario_path)
+    for warning in scenario.warnings:
+        typer.echo(f"warning: {warning}", err=True)
+    settings = load_settings(settings_path, base=scenario.settings, plan=scenario.plan)
+    return replace(scenario, settings=settings)
+
+
+@contextlib.contextmanager
+def observe_trials() -> Iterator[Observer]:
+    """Show progress, and turn an interrupt or a failure into a message and an exit status."""
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    console = Console(stderr=True)
+    columns = "{task.description}", BarColumn(), MofNCompleteColumn(), TimeElapsedColumn()
+    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    try:
+        with progress:
+            yield ConsoleObserver(progress)
+    except (RunError, OSError, BrokenExecutor, KeyboardInterrupt) as error:
+        typer.echo(f"error: {str(error) or 'interrupted'}", err=True)
+        typer.echo("Finished trials are kept; the same command resumes.", err=True)
+        raise typer.Exit(EXIT_INCOMPLETE) from error
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)

@@ -1,0 +1,69 @@
+"""The audited run of the tuned settings on node processes."""
+
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+from lighttime.analysis.summary import Summary, read_summary
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.manifest import RunError, read_manifest
+from lighttime.plan.settings import Settings
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import build_run_config
+from lighttime.tuner.search.ranking import MAX_CLASS_SLOWDOWN
+from lighttime.tuner.trials.log import find_unused_path
+from lighttime.tuner.trials.runner import Observer
+
+MIN_CONFIRMATION_SECONDS: Final = 60  # a confirming run gets this long, even beyond the budget
+
+
+@dataclass(frozen=True)
+class Confirmation:
+    run_directory: str
+    summary: Summary
+
+    @property
+    def late_count(self) -> int:
+        return sum(flow.late for flow in self.summary.flows)
+
+    @property
+    def missed_count(self) -> int:
+        return self.summary.bundles.offered - self.summary.bundles.delivered + self.late_count
+
+    @property
+    def is_on_time(self) -> bool:
+        return not self.missed_count
+
+    def is_worse_than(self, other: "Confirmation") -> bool:
+        if self.missed_count != other.missed_count:
+            return self.missed_count > other.missed_count
+        return any(
+            latency.p99
+            > (1 + MAX_CLASS_SLOWDOWN / 2) * other.summary.latency.get(name, latency).p99
+            for name, latency in self.summary.latency.items()
+        )
+
+
+def confirm_settings(
+    scenario: Scenario, directory: Path, observer: Observer, deadline: float, settings: Settings
+) -> Confirmation | None:
+    """Run the scenario itself on node processes. Return None if `deadline` stops the run."""
+    run_directory = find_unused_path(directory / "confirmation")
+    observer.show_progress("Confirming on node processes", 0, 1)
+    launcher = Launcher(run_directory, on_warning=observer.show_message)
+    seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
+    timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX), launcher.request_stop)
+    timer.start()
+    try:
+        launcher.start_run(build_run_config(scenario, settings, payload_mode="virtual"))
+        has_timed_out = timer.finished.is_set()
+    finally:
+        timer.cancel()
+    manifest = read_manifest(run_directory)
+    if manifest.plan_time >= manifest.plan_end:
+        return Confirmation(str(run_directory), read_summary(run_directory))
+    if not has_timed_out:
+        raise RunError(f"the confirming run {run_directory} was stopped")
+    return None

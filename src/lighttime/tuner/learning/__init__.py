@@ -1,0 +1,1 @@
+"""What measured runs show about the links."""

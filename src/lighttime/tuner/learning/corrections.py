@@ -1,0 +1,206 @@
+"""Corrects the sample model from measured runs, and lists where they contradict the plan."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from lighttime.analysis.text_table import TextTable
+from lighttime.ledger.schema import FEEDBACK
+from lighttime.plan.constants import MAX_SHORT_DELAY
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.name_classes import classify_names
+from lighttime.plan.settings_file import list_hop_names
+from lighttime.plan.units import describe_duration
+from lighttime.scenario.model import ErrorModel, Scenario
+from lighttime.tuner.learning.link_estimates import LinkEstimates, estimate_links
+from lighttime.tuner.learning.runs import MeasuredRun
+from lighttime.tuner.trials.samples import Outages, SampleModel
+
+TOLERANCE: Final = 0.01  # of a delay or a rate
+COUNT_TOLERANCE: Final = 0.2  # of an expected count
+MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
+MIN_LOSS_EVENT_COUNT: Final = 10  # fewer are reported as a count, not as a rate
+_DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
+
+
+@dataclass
+class Findings:
+    contradictions: list[str] = field(default_factory=list)
+    tables: list[TextTable] = field(default_factory=list)
+
+
+def list_link_names(plan: Plan) -> list[str]:
+    pairs = zip(list_hop_names(plan), plan.link_type.tolist(), strict=True)
+    return [f"{hop} ({plan.link_types[link_type]})" for hop, link_type in pairs]
+
+
+def _differs_significantly(count: float, expected: float) -> bool:
+    """Test a Poisson count by its deviance: the normal approximation fails for a few events."""
+    if abs(count - expected) <= COUNT_TOLERANCE * expected:
+        return False
+    if not expected:
+        return True
+    log_ratio = math.log(count / expected) if count else 0
+    return 2 * (count * log_ratio - count + expected) > MIN_DEVIANCE
+
+
+def _estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
+    """Return the estimates of `run` for the links that `plan` has too, with its link indexes."""
+    estimates = estimate_links(run.plan, run.settings.processing_delay, run.read_records)
+    indexes = {name: link for link, name in enumerate(list_link_names(plan))}
+    mapping = {link: indexes.get(name) for link, name in enumerate(list_link_names(run.plan))}
+    if set(mapping.values()) <= {None}:
+        raise InputError(f"{run.name}: the run shares no link with the scenario")
+    link = pl.col("link").replace_strict(mapping, return_dtype=pl.Int64)
+    links, outages = (
+        frame.with_columns(link).drop_nulls("link")
+        for frame in (estimates.links, estimates.outages)
+    )
+    return replace(estimates, links=links, outages=outages.sort("link", "start"))
+
+
+def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> ContactTable:
+    table = plan.contacts
+    delay, rate, loss = table.delay.copy(), table.rate.copy(), table.loss.copy()
+    merged = links.group_by("link").agg(
+        pl.col("excess_delay", "planned_loss", "burst").max(),
+        pl.col("rate_ratio").min(),
+        pl.col("lost_segments", "segments").sum(),
+    )
+    names = list_link_names(plan)
+    report_rows: list[tuple[str, ...]] = []
+    for link, excess, planned_loss, burst, rate_ratio, lost, sent in sorted(merged.iter_rows()):
+        rows = slice(table.offsets[link], table.offsets[link + 1])
+        planned_delay = int(delay[rows].max(initial=0))
+        measured_loss = round(min(1, lost / max(sent, 1)), 9)
+        delays = describe_duration(planned_delay), describe_duration(planned_delay + excess)
+        losses = f"{planned_loss:.3%}", f"{measured_loss:.3%}"
+        if lost < MIN_LOSS_EVENT_COUNT * burst:
+            losses = losses[0], f"{lost:.0f} of {sent:,.0f} segments"
+        report_rows.append((names[link], *delays, *losses))
+        differences = []
+        if abs(excess) > TOLERANCE * planned_delay:
+            delay[rows] = np.maximum(0, delay[rows] + excess)
+            differences.append(f"the light time is {delays[1]}, planned {delays[0]}")
+        if abs(rate_ratio - 1) > TOLERANCE:
+            rate[rows] = np.ceil(rate[rows] * rate_ratio)
+            differences.append(f"the rate is {rate_ratio:.0%} of the planned rate")
+        if _differs_significantly(lost / burst, planned_loss * sent / burst):
+            loss[rows] = measured_loss
+            differences.append(f"the segment loss is {losses[1]}, planned {losses[0]}")
+        findings.contradictions += [f"{names[link]}: {text}" for text in differences]
+    headers = "Link", "Planned delay", "Measured delay", "Planned loss", "Measured loss"
+    findings.tables.append(TextTable("Measured links", headers, report_rows))
+    return replace(table, delay=delay, rate=rate, loss=loss)
+
+
+def _group_links(plan: Plan) -> dict[str, list[int]]:
+    """Return the links by class: their type, and the patterns of the names at both ends."""
+    patterns = classify_names(node.name for node in plan.nodes)
+    is_distant = np.zeros(len(plan.link_source), np.bool_)
+    is_distant[plan.contacts.link[plan.contacts.delay > MAX_SHORT_DELAY]] = True
+    classes = defaultdict(list)
+    for link, ends in enumerate(zip(plan.link_source, plan.link_destination, strict=True)):
+        names = "<->".join(sorted(patterns[plan.nodes[node].name] for node in ends))
+        kind = plan.link_types[plan.link_type[link]] + ", long delay" * bool(is_distant[link])
+        classes[f"{names} ({kind})"].append(link)
+    return classes
+
+
+def _list_damage(plan: Plan, outages: pl.DataFrame) -> Iterator[tuple[str, float]]:
+    """Yield the `ErrorModel` field and the lost fraction of each damaged pass."""
+    damaged = outages.group_by("link", "pass_start", "pass_end").agg(
+        pl.col("start").min(), pl.col("end").max(), length=(pl.col("end") - pl.col("start")).sum()
+    )
+    for _, pass_start, pass_end, start, end, length in damaged.iter_rows():
+        kind = "late" if start == pass_start else "cut_short" if end == pass_end else "interrupted"
+        if (duration := pass_end - pass_start) < plan.permanent_duration:
+            yield kind if length < duration else "lost", length / duration
+
+
+def _remove_scripted_outages(scenario: Scenario, outages: pl.DataFrame) -> pl.DataFrame:
+    """Every sample repeats the scripted faults and crashes, so they are not also drawn."""
+    plan = scenario.plan
+    periods = [(fault.links, fault.start, fault.end) for fault in scenario.faults if fault.outage]
+    for crash in scenario.crashes:
+        start = crash.time - int(plan.contacts.delay.max(initial=0))
+        periods.append((plan.get_inbound_links(crash.node), start, crash.time + crash.downtime))
+    for links, start, end in periods:
+        overlaps = (pl.col("start") < end) & (pl.col("end") > start)
+        outages = outages.filter(~(pl.col("link").is_in(links) & overlaps))
+    return outages
+
+
+def _estimate_error_models(
+    scenario: Scenario, estimates: list[LinkEstimates], findings: Findings
+) -> list[tuple[list[int], ErrorModel]]:
+    """Return a model for each class with significantly more damaged passes than declared."""
+    models = []
+    rows: list[tuple[str, ...]] = []
+    declared = sum(getattr(scenario.error_model, kind) for kind in _DAMAGE_KINDS)
+    outages = [_remove_scripted_outages(scenario, item.outages) for item in estimates]
+    for name, links in _group_links(scenario.plan).items():
+        is_member = pl.col("link").is_in(links)
+        if not (pass_count := sum(item.passes.filter(is_member).height for item in estimates)):
+            continue
+        damage = [
+            entry
+            for frame in outages
+            for entry in _list_damage(scenario.plan, frame.filter(is_member))
+        ]
+        counts = Counter(kind for kind, _ in damage)
+        measured = {kind: counts[kind] / pass_count for kind in _DAMAGE_KINDS}
+        shares = (f"{share:.1%}" for share in (declared, *measured.values()))
+        rows.append((name, f"{pass_count:,}", *shares))
+        expected = pass_count * declared
+        if len(damage) > expected and _differs_significantly(len(damage), expected):
+            findings.contradictions.append(
+                f"{len(damage)} of {pass_count} used passes of {name} were damaged; "
+                f"the declared error model predicts {expected:.1f}"
+            )
+            if fractions := [fraction for kind, fraction in damage if kind != "lost"]:
+                measured |= {"min_fraction": min(fractions), "max_fraction": max(fractions)}
+            models.append((links, ErrorModel(**measured)))
+    headers = "Links", "Used passes", "Declared damage", "Lost", "Late", "Cut short", "Interrupted"
+    findings.tables.append(
+        TextTable("Reliability of passes, without scripted faults", headers, rows)
+    )
+    return models
+
+
+def _compare_round_trips(run: MeasuredRun) -> TextTable:
+    round_trip = pl.col("round_trip")
+    hops = (
+        pl.DataFrame(dict(run.read_records(FEEDBACK)))
+        .group_by("node", "peer")
+        .agg(pl.col("expected").median(), round_trip.median(), p99=round_trip.quantile(0.99))
+    )
+    rows = [
+        (run.plan.format_hop(node, peer), *map(describe_duration, times))
+        for node, peer, *times in hops.sort("node", "peer").iter_rows()
+    ]
+    return TextTable(f"Round trips in {run.name}", ("Hop", "Planned median", "Median", "p99"), rows)
+
+
+def _convert_outages(plan: Plan, outages: pl.DataFrame) -> Outages:
+    offsets = outages["link"].to_numpy().searchsorted(np.arange(len(plan.link_source) + 1))
+    return offsets, outages["start"].to_numpy(), outages["end"].to_numpy()
+
+
+def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[SampleModel, Findings]:
+    findings = Findings()
+    if not runs:
+        return SampleModel(scenario), findings
+    plan = scenario.plan
+    estimates = [_estimate_plan_links(plan, run) for run in runs]
+    contacts = _correct_contacts(plan, pl.concat(item.links for item in estimates), findings)
+    error_models = _estimate_error_models(scenario, estimates, findings)
+    findings.tables += map(_compare_round_trips, runs)
+    outages = [_convert_outages(plan, estimate.outages) for estimate in estimates]
+    return SampleModel(scenario, contacts, error_models, outages), findings

@@ -1,0 +1,104 @@
+"""Link behavior estimated from one run's TRANSMIT and RECEIVE records."""
+
+import math
+from dataclasses import dataclass
+from typing import Final
+
+import polars as pl
+
+from lighttime.ledger.schema import END, RECEIVE, TRANSMIT
+from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Plan
+from lighttime.scenario.intervals import find_passes
+from lighttime.tuner.learning.runs import RecordReader
+
+LOSS_UNIT: Final = 1400  # bytes per segment that a loss rate refers to
+# Consecutive lost segments are an outage if random loss explains them with less probability.
+OUTAGE_SIGNIFICANCE: Final = 1e-7
+MIN_ASSUMED_LOSS: Final = 1e-3
+
+
+@dataclass(frozen=True)
+class LinkEstimates:
+    # link, excess_delay, rate_ratio, planned_loss, burst, lost_segments, segments
+    links: pl.DataFrame
+    # link, start, end, pass_start, pass_end; an outage extends to the nearest receptions
+    outages: pl.DataFrame
+    passes: pl.DataFrame  # link, pass_start; those with a transmission, other than permanent ones
+
+
+def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader) -> pl.DataFrame:
+    """Return each burst that had time to arrive, with its contact, pass and reception."""
+    table, passes = plan.contacts, find_passes(plan.contacts)
+    contact_names = ("link", "start", "rate", "delay", "loss", "burst")
+    contacts = pl.DataFrame({name: getattr(table, name) for name in contact_names})
+    windows = pl.DataFrame({"link": passes.link, "start": passes.start, "pass_end": passes.end})
+    receptions = (
+        pl.DataFrame(dict(read_records(RECEIVE)))
+        .group_by("link", "start")
+        .agg(
+            received=pl.col("size").sum(),
+            first_start=pl.col("first_start").min(),
+            last_end=pl.col("end").max(),
+            measured_delay=(pl.col("arrival") - pl.col("end")).first(),
+        )
+    )
+    bursts = pl.DataFrame(dict(read_records(TRANSMIT)))
+    bursts = bursts.join(receptions, on=["link", "start"], how="left").sort("link", "start")
+    for rows in (contacts, windows.with_columns(pass_start="start")):
+        bursts = bursts.join_asof(rows, on="start", by="link", check_sortedness=False)
+    excess_delay = (pl.col("measured_delay") - pl.col("delay")).max().over("link").fill_null(0)
+    last_arrival = int(read_records(END)["time"].min()) - processing_delay
+    return bursts.with_columns(pl.col("received").fill_null(0), excess_delay=excess_delay).filter(
+        pl.col("end") + pl.col("delay") + pl.col("excess_delay") < last_arrival
+    )
+
+
+def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader) -> LinkEstimates:
+    size, received = pl.col("size"), pl.col("received")
+    is_silent, pass_key = received == 0, ("link", "pass_start")
+    audible_loss = (1 - received.sum() / size.filter(~is_silent).sum()).over("link").fill_nan(0)
+    random_loss = pl.max_horizontal(audible_loss, pl.col("loss"), MIN_ASSUMED_LOSS)
+    loss_events = (pl.col("segment_count") / pl.col("burst")).sum().over("stretch")
+    is_outage = pl.col("is_outage")
+    bursts = (
+        _match_bursts(plan, processing_delay, read_records)
+        .with_columns(stretch=pl.struct(*pass_key, is_silent).rle_id())
+        .with_columns(
+            is_outage=is_silent & (random_loss.pow(loss_events) < OUTAGE_SIGNIFICANCE),
+            previous=pl.coalesce(pl.col("last_end").forward_fill().over(pass_key), "pass_start"),
+            next=pl.coalesce(pl.col("first_start").backward_fill().over(pass_key), "pass_end"),
+        )
+    )
+    # The bursts next to an outage are partly inside it.
+    is_near_outage = (
+        is_outage | is_outage.shift(1, fill_value=False) | is_outage.shift(-1, fill_value=False)
+    )
+    # A shorter outage silences no whole burst. This is the Chernoff bound of its Poisson count.
+    lost_share, events = 1 - received / size, pl.col("segment_count") / pl.col("burst")
+    deviance = events * (lost_share * ((lost_share / random_loss).log() - 1) + random_loss)
+    is_cut = (lost_share > random_loss) & (deviance > -math.log(OUTAGE_SIGNIFICANCE))
+    is_clear = ~(is_near_outage | pl.col("is_cut"))
+    bursts = bursts.with_columns(is_cut=is_cut & ~is_near_outage).with_columns(is_clear=is_clear)
+    is_clear = pl.col("is_clear")
+    measured_rate = size * (8.0 * SECOND) / (pl.col("end") - pl.col("start"))
+    links = bursts.group_by("link").agg(
+        excess_delay=pl.col("excess_delay").first(),
+        rate_ratio=(measured_rate / pl.col("rate")).median(),
+        planned_loss=(pl.col("loss") * size).sum() / size.sum(),
+        burst=pl.col("burst").max(),
+        lost_segments=(pl.col("segment_count") * lost_share * is_clear).sum(),
+        segments=(size * is_clear).sum() / LOSS_UNIT,
+    )
+    outages = bursts.filter(is_outage).select(*pass_key, "pass_end", start="previous", end="next")
+    start, end = pl.col("start"), pl.col("end")
+    length = (lost_share * (end - start)).cast(pl.Int64)
+    is_head_lost = pl.col("first_start") - start > end - pl.col("last_end")
+    cut_start = pl.when(is_head_lost).then(start).otherwise(end - length)
+    cuts = bursts.filter("is_cut").select(
+        *pass_key, "pass_end", start=cut_start, end=cut_start + length
+    )
+    outages = pl.concat([outages, cuts])
+    used_passes = bursts.filter(pl.col("pass_end") - pl.col("pass_start") < plan.permanent_duration)
+    passes = used_passes.select(pass_key).unique()
+    return LinkEstimates(links, outages.unique().sort("link", "start"), passes)

@@ -1,0 +1,62 @@
+"""The ledgers that the tuner learns from: those of finished runs, or of a pilot replay."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from lighttime.analysis.summary import read_summary
+from lighttime.analysis.trial.meter import select_records, stack_rows
+from lighttime.analysis.trial.replay import ReplayLimits, stream_replay
+from lighttime.ledger.reader import open_ledger
+from lighttime.ledger.schema import END, FEEDBACK, RECEIVE, TRANSMIT
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config_files import load_run_config
+
+# Returns all records of one kind as columns: "node", "time" and the kind's fields.
+RecordReader = Callable[[int], Mapping[str, IntArray]]
+
+
+@dataclass(frozen=True)
+class MeasuredRun:
+    name: str
+    plan: Plan
+    settings: Settings
+    read_records: RecordReader
+
+
+def load_measured_run(run_directory: Path) -> MeasuredRun:
+    """Open a finished run's ledger, plan and settings, without its actual contacts."""
+    if any(item.promise == "evidence" for item in read_summary(run_directory).violations):
+        raise InputError(f"{run_directory}: the run's ledger is incomplete")
+    ledger = open_ledger(run_directory / "ledger")
+    run_config = load_run_config(run_directory / "input")
+    if ledger.nodes != list(range(len(run_config.plan.nodes))):
+        raise InputError(f"{run_directory / 'ledger'}: expected one file per node")
+
+    def read_records(kind: int) -> dict[str, IntArray]:
+        return {column.name: column.to_numpy() for column in ledger.read_records(kind)}
+
+    return MeasuredRun(str(run_directory), run_config.plan, run_config.settings, read_records)
+
+
+def measure_pilot_run(scenario: Scenario, seconds: float) -> MeasuredRun:
+    """Replay as much of `scenario` as fits in `seconds`, and keep the records about its links."""
+    run_config = build_run_config(scenario, payload_mode="virtual")
+    parts = []
+
+    def add_rows(ledgers: list[bytes]) -> None:
+        rows, nodes = stack_rows(ledgers)
+        is_kept = np.isin(rows[:, 1], (TRANSMIT, RECEIVE, FEEDBACK, END))
+        parts.append((rows[is_kept], nodes[is_kept]))
+
+    stream_replay(run_config, ReplayLimits(seconds), add_rows)
+    rows, nodes = map(np.concatenate, zip(*parts, strict=True))
+    read_records = partial(select_records, rows, nodes)
+    return MeasuredRun("the pilot run", run_config.plan, run_config.settings, read_records)

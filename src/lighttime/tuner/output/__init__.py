@@ -1,0 +1,1 @@
+"""The files that `lighttime tune` writes."""

@@ -1,0 +1,126 @@
+"""The tables of the tuning report."""
+
+from statistics import fmean
+
+import numpy as np
+
+from lighttime.analysis.text_table import NO_VALUE, TextTable
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
+from lighttime.plan.model import Plan
+from lighttime.plan.name_classes import classify_names
+from lighttime.plan.units import describe_duration, describe_size
+from lighttime.scenario.resolve import resolve_plan
+from lighttime.tuner.result import TuningResult
+from lighttime.tuner.search.keys import flatten_settings
+
+
+def describe_latency(latencies: list[int]) -> str:
+    """Return the mean of `latencies`, in which 0 stands for no delivery."""
+    return describe_duration(fmean(filter(None, latencies))) if any(latencies) else NO_VALUE
+
+
+def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, str]:
+    """Return the measures by which settings are compared."""
+    waste = fmean(item.wasted_airtime for item in outcomes)
+    waste_share = waste / max(1, fmean(sum(item.airtime) for item in outcomes))
+    return {
+        "On time": f"{sum(item.is_on_time for item in outcomes)} of {len(outcomes)}",
+        "Undelivered": describe_size(fmean(item.undelivered_bytes for item in outcomes)),
+        "Late submissions": f"{fmean(item.late_count for item in outcomes):,.1f}",
+        **{
+            f"p99 {priority.name}": describe_latency(
+                [item.priorities[priority.priority].p99_latency for item in outcomes]
+            )
+            for priority in outcomes[0].priorities[::-1]
+            if any(item.priorities[priority.priority].offered_count for item in outcomes)
+        },
+        "Wasted airtime": f"{waste_share:.2%}",
+    }
+
+
+def pair_outcomes(result: TuningResult) -> tuple[list[Outcome], list[Outcome]]:
+    """Return the outcomes before and after tuning, on the samples that both settings finished."""
+    if not (result.before and result.validation):
+        return [], []
+    count = min(result.before.finished_count, result.validation.finished_count)
+    return result.before.outcomes[:count], result.validation.outcomes[:count]
+
+
+def tabulate_comparison(result: TuningResult) -> TextTable:
+    before, after = pair_outcomes(result)
+    rows = []
+    # Samples that show none of the result's misses would contradict the verdict.
+    if after and not (result.has_misses and all(item.is_on_time for item in after)):
+        old_values = summarize_outcomes(before)
+        rows = [(name, old_values[name], new) for name, new in summarize_outcomes(after).items()]
+    title = f"Means over the unseen samples that both settings replayed ({len(after)})"
+    return TextTable(title, ("", "Before", "After"), rows)
+
+
+def tabulate_changes(result: TuningResult) -> TextTable:
+    old_values = dict(flatten_settings(result.starting_settings))
+    rows = {}
+    for item in result.changes:
+        details = item.change.description, item.gain or NO_VALUE, item.cost or NO_VALUE
+        for key, _, value in (assignment.partition("=") for assignment in item.change.assignments):
+            if old_values.get(key) != value:
+                rows[key] = (key, old_values.get(key) or "not set", value, *details)
+    headers = "Setting", "Before", "After", "Reason", "Gain", "Cost"
+    return TextTable("Changes", headers, list(rows.values()))
+
+
+def tabulate_limits(result: TuningResult) -> TextTable:
+    rows = [(item.key, item.stated_value, item.value, item.reason) for item in result.limits]
+    headers = "Setting", "Stated", "Recommended", "Reason"
+    return TextTable("Lifetimes and storage budgets", headers, rows)
+
+
+def tabulate_latency_margins(result: TuningResult) -> TextTable:
+    outcomes = result.validation.outcomes if result.validation else []
+    rows = [
+        (
+            items[0].name,
+            PRIORITY_NAMES[items[0].priority],
+            describe_latency([item.median_latency for item in items]),
+            describe_latency([item.p99_latency for item in items]),
+            describe_latency([max(item.max_latency for item in items)]),
+            f"{share:.0%}" if (share := max(item.max_deadline_share for item in items)) else "-",
+            f"{sum(item.missed_count for item in items):,}",
+        )
+        for items in zip(*(outcome.classes for outcome in outcomes), strict=True)
+    ]
+    headers = "Flows", "Priority", "Median", "p99", "Worst", "Deadline used", "Missed"
+    return TextTable("Latency on the unseen samples", headers, rows)
+
+
+def tabulate_storage_margins(plan: Plan, result: TuningResult) -> TextTable:
+    outcomes = result.validation.outcomes if result.validation else []
+    samples = [outcome.peak_storage for outcome in outcomes]
+    if result.confirmation:
+        samples.append([node.peak_storage_bytes for node in result.confirmation.summary.nodes])
+    nodes = resolve_plan(plan, result.settings).nodes
+    patterns = np.array(list(classify_names(node.name for node in nodes).values()))
+    budgets = np.array([node.storage_bytes for node in nodes])
+    rows = []
+    for pattern in dict.fromkeys(patterns.tolist() if samples else []):
+        peaks, limits = np.max(samples, axis=0)[patterns == pattern], budgets[patterns == pattern]
+        share = f"{(peaks / limits).max():.0%}" if limits.min() < UNLIMITED else NO_VALUE
+        rows.append((pattern, describe_size(peaks.max()), share))
+    headers = "Nodes", "Largest peak", "Budget used"
+    return TextTable("Storage on the unseen samples and in the confirming run", headers, rows)
+
+
+def tabulate_contingencies(result: TuningResult) -> TextTable:
+    rows = [
+        (
+            item.description,
+            f"{item.missed_count:,}",
+            describe_size(item.missed_bytes),
+            describe_latency([item.max_latency]),
+            f"{item.latency_ratio - 1:+.0%}",
+        )
+        for item in result.contingencies
+    ]
+    headers = "Without", "Missed", "Missed bytes", "Worst latency", "Largest rise in a class"
+    return TextTable("Single losses, on one sample", headers, rows)

@@ -1,0 +1,121 @@
+"""The tuning report as plain text."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Final
+
+from lighttime.analysis.text_table import TextTable, escape_controls
+from lighttime.plan.model import Plan
+from lighttime.plan.units import describe_size, format_count
+from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.output import tables
+from lighttime.tuner.result import TuningResult
+from lighttime.tuner.search.validation import CONFIDENCE, Validation
+
+RELAXED_NAME: Final = "relaxed.toml"
+_MAX_BRIEF_ROW_COUNT: Final = 30
+
+
+def _describe_validation(validation: Validation, period_count: int) -> str:
+    count, failure_count = validation.finished_count, len(validation.failed_samples)
+    if not (validation.has_passed or validation.has_failed):
+        return (
+            f"NOT validated: the budget ended after {count} of {len(validation.samples)} samples. "
+            "Repeat the command to continue."
+        )
+    if len(validation.samples) == 1:
+        return (
+            f"Validation: the replay {'did NOT deliver' if failure_count else 'delivered'} "
+            "everything on time. Without loss or an error model, there is only one sample."
+        )
+    text = f"Validation: {count - failure_count} of {count} unseen samples "
+    text += "delivered everything on time."
+    unit = "replay"
+    if period_count > 1:
+        text += f" Each had the traffic of only one of {period_count} periods, and empty stores."
+        unit = "period"
+    if failure_count < count:
+        text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below "
+        text += f"{validation.failure_rate_bound:.1%} per {unit}."
+    return text
+
+
+def _describe_confirmation(confirmation: Confirmation) -> str:
+    summary = confirmation.summary
+    shortfall = describe_size(summary.bytes.offered - summary.bytes.delivered)
+    delivery = "every byte was" if summary.is_fully_delivered else f"{shortfall} was NOT"
+    if summary.bundles.refused and summary.bundles.delivered == summary.bundles.accepted:
+        delivery = f"full sources refused {shortfall}; every accepted byte was"
+    late = f"; {format_count(confirmation.late_count, 'submission')} arrived LATE"
+    return (
+        "Confirming run on node processes, with virtual payloads: "
+        f"the audit {'passed' if summary.has_passed else 'FAILED'} and "
+        f"{delivery} delivered{late * bool(confirmation.late_count)}."
+    )
+
+
+def _describe_margins(result: TuningResult) -> Iterator[str]:
+    outcomes = result.validation.outcomes if result.validation else []
+    classes = [item for outcome in outcomes for item in outcome.classes if item.max_deadline_share]
+    if classes and not result.has_misses and all(outcome.is_on_time for outcome in outcomes):
+        slowest = max(classes, key=lambda item: item.max_deadline_share)
+        yield f"Least margin: {slowest.name} used {slowest.max_deadline_share:.0%} of its deadline."
+    for kind in "pass", "node":
+        if losses := [item for item in result.contingencies if item.kind == kind]:
+            worst = losses[0]
+            effect = f"misses nothing, but multiplies a worst latency by {worst.latency_ratio:.2g}"
+            if worst.missed_count:
+                effect = f"misses {format_count(worst.missed_count, 'submission')} "
+                effect += f"({describe_size(worst.missed_bytes)})"
+            yield f"Worst lost {kind} of {len(losses)} tried: {worst.description}. That {effect}."
+
+
+def list_verdicts(result: TuningResult) -> list[str]:
+    lines = []
+    if result.tried_count and not result.changes and result.has_misses:
+        lines.append(f"No better settings were found among {result.tried_count} tried.")
+    elif result.tried_count and not result.changes:
+        lines.append(
+            f"Keep your settings: no better ones were found among {result.tried_count} tried."
+            + " The recommended lifetimes and budgets do as well." * bool(result.limits)
+        )
+    if result.validation:
+        lines.append(_describe_validation(result.validation, result.period_count))
+    lines += _describe_margins(result)
+    if result.confirmation:
+        lines.append(_describe_confirmation(result.confirmation))
+    elif result.validation:
+        lines.append(
+            "NOT confirmed: the budget ended during the run on node processes. Repeat the command "
+            "with a larger --budget, or check the settings with lighttime run."
+        )
+    if result.diagnosis:
+        lines += result.diagnosis.lines
+        if result.diagnosis.relaxed_settings:
+            lines.append(f"If the mission accepts later deliveries, use {RELAXED_NAME}.")
+    return lines
+
+
+def _abridge_table(table: TextTable) -> TextTable:
+    other_count = len(table.rows) - _MAX_BRIEF_ROW_COUNT
+    rows = [row[:3] for row in table.rows[:_MAX_BRIEF_ROW_COUNT]]
+    caption = f"and {other_count:,} more" * (other_count > 0)
+    return replace(table, headers=table.headers[:3], rows=rows, caption=caption)
+
+
+def format_report(plan: Plan, result: TuningResult, *, is_detailed: bool) -> str:
+    parts = [tables.tabulate_changes(result), tables.tabulate_limits(result)]
+    if is_detailed:
+        parts += [
+            tables.tabulate_latency_margins(result),
+            tables.tabulate_storage_margins(plan, result),
+            tables.tabulate_contingencies(result),
+            *result.findings.tables,
+        ]
+    else:
+        parts = list(map(_abridge_table, parts))
+    parts.append(tables.tabulate_comparison(result))
+    lines = [f"Contradicts the plan: {text}." for text in result.findings.contradictions]
+    lines += [*result.notes, *list_verdicts(result), ""]
+    text = "".join(f"{table.title}\n{table.format_text()}\n\n" for table in parts if table.rows)
+    return text + "\n".join(map(escape_controls, lines))

@@ -1,0 +1,1 @@
+"""Changes that recover undelivered or late submissions, and losses that cause them."""

@@ -1,0 +1,1 @@
+"""The proposal, ranking and validation of changes to the settings."""

@@ -1,0 +1,100 @@
+"""Dotted settings keys: their values, assignments to them, and those that `--fix` pins."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Final
+
+import msgspec
+
+from lighttime.plan.document import describe_unknown_name, get_field_schemas
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import Plan
+from lighttime.plan.name_classes import compress_names
+from lighttime.plan.overrides import WILDCARD, matches_pattern
+from lighttime.plan.settings import FlowSettings, HopSettings, NodeSettings, Section, Settings
+from lighttime.plan.settings_file import list_hop_names
+from lighttime.scenario.changes import Change
+
+_TABLES: Final[dict[str, type[Section]]] = {
+    "hops": HopSettings,
+    "flows": FlowSettings,
+    "nodes": NodeSettings,
+}
+
+
+def _format_value(struct_type: type[msgspec.Struct], name: str, value: Any) -> str:
+    unit = get_field_schemas(struct_type)[name].unit
+    return unit.format(value) if unit else str(value).lower()
+
+
+def flatten_settings(struct: msgspec.Struct, prefix: str = "") -> Iterator[tuple[str, str | None]]:
+    """Yield each dotted key with the text of its value, or None if it is not set."""
+    for name, value in msgspec.structs.asdict(struct).items():
+        if isinstance(value, msgspec.Struct):
+            yield from flatten_settings(value, f"{prefix}{name}.")
+        elif isinstance(value, dict):
+            for key, table in value.items():
+                yield from flatten_settings(table, f"{prefix}{name}.{key}.")
+        else:
+            yield prefix + name, None if value is None else _format_value(type(struct), name, value)
+
+
+def _list_names(plan: Plan, table: str) -> list[str]:
+    if table == "nodes":
+        return [node.name for node in plan.nodes]
+    names = list_hop_names(plan) if table == "hops" else (flow.class_name for flow in plan.flows)
+    return list(dict.fromkeys(names))
+
+
+def format_assignments(
+    plan: Plan, table: str, field: str, values: Mapping[str, int]
+) -> tuple[str, ...]:
+    """Return assignments of `values`, by name, with one pattern per class whose members agree."""
+    texts = {name: _format_value(_TABLES[table], field, value) for name, value in values.items()}
+    compressed = compress_names(texts, _list_names(plan, table))
+    return tuple(
+        f"{table}.{name.replace('=', WILDCARD)}.{field}={text}" for name, text in compressed.items()
+    )
+
+
+class FixedKeys:
+    """The keys that `patterns` match. A global key and its per-hop overrides pin each other."""
+
+    def __init__(self, plan: Plan, patterns: Iterable[str]) -> None:
+        keys = [key for key, _ in flatten_settings(Settings())]
+        for table, struct_type in _TABLES.items():
+            names, fields = _list_names(plan, table), struct_type.__struct_fields__
+            keys += [f"{table}.{name}.{field}" for name in names for field in fields]
+        self._keys: set[str] = set()
+        for text in patterns:
+            pattern = text.strip().replace('"', "")
+            matches = [
+                key
+                for key in keys
+                if matches_pattern(pattern, key) or matches_pattern(f"{pattern}.*", key)
+            ]
+            if not matches:
+                problem = describe_unknown_name("key", pattern, keys)
+                if "=" in pattern:
+                    problem = "expected only a key; its value comes from --settings or the scenario"
+                raise InputError(f"--fix {text}: {problem}")
+            self._keys.update(matches)
+        self._hop_fields, self._global_fields = (
+            {key.rpartition(".")[2] for key in self._keys if key.startswith(prefixes)}
+            for prefixes in (("hops.",), ("timers.", "ltp."))
+        )
+
+    def is_fixed(self, assignment: str) -> bool:
+        key = assignment.partition("=")[0]
+        other_fields = self._global_fields if key.startswith("hops.") else self._hop_fields
+        if key in self._keys or key.rpartition(".")[2] in other_fields:
+            return True
+        return WILDCARD in key and any(matches_pattern(key, fixed) for fixed in self._keys)
+
+    def filter_changes(self, changes: Iterable[Change]) -> list[Change]:
+        """Remove the assignments to fixed keys, and the changes of which nothing remains."""
+        permitted = []
+        for change in changes:
+            assignments = tuple(item for item in change.assignments if not self.is_fixed(item))
+            if assignments or change.affects_plan:
+                permitted.append(msgspec.structs.replace(change, assignments=assignments))
+        return permitted

@@ -1,0 +1,123 @@
+"""The changes to the protocol settings that are worth a replay."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Final
+
+import numpy as np
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Plan
+from lighttime.plan.name_classes import classify_names
+from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import list_hop_names
+from lighttime.plan.units import format_size
+from lighttime.scenario.changes import Change
+from lighttime.solvers.derived import compute_mean_bundle_size
+from lighttime.solvers.derived_hops import HOP_REASONS, derive_hop_values, round_up_significant
+from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
+from lighttime.tuner.search.keys import flatten_settings, format_assignments
+
+# Properties of the nodes and links, which are never tuned.
+MODEL_KEYS: Final = ("processing_delay", "loss_model", "ltp.segment_size")
+BUSY_CLASS_COUNT: Final = 2
+BUNDLE_SIZE_DIVISORS: Final = (5, 25)
+MIN_SEGMENTS_PER_BUNDLE: Final = 4
+_DEFAULT_REASONS: Final = {
+    "routing.algorithm": "Route by contact volume, deadlines and downstream storage",
+    "timers.policy": "Compute each timeout from the light time and the return contacts",
+}
+_SHORT_AGGREGATION_TIME: Final = 5  # seconds
+_SHORT_SIGNAL_DELAY: Final = 15  # seconds
+
+
+class HopClasses:
+    """Hops with the same pattern of names and similar delays, which share their settings."""
+
+    def __init__(self, plan: Plan, settings: Settings) -> None:
+        self.plan = plan
+        profiles = sorted(build_hop_profiles(plan), key=lambda hop: hop.delay)
+        patterns = classify_names(hop.name for hop in profiles)
+        by_pattern = defaultdict[str, list[list[HopProfile]]](list)
+        for hop in profiles:
+            groups = by_pattern[patterns[hop.name]]
+            if not groups or hop.delay > 2 * groups[-1][0].delay + SECOND:
+                groups.append([])
+            groups[-1].append(hop)
+        self.groups = [group for groups in by_pattern.values() for group in groups]
+        bundle_size = compute_mean_bundle_size(plan, settings.max_bundle_size)
+        self._values = {
+            hop.name: derive_hop_values(plan, settings, hop, bundle_size) for hop in profiles
+        }
+
+    def derive_change(
+        self, field: str, scale: float = 1, groups: Iterable[list[HopProfile]] | None = None
+    ) -> Change:
+        """Give each class `scale` times the derived value of `field` that suits all its hops."""
+        pool_values = min if field == "block_size" else max
+        values: dict[str, int] = {}
+        for group in groups or self.groups:
+            value = math.ceil(scale * pool_values(self._values[hop.name][field] for hop in group))
+            values |= {hop.name: value for hop in group}
+        reason = HOP_REASONS[field] + f", times {scale:g}" * (scale != 1)
+        assignments = format_assignments(self.plan, "hops", field, values)
+        return Change(reason, assignments, "" if groups else field)
+
+    def list_busiest(self, outcomes: list[Outcome]) -> list[list[HopProfile]]:
+        airtime = defaultdict[str, float](float)
+        means = np.mean([outcome.airtime for outcome in outcomes], axis=0)
+        for name, value in zip(list_hop_names(self.plan), means, strict=True):
+            airtime[name] += value
+        used = [group for group in self.groups if any(airtime[hop.name] for hop in group)]
+        return sorted(used, key=lambda group: -sum(airtime[hop.name] for hop in group))
+
+
+def list_corrections(hops: HopClasses, settings: Settings) -> Iterator[Change]:
+    """Yield, for each protocol key that `settings` overrides, its default or derived value."""
+    values = dict(flatten_settings(settings))
+    for key, default in flatten_settings(Settings()):
+        if default not in (None, values[key]) and key not in (*MODEL_KEYS, "timers.round_trip"):
+            reason = _DEFAULT_REASONS.get(key, f"Restore the default of {key}")
+            yield Change(reason, (f"{key}={default}",), key.rpartition(".")[2])
+    for field in ("block_size", "max_sessions", "max_retries"):
+        is_global = field != "max_retries" and getattr(settings.ltp, field)
+        if is_global or any(getattr(hop, field) is not None for hop in settings.hops.values()):
+            yield hops.derive_change(field)
+    if settings.timers.policy == "fixed":
+        timers = hops.derive_change("round_trip"), hops.derive_change("custody_timeout")
+        reason = "Set fixed timers from the light times and contact gaps of each class of hops"
+        yield Change(reason, timers[0].assignments + timers[1].assignments, "policy")
+
+
+def _list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Change]:
+    """Yield the changes that only a gain in delivery justifies."""
+    if settings.routing.algorithm != "sabr":
+        reason = "Route by earliest arrival within each contact's volume"
+        yield Change(reason, ("routing.algorithm=sabr",), "algorithm")
+    yield hops.derive_change("max_retries", 3)
+    if settings.timers.policy == "fixed":
+        yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
+    bundle_size = min(settings.max_bundle_size, max(flow.max_size for flow in hops.plan.flows))
+    for divisor in BUNDLE_SIZE_DIVISORS:
+        size = round_up_significant(bundle_size / divisor)
+        if size >= MIN_SEGMENTS_PER_BUNDLE * settings.ltp.segment_size:
+            reason = "Use smaller fragments, which fit short contacts and small stores"
+            yield Change(reason, (f"max_bundle_size={format_size(size)}",), "max_bundle_size")
+
+
+def propose_changes(hops: HopClasses, settings: Settings, outcomes: list[Outcome]) -> list[Change]:
+    """`outcomes` are those of `settings`."""
+    changes = []
+    if settings.ltp.aggregation_time > _SHORT_AGGREGATION_TIME * SECOND:
+        assignment = f"ltp.aggregation_time={_SHORT_AGGREGATION_TIME} s"
+        changes.append(Change("Wait less for a block to fill", (assignment,), "aggregation_time"))
+    if settings.custody_signal_delay > _SHORT_SIGNAL_DELAY * SECOND:
+        assignment = f"custody_signal_delay={_SHORT_SIGNAL_DELAY} s"
+        changes.append(Change("Release copies sooner", (assignment,), "custody_signal_delay"))
+    for group in hops.list_busiest(outcomes)[:BUSY_CLASS_COUNT]:
+        changes.append(hops.derive_change("block_size", 0.25, [group]))
+    if not all(outcome.is_on_time for outcome in outcomes):
+        changes += _list_delivery_changes(hops, settings)
+    return changes

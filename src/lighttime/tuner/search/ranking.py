@@ -1,0 +1,145 @@
+"""Compares two settings on the same samples: delivery, then latency, then airtime and storage."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import geometric_mean
+from typing import Final
+
+from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
+from lighttime.plan.constants import PRIORITY_NAMES
+from lighttime.plan.units import describe_duration, describe_size
+
+MIN_DELIVERY_GAIN: Final = 0.02
+MIN_LATENCY_GAIN: Final = 0.05
+MIN_AIRTIME_CHANGE: Final = 0.005  # of all airtime
+MIN_STORAGE_GAIN: Final = 0.25
+MAX_PRIORITY_SLOWDOWN: Final = 0.02
+MAX_CLASS_SLOWDOWN: Final = 0.1
+
+
+def compute_miss_score(outcomes: Sequence[Outcome]) -> float:
+    """Add the missed shares of the bytes and of each priority, weighted by 1, 2 and 4."""
+    return sum(
+        outcome.missed_bytes / max(1, outcome.offered_bytes)
+        + sum(
+            (1 << item.priority) * item.missed_count / max(1, item.offered_count)
+            for item in outcome.priorities
+        )
+        for outcome in outcomes
+    )
+
+
+def _compute_latency_ratios(pairs: list[tuple[ClassOutcome, ClassOutcome]]) -> list[float]:
+    """Return the ratio of after to before for the mean, median and p99 of one class."""
+    pairs = [pair for pair in pairs if all(item.delivered_count for item in pair)]
+    return [
+        (1 + sum(getattr(after, name) for _, after in pairs))
+        / (1 + sum(getattr(before, name) for before, _ in pairs))
+        for name in ("mean_latency", "median_latency", "p99_latency")
+    ]
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """`before` and `after` have one outcome per sample, and are not empty."""
+
+    before: Sequence[Outcome]
+    after: Sequence[Outcome]
+
+    def compute_increase(self, name: str) -> float:
+        """Return the mean increase of the attribute `name` of `Outcome`."""
+        before, after = (sum(getattr(item, name) for item in side) for side in self._sides)
+        return float(after - before) / len(self.before)
+
+    @property
+    def _sides(self) -> tuple[Sequence[Outcome], Sequence[Outcome]]:
+        return self.before, self.after
+
+    def _list_ratios(self, name: str) -> list[list[float]]:
+        before, after = ([getattr(item, name) for item in side] for side in self._sides)
+        return [
+            _compute_latency_ratios(
+                [(old[index], new[index]) for old, new in zip(before, after, strict=True)]
+            )
+            for index in range(len(before[0]))
+        ]
+
+    @property
+    def _priority_slowdowns(self) -> list[float]:
+        return [geometric_mean(ratios) - 1 for ratios in self._list_ratios("priorities")]
+
+    @property
+    def _class_slowdown(self) -> float:
+        return max(map(max, self._list_ratios("classes") + self._list_ratios("priorities"))) - 1
+
+    @property
+    def _waste_increase(self) -> float:
+        airtime = sum(sum(outcome.airtime) for outcome in self.before) / len(self.before)
+        return self.compute_increase("wasted_airtime") / max(1, airtime)
+
+    @property
+    def _storage_increase(self) -> float:
+        before, after = (sum(sum(item.peak_storage) for item in side) for side in self._sides)
+        return (after - before) / max(1, before)
+
+    @property
+    def delivers_less(self) -> bool:
+        return compute_miss_score(self.after) > compute_miss_score(self.before) or any(
+            self.compute_increase(name) > 0 for name in ("undelivered_bytes", "missed_count")
+        )
+
+    @property
+    def delivers_more(self) -> bool:
+        before, after = map(compute_miss_score, self._sides)
+        return after < (1 - MIN_DELIVERY_GAIN) * before and not self.delivers_less
+
+    @property
+    def is_worse(self) -> bool:
+        """Whether `after` delivers less, or is slower without delivering more."""
+        is_slower = (
+            max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN
+            or self._class_slowdown > MAX_CLASS_SLOWDOWN
+        )
+        return self.delivers_less or (is_slower and not self.delivers_more)
+
+    @property
+    def is_harmless(self) -> bool:
+        """Whether `after` costs nothing, with enough slack for that to hold on other samples."""
+        return (
+            not self.is_worse
+            and self._class_slowdown <= MAX_CLASS_SLOWDOWN / 2
+            and self._waste_increase < MIN_AIRTIME_CHANGE
+        )
+
+    @property
+    def is_better(self) -> bool:
+        if self.delivers_more:
+            return True
+        if self.is_worse or self._class_slowdown > MAX_CLASS_SLOWDOWN / 2:
+            return False
+        return (
+            min(self._priority_slowdowns) < -MIN_LATENCY_GAIN
+            or self._waste_increase < -MIN_AIRTIME_CHANGE
+            or (self._storage_increase < -MIN_STORAGE_GAIN and self.is_harmless)
+        )
+
+    def describe_effects(self) -> tuple[str, str]:
+        """Return the gains and the costs, as means per sample."""
+        count, size, waste = map(
+            self.compute_increase, ("missed_count", "missed_bytes", "wasted_airtime")
+        )
+        storage = self._storage_increase
+        # Each effect has an increase, the least magnitude that is reported, and a template.
+        effects = [
+            (count, 0.0, f"{abs(count):,.1f} {{0}} missed submissions"),
+            (size, 0, f"{describe_size(abs(size))} {{1}} missed"),
+            *(
+                (slowdown, 0.01, f"{abs(slowdown):.0%} {{1}} {name} latency")
+                for name, slowdown in zip(PRIORITY_NAMES, self._priority_slowdowns, strict=True)
+            ),
+            (self._waste_increase, 0.001, f"{describe_duration(abs(waste))} {{1}} wasted airtime"),
+            (storage, 0.05, f"{abs(storage):.0%} {{1}} peak storage"),
+        ]
+        gains = [text.format("fewer", "less") for value, least, text in effects if value < -least]
+        costs = [text.format("more", "more") for value, least, text in effects if value > least]
+        return ", ".join(gains), ", ".join(costs)

@@ -1,0 +1,117 @@
+"""The two stages that change settings: the protocol search, and the choice of limits."""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Final
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.settings import Settings
+from lighttime.scenario.changes import Change, change_settings
+from lighttime.tuner.search.budget import TimeBudget
+from lighttime.tuner.search.combinations import Combination, Experiment
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
+from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
+from lighttime.tuner.search.ranking import Comparison, compute_miss_score
+from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.samples import Sample
+
+SCREENING_SAMPLE_COUNT: Final = 4
+STORAGE_FACTORS: Final = (2, 5, 15)  # one lost pass can double a backlog
+
+Outcomes = dict[Sample, Outcome]
+
+
+@dataclass(frozen=True)
+class MeasuredChange:
+    change: Change
+    gain: str = ""
+    cost: str = ""
+
+
+def sort_worst_first(outcomes: Outcomes) -> list[Sample]:
+    return sorted(
+        outcomes,
+        key=lambda sample: (-compute_miss_score([outcomes[sample]]), -outcomes[sample].max_latency),
+    )
+
+
+def _measure_change(experiment: Experiment, best: Combination, change: Change) -> Comparison | None:
+    """Compare `best` with and without `change`, or else `change` alone with none."""
+    others = tuple(item for item in best if item != change)
+    compare = experiment.compare_combinations
+    return compare(others, best) or compare((), (change,))
+
+
+@dataclass
+class SettingsSearch:
+    runner: TrialRunner
+    budget: TimeBudget
+    fixed_keys: FixedKeys
+    tried_count: int = 0
+
+    def list_corrections(self, settings: Settings) -> list[Change]:
+        plan = self.runner.model.corrected_plan
+        corrections = list_corrections(HopClasses(plan, settings), settings)
+        return self.fixed_keys.filter_changes(
+            [*corrections, *restore_stated_limits(plan, settings)]
+        )
+
+    def find_changes(self, settings: Settings, outcomes: Outcomes) -> list[MeasuredChange]:
+        """Screen all proposals on the worst few samples, then the winners on every sample."""
+        hops = HopClasses(self.runner.model.corrected_plan, settings)
+        changes = self.list_corrections(settings)
+        changes += self.fixed_keys.filter_changes(
+            propose_changes(hops, settings, list(outcomes.values()))
+        )
+        changes = [item for item in changes if change_settings(settings, [item]) != settings]
+        samples, deadline = sort_worst_first(outcomes), self.budget.allocate_time(0.25)
+        count = self.budget.count_trials(deadline) // (2 * len(changes) + 1)
+        create_experiment = partial(Experiment, self.runner, timeout=self.budget.timeout)
+        screening = create_experiment(
+            "Trying changes", settings, samples[: min(SCREENING_SAMPLE_COUNT, count or 1)], deadline
+        )
+        best = screening.find_best_combination(changes)
+        self.tried_count += len(screening.results.keys() - {()})
+        if not best:
+            return []
+        deadline = self.budget.allocate_time(0.25)
+        count = max(len(screening.samples), self.budget.count_trials(deadline) // len(best))
+        final = create_experiment("Verifying changes", settings, samples[:count], deadline)
+        final.replay_combinations([(), best])
+        if best in final.results:
+            best = final.find_best_combination(best)
+        measured = []
+        for change in best:
+            effect = _measure_change(final, best, change) or _measure_change(
+                screening, best, change
+            )
+            measured.append(MeasuredChange(change, *(effect.describe_effects() if effect else ())))
+        return measured
+
+    def choose_limits(
+        self, settings: Settings, outcomes: Outcomes, measured: MeasuredLimits
+    ) -> list[Limit]:
+        """Return the lifetimes, and the smallest budgets, that cost nothing on the samples."""
+        options = {}
+        for limits in measured.list_lifetimes(), *map(measured.list_budgets, STORAGE_FACTORS):
+            permitted = [limit for limit in limits if not self.fixed_keys.is_fixed(limit.key)]
+            options[tuple(limit.change for limit in permitted)] = permitted
+        deadline = self.budget.allocate_time(0.2)
+        count = max(1, self.budget.count_trials(deadline) // len(options))
+        samples = sort_worst_first(outcomes)
+        experiment = Experiment(
+            self.runner,
+            "Trying lifetimes and storage budgets",
+            settings,
+            samples[: min(count, 2 * SCREENING_SAMPLE_COUNT)],
+            deadline,
+            self.budget.timeout,
+        )
+        experiment.replay_combinations([(), *options])
+        chosen: dict[str, list[Limit]] = {}  # by table
+        for combination, limits in options.items():
+            comparison = experiment.compare_combinations((), combination)
+            if limits and comparison and comparison.is_harmless:
+                chosen.setdefault(limits[0].key.partition(".")[0], limits)
+        return [limit for limits in chosen.values() for limit in limits]

@@ -1,0 +1,1 @@
+"""Replays over seeds, settings and loads."""

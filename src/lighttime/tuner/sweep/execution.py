@@ -1,0 +1,131 @@
+"""The entry point of `lighttime sweep`."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import product
+from pathlib import Path
+from typing import Final
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.errors import InputError
+from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import load_settings
+from lighttime.plan.submissions import scale_traffic
+from lighttime.scenario.changes import Change
+from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
+from lighttime.tuner.sweep.result import Margin, SweepOptions, SweepResult, Variant
+from lighttime.tuner.trials.bracket import Bracket
+from lighttime.tuner.trials.log import claim_directory
+from lighttime.tuner.trials.runner import Observer, TrialRunner, open_runner
+from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.trials.worker import list_trials
+from lighttime.tuner.tuning import prepare_scenario
+
+MAX_TRIAL_COUNT: Final = 100_000
+STEPS_PER_DOUBLING: Final = 16  # adjacent loads differ by less than 5%
+_UNIT_STEP: Final = 6 * STEPS_PER_DOUBLING
+MARGIN_LOADS: Final = [  # 1/64 to 4,096
+    float(f"{2 ** (step / STEPS_PER_DOUBLING):.4g}")
+    for step in range(-_UNIT_STEP, 2 * _UNIT_STEP + 1)
+]
+
+Point = tuple[Variant, float]  # with a load
+
+
+@dataclass
+class _Grid:
+    runner: TrialRunner
+    variants: dict[Variant, Settings]
+    samples: list[Sample]
+    outcomes: dict[Point, dict[int, Outcome]] = field(default_factory=dict)  # by seed
+
+    def replay_points(self, label: str, points: Iterable[Point]) -> None:
+        pending = [point for point in dict.fromkeys(points) if point not in self.outcomes]
+        trials = [
+            trial
+            for variant, load in pending
+            for trial in list_trials(self.variants[variant], self.samples, (Change("", load=load),))
+        ]
+        outcomes = iter(self.runner.run_trials(label, trials))
+        for point in pending:
+            self.outcomes[point] = {
+                sample.seed: outcome for sample in self.samples if (outcome := next(outcomes))
+            }
+
+    def find_margins(self) -> list[Margin]:
+        brackets = {
+            variant: Bracket(len(MARGIN_LOADS), _UNIT_STEP, STEPS_PER_DOUBLING)
+            for variant in self.variants
+        }
+        count = max(1, self.runner.worker_count // len(brackets) // len(self.samples))
+        batch = [(variant, _UNIT_STEP) for variant in brackets]
+        while batch:
+            points = [(variant, MARGIN_LOADS[step]) for variant, step in batch]
+            self.replay_points("Finding the margin", points)
+            open_variants = {}
+            for (variant, step), point in zip(batch, points, strict=True):
+                has_miss = not all(item.is_on_time for item in self.outcomes[point].values())
+                if has_miss or len(self.outcomes[point]) == len(self.samples):
+                    brackets[variant].results[step] = has_miss
+                    open_variants[variant] = brackets[variant].list_next_steps(count)
+            batch = [(variant, step) for variant, steps in open_variants.items() for step in steps]
+        loads = dict(enumerate(MARGIN_LOADS))
+        return [
+            Margin(variant, loads.get(bracket.lower_step), loads.get(bracket.upper_step))
+            for variant, bracket in brackets.items()
+        ]
+
+
+def _list_variants(scenario: Scenario, options: SweepOptions) -> dict[Variant, Settings]:
+    axes = [[(key, str(value)) for value in values] for key, values in options.variations.items()]
+    trial_count = math.prod(map(len, axes)) * len(options.loads) * options.seed_count
+    if trial_count > MAX_TRIAL_COUNT:
+        raise InputError(f"the sweep has {trial_count:,} replays; the limit is {MAX_TRIAL_COUNT:,}")
+    try:
+        return {
+            variant: load_settings(
+                assignments=map("=".join, variant), base=scenario.settings, plan=scenario.plan
+            )
+            for variant in product(*axes)
+        }
+    except InputError as error:
+        raise InputError(
+            *(text.replace("--set", "--vary", 1) for text in error.problems)
+        ) from error
+
+
+def sweep_scenario(
+    scenario: Scenario | Path | str,
+    output_directory: Path | str,
+    options: SweepOptions | None = None,
+    observer: Observer | None = None,
+) -> SweepResult:
+    """Replay every combination of seed, settings and load, and write the results.
+
+    Trials run in new processes, so a calling script needs an `if __name__ == "__main__"` guard.
+    """
+    options, directory = options or SweepOptions(), Path(output_directory)
+    scenario = prepare_scenario(scenario, options.duration, "sweep")
+    variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
+    for load in loads:
+        scale_traffic(scenario.plan, load)  # refuses an invalid load before any trial starts
+    seeds = range(scenario.seed, scenario.seed + options.seed_count)
+    samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
+    workers = options.job_count, options.hosts_path, options.executor
+    with claim_directory(directory, "sweep", OUTPUT_NAMES):
+        with open_runner(
+            SampleModel(scenario), directory, observer or Observer(), *workers
+        ) as runner:
+            grid = _Grid(runner, variants, samples)
+            grid.replay_points("Replaying", product(variants, loads))
+            margins = grid.find_margins() if options.finds_margin else []
+        ranks = {variant: rank for rank, variant in enumerate(variants)}
+        points = sorted(grid.outcomes, key=lambda point: (ranks[point[0]], point[1]))
+        finished = {point: grid.outcomes[point] for point in points if grid.outcomes[point]}
+        outcomes = {point: list(by_seed.values()) for point, by_seed in finished.items()}
+        counts = runner.error_count, runner.replay_count
+        result = SweepResult(build_frame(finished), margins, outcomes, *counts)
+        write_outputs(directory, scenario.name, result)
+    return result

@@ -1,0 +1,138 @@
+"""The table, Parquet file and plots of a sweep."""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from statistics import fmean
+from typing import Final
+
+import msgspec
+import polars as pl
+
+from lighttime.analysis.report.figures import (
+    SERIES_COLORS,
+    build_layout,
+    escape_label,
+)
+from lighttime.analysis.report.page import Callout, Chart, Page, Section, render_page
+from lighttime.analysis.text_table import TextTable
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.constants import MINUTE, SECOND
+from lighttime.plan.file_system import replace_file
+from lighttime.scenario.writer import write_files
+from lighttime.tuner.output.tables import summarize_outcomes
+from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
+from lighttime.tuner.trials.log import archive_outputs
+
+FRAME_NAME: Final = "sweep.parquet"
+TABLE_NAME: Final = "sweep.txt"
+PAGE_NAME: Final = "sweep.html"
+MARGINS_NAME: Final = "margins.json"
+OUTPUT_NAMES: Final = (FRAME_NAME, TABLE_NAME, PAGE_NAME, MARGINS_NAME)
+
+
+def build_frame(outcomes: Mapping[tuple[Variant, float], Mapping[int, Outcome]]) -> pl.DataFrame:
+    names = "is_on_time", "offered_bytes", "delivered_bytes", "undelivered_count", "late_count"
+    rows = [
+        {
+            **dict(variant),
+            "load": load,
+            "seed": seed,
+            **{name: getattr(outcome, name) for name in names},
+            **{
+                f"{item.name}_{name}_s": getattr(item, f"{name}_latency") / SECOND or None
+                for item in outcome.priorities
+                for name in ("median", "p99", "max")
+            },
+            "airtime_s": sum(outcome.airtime) / SECOND,
+            "wasted_airtime_s": outcome.wasted_airtime / SECOND,
+            "max_peak_storage_bytes": max(outcome.peak_storage),
+        }
+        for (variant, load), by_seed in outcomes.items()
+        for seed, outcome in by_seed.items()
+    ]
+    return pl.DataFrame(rows, infer_schema_length=None).cast({pl.Null: pl.Float64})
+
+
+def tabulate_sweep(result: SweepResult) -> TextTable:
+    rows = [
+        {**dict(variant), "Load": f"{load:g}", **summarize_outcomes(outcomes)}
+        for (variant, load), outcomes in result.outcomes.items()
+    ]
+    headers = list(rows[0]) if rows else []
+    return TextTable("Means over the seeds", headers, [list(row.values()) for row in rows])
+
+
+def _describe_margin(margin: Margin) -> str:
+    subject = f"Margin with {describe_variant(margin.variant)}" if margin.variant else "Margin"
+    if margin.load is None:
+        return f"{subject}: none; no load tried is on time with every seed."
+    if margin.failing_load is None:
+        return f"{subject}: at least {margin.load:g} times the traffic arrives on time."
+    return (
+        f"{subject}: {margin.load:g} times the traffic arrives on time with every seed; "
+        f"{margin.failing_load:g} times does not."
+    )
+
+
+def format_sweep(result: SweepResult) -> str:
+    return "\n".join([tabulate_sweep(result).format_text(), *map(_describe_margin, result.margins)])
+
+
+def _plot_measure(
+    result: SweepResult, title: str, unit: str, get_value: Callable[[Outcome], float]
+) -> Chart:
+    """Plot the mean and range over the seeds, against the load or, with one load, the variant."""
+    has_loads = len({load for _, load in result.outcomes}) > 1
+    series = defaultdict(list)
+    for (variant, load), outcomes in result.outcomes.items():
+        label = escape_label(", ".join(value for _, value in variant) or "all seeds")
+        values = list(map(get_value, outcomes))
+        mean = fmean(values)
+        point = load if has_loads else label, mean, max(values) - mean, mean - min(values)
+        series[label].append(point)
+    data = []
+    for label, points in series.items():
+        x, y, above, below = zip(*points, strict=True)
+        errors = {"type": "data", "symmetric": False, "array": above, "arrayminus": below}
+        data.append({"mode": "lines+markers", "name": label, "x": x, "y": y, "error_y": errors})
+    xaxis = {"title": {"text": "load"}} if has_loads else {"type": "category"}
+    yaxis = {"ticksuffix": unit, "rangemode": "tozero"}
+    layout = build_layout(320, xaxis, yaxis, colorway=SERIES_COLORS)
+    return Chart(title, data, layout, "Mean and range over the seeds.", is_half_width=True)
+
+
+def _build_page(name: str, result: SweepResult) -> Page:
+    outcomes = [outcome for items in result.outcomes.values() for outcome in items]
+    on_time_count = sum(outcome.is_on_time for outcome in outcomes)
+    charts = [
+        _plot_measure(
+            result,
+            "Bytes on time",
+            "%",
+            lambda item: 100 - 100 * item.missed_bytes / item.offered_bytes,
+        ),
+        _plot_measure(result, "Worst latency", " min", lambda item: item.max_latency / MINUTE),
+    ]
+    margins = list(map(_describe_margin, result.margins))
+    return Page(
+        title=f"Sweep of {name}",
+        subtitle="In-process replays with virtual payloads, not audited",
+        verdict=f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time.",
+        level="ok" if on_time_count == len(outcomes) + result.failure_count else "warning",
+        callouts=[Callout("Traffic margin", "", margins, level="neutral")] if margins else [],
+        sections=[Section("Results", [*charts, tabulate_sweep(result)])],
+    )
+
+
+def write_outputs(directory: Path, name: str, result: SweepResult) -> None:
+    archive_outputs(directory, OUTPUT_NAMES)
+    with replace_file(directory / FRAME_NAME) as path:
+        result.frame.write_parquet(path)
+    files = {
+        TABLE_NAME: format_sweep(result) + "\n",
+        PAGE_NAME: render_page(_build_page(name, result)),
+    }
+    if result.margins:
+        files[MARGINS_NAME] = msgspec.json.encode(result.margins).decode() + "\n"
+    write_files(directory, files)

@@ -1,0 +1,56 @@
+"""The options and the result of a sweep."""
+
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import polars as pl
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.errors import InputError
+from lighttime.tuner.trials.runner import check_worker_options
+
+Variant = tuple[tuple[str, str], ...]  # each varied key with its value
+
+
+def describe_variant(variant: Variant) -> str:
+    return " ".join(f"{key}={value}" for key, value in variant) or "the scenario's settings"
+
+
+@dataclass(frozen=True)
+class SweepOptions:
+    seed_count: int = 10  # consecutive seeds, from the scenario's
+    variations: Mapping[str, Sequence[object]] = field(default_factory=dict)  # values by key
+    loads: Sequence[float] = (1,)
+    finds_margin: bool = False
+    duration: str | None = None
+    hosts_path: Path | str | None = None
+    job_count: int | None = None
+    executor: Executor | None = None  # runs the trials, `job_count` at a time
+
+    def __post_init__(self) -> None:
+        if not (isinstance(self.seed_count, int) and self.seed_count > 0):
+            raise InputError(f"seed_count must be an integer above 0: {self.seed_count!r}")
+        for name, values in ("loads", self.loads), *self.variations.items():
+            if isinstance(values, str | int | float) or not len(values):
+                raise InputError(f"{name}: expected a non-empty list of values, got {values!r}")
+        check_worker_options(self.job_count, self.hosts_path, self.executor)
+
+
+@dataclass(frozen=True)
+class Margin:
+    """Every seed is on time at `load` times the traffic, and some seed is not at `failing_load`."""
+
+    variant: Variant
+    load: float | None  # None if the smallest load tried fails
+    failing_load: float | None  # None if no load that finished fails
+
+
+@dataclass(frozen=True)
+class SweepResult:
+    frame: pl.DataFrame  # one row per finished replay
+    margins: list[Margin]
+    outcomes: dict[tuple[Variant, float], list[Outcome]]  # by variant and load
+    failure_count: int  # of the trials that raised an error
+    replay_count: int  # excludes trials that were read from the log

@@ -1,0 +1,1 @@
+"""Parallel, resumable in-process replays."""

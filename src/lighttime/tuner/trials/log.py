@@ -1,0 +1,102 @@
+"""Finished trials on disk. Samples are seeded, so repeating a command over this log resumes it."""
+
+import contextlib
+import fcntl
+import functools
+from collections.abc import Iterable, Iterator
+from itertools import chain, count
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import numpy as np
+import xxhash
+
+import lighttime
+from lighttime.analysis.trial.replay import TrialResult
+from lighttime.plan.errors import InputError
+from lighttime.tuner.trials.samples import SampleModel
+from lighttime.tuner.trials.worker import Trial
+
+FORMAT_VERSION: Final = 2
+TRIAL_LOG_NAME: Final = "trials.jsonl"
+
+
+class _Entry(msgspec.Struct):
+    format_version: int
+    key: str
+    result: TrialResult
+
+
+def _compute_digest(value: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(value, enc_hook=_encode_array))
+
+
+def _encode_array(array: object) -> bytes:
+    return np.asarray(array).tobytes()
+
+
+@functools.cache
+def _compute_source_digest() -> str:
+    """Identify the package's code: a result is valid only for the code that produced it."""
+    sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
+    return _compute_digest([source.read_bytes() for source in sources])
+
+
+class TrialLog:
+    """Without a `directory`, the results are kept only in memory."""
+
+    def __init__(self, directory: Path | None, model: SampleModel) -> None:
+        self.path = directory / TRIAL_LOG_NAME if directory else None
+        self._context = _compute_digest((model, _compute_source_digest()))
+        self.results: dict[str, TrialResult] = {}
+        if self.path and self.path.exists():
+            for line in self.path.read_bytes().splitlines():
+                with contextlib.suppress(msgspec.DecodeError):  # a torn entry's trial is repeated
+                    entry = msgspec.json.decode(line, type=_Entry)
+                    if entry.format_version == FORMAT_VERSION and not entry.result.error:
+                        self.results[entry.key] = entry.result
+
+    def compute_key(self, trial: Trial) -> str:
+        return _compute_digest((self._context, trial))
+
+    def append_result(self, key: str, result: TrialResult) -> None:
+        self.results[key] = result
+        if self.path:
+            with self.path.open("ab") as file:
+                file.write(msgspec.json.encode(_Entry(FORMAT_VERSION, key, result)) + b"\n")
+
+
+def find_unused_path(path: Path) -> Path:
+    """Return `path` or, if it exists, the first free one of `path-2`, `path-3` and so on."""
+    paths = chain([path], (Path(f"{path}-{index}") for index in count(2)))
+    return next(candidate for candidate in paths if not candidate.exists())
+
+
+@contextlib.contextmanager
+def claim_directory(directory: Path, command: str, output_names: Iterable[str]) -> Iterator[None]:
+    """Create or reopen `directory`, and lock it against a second `command`."""
+    with contextlib.ExitStack() as resources:
+        try:
+            existing = [directory / name for name in output_names if (directory / name).exists()]
+            if existing and not (directory / TRIAL_LOG_NAME).exists():
+                raise InputError(
+                    f"{existing[0]}: exists and was not written by lighttime {command}"
+                )
+            directory.mkdir(parents=True, exist_ok=True)
+            log = resources.enter_context((directory / TRIAL_LOG_NAME).open("ab"))
+            fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"{directory}: another lighttime {command} is using it") from error
+        except OSError as error:
+            raise InputError(f"{directory}: cannot write here: {error.strerror}") from error
+        yield
+
+
+def archive_outputs(directory: Path, output_names: Iterable[str]) -> None:
+    """Move earlier outputs, which the user may have edited, to a new subdirectory."""
+    previous_directory = find_unused_path(directory / "previous")
+    for name in output_names:
+        if (directory / name).exists():
+            previous_directory.mkdir(exist_ok=True)
+            (directory / name).rename(previous_directory / name)

@@ -1,0 +1,72 @@
+import numpy as np
+import pytest
+
+from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
+from lighttime.plan.name_classes import compress_names
+from lighttime.tuner.search.limits import estimate_tail
+from lighttime.tuner.search.ranking import Comparison
+from lighttime.tuner.search.validation import Validation, bound_failure_rate
+from lighttime.tuner.trials.bracket import Bracket
+from lighttime.tuner.trials.samples import Sample
+
+
+def make_outcome(latency=1000, rare_latency=1000, late=0, undelivered=0, waste=500):
+    """A common and a rare class of one priority, and 1,000 ns of airtime."""
+
+    def make_class(value):
+        delivered = 100 - undelivered
+        return ClassOutcome("", 0, 100, 100, delivered, delivered, late, late, *[value] * 4, 0)
+
+    common, rare = make_class(latency), make_class(rare_latency)
+    return Outcome([common], [common, rare], [], [1000], waste, [], [1], [])
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "is_better", "is_worse"),
+    [
+        ({}, {}, False, False),
+        ({}, {"waste": 0}, True, False),
+        ({}, {"waste": 0, "latency": 1040}, False, True),
+        ({}, {"waste": 900, "latency": 900}, True, False),
+        ({}, {"latency": 500, "rare_latency": 1110}, False, True),
+        ({}, {"latency": 500, "late": 1}, False, True),
+        ({"late": 1}, {"latency": 5000}, True, False),
+        ({"late": 9}, {"undelivered": 1}, False, True),
+    ],
+)
+def test_delivery_outranks_latency_which_outranks_airtime(before, after, is_better, is_worse):
+    comparison = Comparison([make_outcome(**before)], [make_outcome(**after)])
+    assert (comparison.is_better, comparison.is_worse) == (is_better, is_worse)
+
+
+def test_failure_rate_bound_is_that_of_clopper_and_pearson():
+    counts = (0, 30), (0, 100), (1, 100), (5, 5)
+    assert [bound_failure_rate(*pair) for pair in counts] == [0.096, 0.03, 0.047, 1]
+
+
+def test_validation_needs_thirty_finished_samples():
+    samples = [Sample(seed) for seed in range(100)]
+    assert not Validation(samples, [make_outcome()] * 29).has_passed
+    assert Validation(samples, [make_outcome()] * 30).has_passed
+    assert not Validation(samples, [make_outcome()] * 30 + [make_outcome(late=1)] * 2).has_passed
+
+
+def test_tail_estimate_is_the_gumbel_quantile():
+    maxima = np.random.default_rng(0).gumbel(1000, 100, 200)
+    assert estimate_tail(maxima) == pytest.approx(1000 + 100 * np.log(1000), rel=0.1)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_bracket_finds_every_threshold_without_exceeding_its_stride(count):
+    for threshold in range(21):
+        bracket = Bracket(20, 6, 4)
+        while steps := bracket.list_next_steps(count):
+            bracket.results |= {step: step >= threshold for step in steps}
+        assert (bracket.lower_step, bracket.upper_step) == (threshold - 1, threshold)
+        assert max(bracket.results) <= max(6, threshold + 3)
+
+
+def test_pattern_is_used_only_if_every_name_that_it_matches_agrees():
+    values = {"p1": "a", "p2": "a", "q1": "a", "q2": "b"}
+    assert compress_names(values, values) == {"p*": "a", "q1": "a", "q2": "b"}
+    assert compress_names(values, [*values, "ping"]) == values

@@ -1,0 +1,93 @@
+from types import SimpleNamespace
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.analysis.trial import replay
+from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import SECOND
+from lighttime.plan.settings import Settings
+from lighttime.scenario.changes import Change
+from lighttime.scenario.resolve import build_run_config
+from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
+from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import Trial
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+from tests.support.tuning import InlineExecutor, create_runner, make_relay_scenario, replay_scenario
+
+TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(2)]
+
+
+def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
+    monkeypatch.setattr(replay, "DRAIN_INTERVAL", 0)
+    monkeypatch.setattr(replay, "STEP_COUNT", 100)
+    submissions = [(time, 100 + 37 * time) for time in range(0, 900, 7)]
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 400, 1e6, 5, 0.02) + both_ways("a", "b", 800, 1500, 1e6, 5, 0.02),
+        [
+            make_flow("a", "b", count=300, interval=3, lifetime=300, deadline=100, priority=2),
+            make_flow("a", "b", submissions=submissions, deadline=200),
+        ],
+        crashes=[("b", time, 5) for time in (100, 217, 850)],
+        payload_mode="virtual",
+    )
+    outcome = replay.measure_replay(run_config, replay.ReplayLimits()).outcome
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert 0 < outcome.delivered_bytes == summary.bytes.delivered < outcome.offered_bytes
+    assert 0 < outcome.late_count == sum(flow.late for flow in summary.flows)
+    for item in outcome.priorities[1:]:
+        expected = summary.latency[item.name]
+        assert item.max_latency / SECOND == pytest.approx(expected.max)
+        assert item.p99_latency / SECOND == pytest.approx(expected.p99, rel=0.02)
+    assert outcome.peak_storage[0] == summary.nodes[0].peak_storage_bytes
+
+
+def test_trial_of_a_lost_host_is_repeated_locally():
+    class LostHost:
+        entry = SimpleNamespace(name="lost")
+
+        def run_trial(self, run_config, limits):
+            raise ConnectionResetError
+
+    outcomes = create_runner(make_relay_scenario(), [LostHost()]).run_trials("", TRIALS)
+    assert [outcome.is_complete for outcome in outcomes] == [True, True]
+
+
+def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeypatch):
+    monkeypatch.setattr(replay, "DRAIN_INTERVAL", 0)
+    monkeypatch.setattr(replay, "STEP_COUNT", 2)
+    runner = create_runner(make_relay_scenario(), [None] * 8, memory_bytes=1000)
+    assert runner.run_trials("", TRIALS) == [None, None]
+    assert (runner.worker_count, runner.error_count) == (1, 2)
+    monkeypatch.setattr(replay, "_exceeds_memory", lambda limit: limit < 400)
+    runner = create_runner(make_relay_scenario(), [None] * 8, memory_bytes=1000)
+    assert all(runner.run_trials("", TRIALS))
+    assert (runner.worker_count, runner.error_count) == (2, 0)
+
+
+def test_scenario_rebuilt_from_a_run_has_its_digest():
+    faults = [
+        make_fault("relay", "earth", 1320, 2350, announced=True),
+        make_fault("rover", "relay", 0, 1050),
+        make_fault("relay", "earth", 3000, rate=60_000),
+    ]
+    scenario = make_relay_scenario(0.01, faults=faults, crashes=[("relay", 2050, 9)], seed=4)
+    rebuilt = rebuild_scenario(build_run_config(scenario))
+    assert replay_scenario(rebuilt, None).digest == replay_scenario(scenario, None).digest
+
+
+def test_remedies_that_help_only_together_are_found_without_the_useless_one():
+    contacts = both_ways("a", "b", 500, 505)
+    run_config = make_run_config(contacts, [make_flow("a", "b", size=900_000, lifetime=100)])
+    changes = [
+        Change("mild", ("flows.*.lifetime=200s",), "lifetime"),
+        Change("long", ("flows.*.lifetime=600s",), "lifetime"),
+        Change("useless", ("timers.margin=3s",)),
+        Change("rate", links=(0,), rate_increase=1),
+    ]
+    report = try_remedies(run_config, changes, 600, executor=InlineExecutor())
+    assert (report.baseline.undelivered_counts, report.best.undelivered_counts) == ([1], [0])
+    assert [change.description for change in report.best.changes] == ["long", "rate"]
+    assert (report.attempts[0], report.untried) == (report.best, [])
+    report = try_remedies(run_config, changes, 0, executor=InlineExecutor())
+    assert (report.baseline, report.best, report.untried) == (None, None, changes)
