@@ -1,17 +1,19 @@
 import random
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 import pytest
 
-from lighttime.transport.authentication import Session, create_challenge
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import HEADER, AuthenticationError, ProtocolError
 from lighttime.transport.gateway import create_route, read_route
 from lighttime.transport.sockets import Acceptor, create_listener
+from lighttime.transport.tls import TlsSession
 
 
 class EchoConnection(Connection):
@@ -89,22 +91,62 @@ def test_frames_split_at_random_offsets_are_reassembled():
     assert connection.is_closed
 
 
+def add_records(session, records):
+    session.input_buffer[: len(records)] = records
+    session.add_input(len(records))
+
+
+def decrypt_records(session, records):
+    add_records(session, records)
+    target = memoryview(bytearray(100))
+    return bytes(target[: session.decrypt_into(target)])
+
+
 @pytest.mark.parametrize("fault", ["altered", "replayed", "reordered", "reflected", "truncated"])
-def test_session_refuses_invalid_frame(fault):
-    challenges = create_challenge(), create_challenge()
-    client, server = Session(b"key", *challenges, True), Session(b"key", *challenges[::-1], False)
-    frames = [b"data" + client.create_tag(b"data") for _ in range(3)]
-    replies = [b"data" + server.create_tag(b"data") for _ in range(2)]
-    assert server.verify_frame(memoryview(frames[0])) == b"data"
+def test_session_encrypts_and_refuses_an_invalid_record(fault):
+    client, server = TlsSession(b"key", True), TlsSession(b"key", False)
+    for sender, receiver in [(client, server), (server, client)] * 2:
+        sender.advance_handshake(partial(add_records, receiver))
+    records = [b"".join(client.encrypt_parts([b"payload"])) for _ in range(3)]
+    replies = [b"".join(server.encrypt_parts([b"payload"])) for _ in range(2)]
+    assert b"payload" not in records[0]
+    assert decrypt_records(server, records[0]) == b"payload"
     invalid = {
-        "altered": b"D" + frames[1][1:],
-        "replayed": frames[0],
-        "reordered": frames[2],
+        "altered": records[1][:8] + bytes([records[1][8] ^ 1]) + records[1][9:],
+        "replayed": records[0],
+        "reordered": records[2],
         "reflected": replies[1],
-        "truncated": frames[1][:5],
+        "truncated": records[1][:9] + records[2],
     }
     with pytest.raises(AuthenticationError):
-        server.verify_frame(memoryview(invalid[fault]))
+        decrypt_records(server, invalid[fault])
+
+
+@pytest.mark.parametrize(
+    ("version", "reason"),
+    [(ssl.TLSVersion.TLSv1_3, "CERTIFICATE"), (ssl.TLSVersion.TLSv1_2, "UNSUPPORTED_PROTOCOL")],
+)
+def test_server_refuses_a_client_without_the_key(version, reason):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.maximum_version = version
+    local, remote = socket.socketpair()
+    client = context.wrap_socket(remote, do_handshake_on_connect=False)
+    with client, ThreadPoolExecutor(1) as executor:
+        executor.submit(client.do_handshake)
+        with pytest.raises(AuthenticationError, match=reason):
+            BlockingConnection(local, b"key")
+
+
+def test_message_that_was_read_ahead_counts_as_readable():
+    local, remote = socket.socketpair()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(BlockingConnection, remote, b"key", is_client=True)
+        with BlockingConnection(local, b"key") as server, future.result() as client:
+            client.send(b"first")
+            client.send(b"second")
+            assert (server.receive(), server.wait_until_readable(0)) == (b"first", True)
+            assert (server.receive(), server.wait_until_readable(0)) == (b"second", False)
 
 
 def parse_route(data):
@@ -118,7 +160,7 @@ def parse_route(data):
 def test_only_intact_route_is_accepted():
     route = create_route(b"key", "run", "mesh-1")
     assert parse_route(route) == ("run", "mesh-1")
-    assert parse_route(HEADER.pack(44) + create_challenge()) is None
+    assert parse_route(b"\x16\x03\x01") is None
     invalid = [create_route(b"wrong", "run", "mesh-1"), create_route(b"key", "run", "../mesh")]
     for index in range(1, len(route)):
         invalid += [route[:index], route[:index] + bytes([route[index] ^ 1]) + route[index + 1 :]]

@@ -1,12 +1,12 @@
 """A blocking message connection with the same wire format as `connection.Connection`."""
 
 import contextlib
+import select
 import socket
 from collections import deque
 from typing import Self
 
 from lighttime.store.interface import Buffer
-from lighttime.transport.authentication import CHALLENGE_SIZE, TAG_SIZE, Session, create_challenge
 from lighttime.transport.framing import (
     HEADER,
     HEADER_SIZE,
@@ -21,6 +21,7 @@ from lighttime.transport.sockets import (
     configure_socket,
     connect_socket,
 )
+from lighttime.transport.tls import TlsSession
 
 
 class PeerClosedError(ConnectionResetError):
@@ -44,8 +45,7 @@ class BlockingConnection:
         timeout: float | None = HANDSHAKE_TIMEOUT_SECONDS,
     ) -> None:
         self._stream = stream
-        self._session: Session | None = None
-        self._frame_limit = MAX_MESSAGE_SIZE
+        self._session: TlsSession | None = None
         self._header = bytearray(HEADER_SIZE)
         self._body: bytearray | None = None
         self._offset = 0
@@ -67,8 +67,14 @@ class BlockingConnection:
         self.close()
 
     def fileno(self) -> int:
-        """Return the descriptor. Nothing is read ahead, so `select` on it is reliable."""
+        """Return the descriptor. TLS reads ahead, so use `wait_until_readable`, not `select`."""
         return self._stream.fileno()
+
+    def wait_until_readable(self, seconds: float) -> bool:
+        """Return whether data or the end of the stream is available within `seconds`."""
+        poller = select.poll()
+        poller.register(self._stream, select.POLLIN)
+        return bool((self._session and self._session.has_input()) or poller.poll(seconds * 1000))
 
     def set_timeout(self, seconds: float | None) -> None:
         """Limit each wait. After TimeoutError, `receive` may be retried but `send` may not."""
@@ -80,10 +86,13 @@ class BlockingConnection:
 
     def send(self, *parts: Buffer) -> None:
         """Send the concatenation of `parts` as one message."""
-        message = b"".join(parts)
-        check_message_size(len(message))
-        tag = b"" if self._session is None else self._session.create_tag(message)
-        unsent: deque[Buffer] = deque((HEADER.pack(len(message) + len(tag)), message, tag))
+        size = sum(map(len, parts))
+        check_message_size(size)
+        if self._session is not None:
+            for records in self._session.encrypt_parts((HEADER.pack(size), *parts)):
+                self._stream.sendall(records, socket.MSG_NOSIGNAL)
+            return
+        unsent: deque[Buffer] = deque((HEADER.pack(size), b"".join(parts)))
         while unsent:
             remove_sent_bytes(unsent, self._stream.sendmsg(unsent, (), socket.MSG_NOSIGNAL))
 
@@ -96,12 +105,12 @@ class BlockingConnection:
         if self._body is None:
             self._fill_buffer(self._header)
             (size,) = HEADER.unpack(self._header)
-            if size > self._frame_limit:
-                raise create_frame_size_error(size, self._frame_limit)
+            if size > MAX_MESSAGE_SIZE:
+                raise create_frame_size_error(size, MAX_MESSAGE_SIZE)
             self._body = bytearray(size)
         self._fill_buffer(self._body)
         body, self._body = memoryview(self._body), None
-        return body if self._session is None else self._session.verify_frame(body)
+        return body
 
     def shutdown(self) -> None:
         """End the stream in both directions, which wakes threads that are blocked on it."""
@@ -113,20 +122,30 @@ class BlockingConnection:
 
     def _fill_buffer(self, buffer: bytearray) -> None:
         while self._offset < len(buffer):
-            size = self._stream.recv_into(memoryview(buffer)[self._offset :])
-            if not size:
-                raise PeerClosedError("the peer closed the connection")
-            self._offset += size
+            target = memoryview(buffer)[self._offset :]
+            if self._session is None:
+                self._offset += self._read_socket(target)
+            elif size := self._session.decrypt_into(target):
+                self._offset += size
+            else:
+                self._read_records(self._session)
         self._offset = 0
 
+    def _read_socket(self, target: memoryview) -> int:
+        if not (size := self._stream.recv_into(target)):
+            raise PeerClosedError("the peer closed the connection")
+        return size
+
+    def _read_records(self, session: TlsSession) -> None:
+        session.add_input(self._read_socket(session.input_buffer))
+
     def _authenticate_peer(self, key: bytes, is_client: bool) -> None:
-        self._frame_limit = CHALLENGE_SIZE
-        challenge = create_challenge()
-        self.send(challenge)
-        self._session = Session(key, challenge, self.receive(), is_client)
-        self.send(b"")
-        self.receive()
-        self._frame_limit = MAX_MESSAGE_SIZE + TAG_SIZE
+        self._session = session = TlsSession(key, is_client)
+        while not session.advance_handshake(self._send_handshake):
+            self._read_records(session)
+
+    def _send_handshake(self, records: bytes) -> None:
+        self._stream.sendall(records, socket.MSG_NOSIGNAL)
 
 
 def open_connection(

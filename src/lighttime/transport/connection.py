@@ -7,13 +7,11 @@ from itertools import islice
 from typing import Final, cast
 
 from lighttime.store.interface import Buffer, MessagePart, PayloadRange
-from lighttime.transport.authentication import CHALLENGE_SIZE, TAG_SIZE, Session, create_challenge
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import (
     HEADER,
     HEADER_SIZE,
     MAX_MESSAGE_SIZE,
-    ProtocolError,
     check_message_size,
     create_frame_size_error,
     remove_sent_bytes,
@@ -23,6 +21,7 @@ from lighttime.transport.sockets import (
     UNIX_SEND_BUFFER_SIZE,
     configure_socket,
 )
+from lighttime.transport.tls import TlsSession
 from lighttime.transport.zero_copy import RangeSender, is_peer_closed
 
 # Parts below this size are copied; larger parts are referenced until they are written.
@@ -62,20 +61,16 @@ class Connection:
         self._read_buffer = loop.buffers.read_buffer
         self._queue: deque[MessagePart] = deque()
         self._range_sender: RangeSender | None = None
-        self._frame_limit = MAX_MESSAGE_SIZE
         self._header_prefix = b""
         self._body: memoryview | None = None
         self._body_size = 0
         self._body_offset = 0
-        self._key = key or b""
-        self._is_client = is_client
-        self._challenge = b""
-        self._session: Session | None = None
+        self._session = None if key is None else TlsSession(key, is_client)
         loop.add_reader(stream.fileno(), self._read_available)
-        if key is not None:
-            self._frame_limit = CHALLENGE_SIZE
-            self._challenge = create_challenge()
-            self._write_frame(route + _pack_header(CHALLENGE_SIZE) + self._challenge)
+        if self._session is not None:
+            if route:
+                self._write_frame(route)
+            self._session.advance_handshake(self._write_frame)
             loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self._expire_handshake)
 
     def on_open(self) -> None:
@@ -111,8 +106,10 @@ class Connection:
         if size >= COPY_LIMIT:
             check_message_size(size)
         if self._session is not None:
-            parts = (*parts, self._session.create_tag(b"".join(cast("tuple[Buffer]", parts))))
-            size += TAG_SIZE
+            buffers = (_pack_header(size), *cast("tuple[Buffer, ...]", parts))
+            for records in self._session.encrypt_parts(buffers):
+                self._write_frame(records)
+            return
         if size < COPY_LIMIT:
             self._write_frame(_pack_header(size) + b"".join(cast("tuple[Buffer]", parts)))
             return
@@ -216,6 +213,8 @@ class Connection:
     def _read_available(self) -> None:
         """Read until a short read shows that the socket is empty."""
         self._release_read_ranges()
+        if not self.is_open and not self._continue_handshake():
+            return
         total_size = 0
         while total_size < _MAX_DISPATCH_SIZE and not self.is_closed:
             body = self._body
@@ -228,7 +227,10 @@ class Connection:
                 target[:prefix_size] = self._header_prefix
                 target = target[prefix_size:]
             try:
-                size = self._stream.recv_into(target)
+                if self._session is None:
+                    size = self._stream.recv_into(target)
+                else:
+                    size = self._read_plaintext(self._session, target)
             except BlockingIOError:
                 return
             except OSError as error:
@@ -242,11 +244,51 @@ class Connection:
                 self._body_offset += size
             else:
                 self._body = None
-                self._dispatch_frame(body[: self._body_size])
+                self.on_message(body[: self._body_size])
                 self._loop.buffers.release_buffer(body)
             if size < len(target):
                 return
             total_size += size
+        if self._session is not None and self.is_open and self._session.has_input():
+            self._loop.call_later(0, self._read_available)
+
+    def _continue_handshake(self) -> bool:
+        """Return whether the handshake is complete."""
+        session = self._session
+        if session is None or self.is_closed:
+            return False
+        try:
+            size = self._stream.recv_into(session.input_buffer)
+            session.add_input(size)
+            self.is_open = session.advance_handshake(self._write_frame)
+        except BlockingIOError:
+            return False
+        except OSError as error:
+            self.abort(error)
+            return False
+        if self.is_open:
+            self.on_open()
+        elif not size:
+            self.abort(None)
+        return self.is_open
+
+    def _read_plaintext(self, session: TlsSession, target: memoryview) -> int:
+        """Like `recv_into`: a short result means that no more data is available."""
+        size = session.decrypt_into(target)
+        while size < len(target):
+            try:
+                input_size = self._stream.recv_into(session.input_buffer)
+            except OSError:
+                if size:
+                    break
+                raise
+            if not input_size:
+                break
+            session.add_input(input_size)
+            size += session.decrypt_into(target[size:])
+            if size and input_size < len(session.input_buffer):
+                break
+        return size
 
     def _parse_frames(self, end: int) -> None:
         """Dispatch the frames in the first `end` bytes of the read buffer and keep the rest."""
@@ -260,36 +302,15 @@ class Connection:
                 return
             size: int = _unpack_header(buffer, offset)[0]
             offset = start + size
-            if size > self._frame_limit:
-                self.abort(create_frame_size_error(size, self._frame_limit))
+            if size > MAX_MESSAGE_SIZE:
+                self.abort(create_frame_size_error(size, MAX_MESSAGE_SIZE))
             elif offset > end:
                 self._body = self._loop.buffers.acquire_buffer(size)
                 self._body[: end - start] = buffer[start:end]
                 self._body_offset = end - start
                 self._body_size = size
             else:
-                self._dispatch_frame(buffer[start:offset])
-
-    def _dispatch_frame(self, body: memoryview) -> None:
-        if self._challenge:
-            try:
-                if self._session is None:
-                    self._answer_challenge(bytes(body))
-                    return
-                body = self._session.verify_frame(body)
-            except ProtocolError as error:
-                self.abort(error)
-                return
-            if not self.is_open:
-                self.is_open = True
-                self._frame_limit = MAX_MESSAGE_SIZE + TAG_SIZE
-                self.on_open()
-                return
-        self.on_message(body)
-
-    def _answer_challenge(self, peer_challenge: bytes) -> None:
-        self._session = Session(self._key, self._challenge, peer_challenge, self._is_client)
-        self._write_frame(_pack_header(TAG_SIZE) + self._session.create_tag(b""))
+                self.on_message(buffer[start:offset])
 
     def _expire_handshake(self) -> None:
         if not self.is_open:
