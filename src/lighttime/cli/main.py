@@ -23,11 +23,13 @@ COMMANDS: Final = {
     "resume": "Continue a run after its launcher, a daemon or a host died.",
     "send": "Submit files to a paced run.",
     "recv": "Receive files from a paced run.",
+    "extract": "Save the client bundles that an ended run still holds.",
     "audit": "Check the five promises against a run's ledger.",
     "report": "Write a run's HTML report.",
     "explain": "Show the history of one bundle.",
     "compare": "Compare the results of several runs.",
     "tune": "Derive timers, lifetimes and storage budgets for a scenario.",
+    "sweep": "Replay seeds, settings and loads in parallel; find the traffic margin.",
     "host": "Serve this machine to runs on several hosts.",
 }
 
