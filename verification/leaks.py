@@ -33,7 +33,7 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     if agent.custodian.budget.used != stored_size + reserved_size:
         yield "storage budget"
     if any(bundle_range.owner is None for bundle_range in ranges):
-        yield "bundle_range without an owner"
+        yield "range without an owner"
     imports |= {(span.peer, number): None for span in spans for number in span.imports.buffered}
     if any(spool.is_imported and key not in imports for key, spool in payloads._spools.items()):
         yield "spool without an import session"
@@ -84,7 +84,7 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
             ("export cancellations", span.exports.cancellations.requests),
             ("import cancellations", span.imports.cancellations.requests),
             ("transfers", neighbor.transfers.transfers),
-            ("bytes in flight", any(neighbor.credit._in_flight.values())),
+            ("bytes in flight", any(neighbor.back_pressure.credit._in_flight.values())),
             ("backlog", any(neighbor.state.backlog)),
         ]
     return (name for name, is_used in resources if is_used)

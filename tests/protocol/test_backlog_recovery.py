@@ -132,7 +132,7 @@ def test_unexpanded_bundles_are_in_snapshots_and_final_records():
     )
     custodian = run.simulation.nodes[1].agent.custodian
     assert custodian.backlog
-    assert custodian.budget.slot_size > max(header.length for header in make_headers())
+    assert custodian.budget.headroom > max(header.length for header in make_headers())
     index = RecordIndex([msgpack.encode(custodian.build_snapshot())])
     assert sorted(index.sequences) == list(range(BUNDLE_COUNT))
     assert sorted(list_sequences(run, schema.HELD, node="relay")) == list(range(BUNDLE_COUNT))

@@ -1,25 +1,30 @@
-"""Storage deadlocks, which only an exchange of bundles resolves."""
+"""Storage deadlocks, which only an eviction resolves."""
 
 from itertools import pairwise
 
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.custody.budget import LargestCharges, StorageBudget
-from lighttime.protocol.custody.signal_codec import Stall, decode_status, encode_status
-from lighttime.scenario.resolve import build_run_config
+from lighttime.protocol.custody.storage_status import (
+    Claim,
+    Credit,
+    CreditRequest,
+    Stall,
+    StorageStatus,
+    decode_status,
+    encode_status,
+)
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
-from verification.congested_scenarios import generate_congested_case
 from verification.fault_simulation import check_seed
 
 
 def run_scenario(contacts, flows, **options):
-    """Return the audited run's summary and the number of bundles queued for an exchange."""
+    """Return the audited run's summary and the number of bundles queued under a claim."""
     run_config = make_run_config(contacts, flows, **options)
     run = RecordedRun(run_config)
     summary = audit_ledgers(
@@ -75,7 +80,7 @@ def test_chain_of_full_nodes_that_waits_for_a_contact_exchanges_nothing():
     assert not exchanged_count
 
 
-def test_neighbor_with_one_free_slot_takes_an_evicted_bundle():
+def test_neighbor_with_only_its_headroom_takes_an_evicted_bundle():
     summary, _ = run_scenario(
         [contact for hop in pairwise("abcd") for contact in both_ways(*hop, 100, 100_000)],
         [
@@ -90,9 +95,9 @@ def test_neighbor_with_one_free_slot_takes_an_evicted_bundle():
     assert summary.bundles.delivered == summary.bundles.accepted > 0
 
 
-def test_sender_leaves_space_for_the_submission_that_the_destination_awaits():
+def test_incomplete_submissions_do_not_slow_a_small_destination():
     """Segment loss fills the destination with incomplete submissions."""
-    summary, exchanged_count = run_scenario(
+    summary, _ = run_scenario(
         both_ways("a", "b", 100, 20_000, 1e6, 60, 0.05),
         [make_flow("a", "b", count=60, size=300_000)],
         storage={"b": 1_000_000},
@@ -100,7 +105,6 @@ def test_sender_leaves_space_for_the_submission_that_the_destination_awaits():
         payload_mode="virtual",
     )
     assert summary.bundles.delivered == 60
-    assert exchanged_count
 
 
 @pytest.mark.parametrize(
@@ -121,13 +125,13 @@ def test_simulated_deadlock_is_resolved(seed):
     "seed",
     [
         *range(10),
-        pytest.param(382, id="crashes leave duplicates in both slots"),
-        pytest.param(614, id="three adjacent nodes lack a slot"),
+        pytest.param(382, id="crashes leave duplicates in both headrooms"),
+        pytest.param(614, id="three adjacent nodes lack headroom"),
         pytest.param(645, id="only fragments at their destination can be evicted"),
         pytest.param(820, id="refused bundles alternate between two full neighbors"),
         pytest.param(38_620, id="two relays route one submission to each other"),
         pytest.param(48_382, id="each refusal arrives after the custody timeout"),
-        pytest.param(61_006, id="a submission would take the slot that the neighbor has lost"),
+        pytest.param(61_006, id="a submission would take the headroom that the neighbor has lost"),
     ],
 )
 def test_congested_network_drains(seed):
@@ -137,16 +141,6 @@ def test_congested_network_drains(seed):
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_congested_network_with_clients_drains(seed):
     assert check_seed(seed, has_clients=True).failures == []
-
-
-def test_unrouted_run_is_listed_once_for_two_full_neighbors():
-    contacts = [*both_ways("a", "b", 0, 100), *both_ways("a", "c", 0, 100), ("d", "a", 0, 100)]
-    simulation = Simulation(make_run_config(contacts, [make_flow("a", "d", count=1)]))
-    simulation.run_until(50 * SECOND)
-    agent = simulation.nodes[0].agent
-    for neighbor in agent.neighbors.values():
-        neighbor.state.full_destinations.add(3)
-    assert len(agent.deadlock_detector.list_blocked_ranges()) == 1
 
 
 def list_local_evictions(simulation):
@@ -175,14 +169,21 @@ def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
                     )
         assert abandoned_count
 
-    run_config = build_run_config(generate_congested_case(645).scenario)
+    run_config = make_run_config(
+        [*both_ways("a", "b", 0, 54, 10_000, 0.01), *both_ways("a", "b", 100, 20_000)],
+        [
+            make_flow("a", "b", size=70_000, priority=BULK),
+            make_flow("a", "b", size=70_000, priority=EXPEDITED, start=90),
+        ],
+        storage={"b": 100_000},
+    )
     run = RecordedRun(run_config, drive_simulation=abandon_evictions)
     summary = audit_ledgers(run_config, run.ledgers)
     assert not summary.violations
     assert summary.bundles.delivered == summary.bundles.accepted
 
 
-def test_submissions_leave_more_slots_beside_a_full_stalled_neighbor():
+def test_submissions_leave_more_headroom_beside_a_full_stalled_neighbor():
     budget = StorageBudget(0, 100_000, LargestCharges(0, 10_000, 10_000))
     assert budget.count_submittable(EXPEDITED, 10_000, 0) == 9
     budget.full_peers.add(1)
@@ -199,8 +200,9 @@ def test_fragments_leave_space_for_one_more_bundle(size, capacity):
     assert choose_fragment_size(plan, 10**9, 0, 1, size // 8) == 10**9
 
 
-@pytest.mark.parametrize(
-    "stall", [None, Stall(8, (-3, 5, 0, 2), 900, 300, True, False, 2, 400, {1: [7, 0, 2]})]
-)
-def test_storage_status_round_trip(stall):
-    assert decode_status(encode_status(2, 1000, [4, 5], stall))[1:] == (1000, [4, 5], stall)
+@pytest.mark.parametrize("credit", [None, Credit(900, 0, [1, 2, 3, 4], {517: 300})])
+@pytest.mark.parametrize("requests", [[], [CreditRequest(517, 9000, 300)]])
+@pytest.mark.parametrize("stall", [None, Stall(True, 3, Claim((-2, 5, 0, 2), 1, 900, 300), None)])
+def test_storage_status_round_trip(credit, requests, stall):
+    status = StorageStatus(2, credit, requests, stall)
+    assert decode_status(encode_status(status)) == status

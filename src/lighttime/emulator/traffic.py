@@ -23,7 +23,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.model import Flow, Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
-from lighttime.protocol.custody.budget import get_traffic_class
+from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.timers import Timer, round_up
 
@@ -82,7 +82,6 @@ class FlowSource(Timer):
             flow.priority < EXPEDITED and flow.destination.node != flow.source.node
         )
         self._max_deferral: int = flow.min_lifetime // MIN_SLACK_PERIODS
-        self._traffic_class = get_traffic_class(flow.destination.node, flow.priority)
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
         self._recorded_count = agent.journal.get_counter(self._cursor_name)
         self._decided_count = self._recorded_count
@@ -108,7 +107,7 @@ class FlowSource(Timer):
         return self._submissions.measure_charge(self._decided_count, count)
 
     def accept(self, count: int) -> None:
-        self._agent.custodian.budget.add_usage(self._traffic_class, self.measure_charge(count))
+        self._agent.custodian.budget.add_usage(SOURCE_CLASS, self.measure_charge(count))
         self._add_decision(count, _ACCEPTED)
 
     def submit_due(self, until: int, now: int) -> None:
@@ -164,15 +163,11 @@ class FlowSource(Timer):
     def _store_submissions(self, first: int, count: int) -> None:
         agent = self._agent
         charge = self._submissions.measure_charge(first, count)
-        agent.custodian.budget.add_usage(self._traffic_class, -charge)
+        agent.custodian.budget.add_usage(SOURCE_CLASS, -charge)
         ranges: list[BundleRange] = []
         for fragments, sequence, group_count in self._submissions.list_groups(first, count):
-            if self._traffic.payloads.create_bundles(fragments, sequence, group_count, None):
-                ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
-            else:
-                agent.admission.refuse_submissions(
-                    fragments[0], sequence, group_count, REFUSED_STORAGE
-                )
+            self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
+            ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
         for bundle_range in ranges:
             agent.dispatch_range(bundle_range, QUEUED_NEW)
         decision = ranges[-1].decision if ranges else None
@@ -246,7 +241,7 @@ class Traffic:
             due_sources.append(source)
             size += source.measure_charge(source.count_due(now))
             self.next_time = heap[0] >> self._index_bits if heap else NEVER
-        if budget.used + size > budget.shared_limit:
+        if budget.used + size + budget.claimed_size > budget.scarcity_level:
             _submit_in_order(sorted(due_sources, key=attrgetter("index")), now)
         for source in due_sources:
             count = source.count_due(now)

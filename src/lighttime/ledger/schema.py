@@ -35,7 +35,8 @@ DECLINE: Final = 6  # custody refused for lack of storage
 COMMIT: Final = 7  # every earlier record is durable in plan time
 SIGNAL: Final = 8  # a custody signal was issued to `peer`
 # A routing decision; `reason` is QUEUED_*. The bundles wait for `peer` until their next QUEUE,
-# FORWARD or RELEASE record, or a restart. With `peer` -1 they are held, and `reason` is HELD_*.
+# FORWARD or RELEASE record, or a restart. If `reason` is HELD_* they are held: for storage at
+# `peer` (-1 in format 1), or without a next hop (-1).
 QUEUE: Final = 9
 # Bundles entered the LTP block `session`, whose first segment starts at this time. `depth` is the
 # transfer's depth; `attempt` counts this copy's earlier transfers.
@@ -76,6 +77,7 @@ REPAIR: Final = 27
 REFUSED_STORAGE: Final = 0
 REFUSED_DOWN: Final = 1
 
+BASIS_SHIFT: Final = 8  # a QUEUED_* reason has the router's BASIS_* value from this bit on
 QUEUED_NEW: Final = 0
 QUEUED_CONTACT_ENDED: Final = 1
 QUEUED_CUSTODY_TIMEOUT: Final = 2
@@ -88,7 +90,7 @@ QUEUED_OVERBOOKED: Final = 8
 HELD_NO_ROUTE: Final = 9
 HELD_NEIGHBOR_FULL: Final = 10
 HELD_DEFERRED: Final = 11  # a timely route exists, and the router waits before using it
-QUEUED_EXCHANGE: Final = 12  # to resolve a storage deadlock, whatever the route
+QUEUED_EXCHANGE: Final = 12  # under a claim on storage, whatever the route
 
 RELEASED_CUSTODY: Final = 0  # `peer` signalled `custody_id`, a transfer of depth `depth`
 RELEASED_DELIVERED: Final = 1  # after DELIVER, or after REPORT for an expiry report

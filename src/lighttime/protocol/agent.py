@@ -9,12 +9,13 @@ from lighttime.ledger.schema import (
 )
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
+from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian
-from lighttime.protocol.custody.deadlock import DeadlockDetector
+from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import (
     BundleRange,
     Holding,
@@ -24,8 +25,6 @@ from lighttime.protocol.custody.holdings import (
 )
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Placement, SnapshotItem, Value
-from lighttime.protocol.custody.seniority import SeniorityOrder
-from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarder import Forwarder
@@ -35,6 +34,7 @@ from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.neighbor import Neighbor
 from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, Router
+from lighttime.protocol.services import NodeServices
 from lighttime.protocol.timers import CallbackTimer
 
 
@@ -59,12 +59,9 @@ class Agent:
         self.context = context
         self.journal = journal
         self.commit_now = commit_now
-        self.service_queue: list[Span] = []
-        self._advertisement_threshold = -1
+        self._checked_size = 0  # storage use at the end of the previous event
         self.custodian: Custodian = Custodian(context, journal, self.expire_bundles)
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
-        self.deadlock_detector: DeadlockDetector = DeadlockDetector(self)
-        self.seniority_order = SeniorityOrder()
         self.admission = Admission(self.custodian, journal)
         outbound, inbound = plan.group_links_by_neighbor(context.node)
         states = {peer: NeighborState() for peer in inbound}
@@ -75,12 +72,17 @@ class Agent:
         self.expiry: Expiry = Expiry(
             self.custodian, self.admission, self.delivery, self.forwarder, self.dispatch_range
         )
-        self.signal_relay = SignalRelay(context, self.router, self.custodian.encoder)
+        division = StorageDivision(context, self.custodian.budget, routing_tables)
+        self._services = NodeServices(
+            self.custodian, journal, self.delivery, self.forwarder, division, commit_now
+        )
         radios_by_link = {radio.link: radio for radio in radios}
         self.neighbors: dict[int, Neighbor] = {}
         for peer, links in outbound.items():
             peer_radios = [radios_by_link[link] for link in links]
-            self.neighbors[peer] = Neighbor(self, peer, states[peer], peer_radios, inbound[peer])
+            self.neighbors[peer] = Neighbor(
+                self._services, peer, states[peer], peer_radios, inbound[peer], self._deliver_signal
+            )
         self._spans_by_link: dict[int, Span] = {
             link: self.neighbors[peer].span for peer in inbound for link in inbound[peer]
         }
@@ -133,31 +135,21 @@ class Agent:
         self.admission.refuse_submissions(header, first, count, reason)
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
-        if bundle_range.holding.destination == self.context.node:
-            self.delivery.receive_range(bundle_range)
-        else:
-            self.forwarder.route_range(bundle_range, reason)
+        self._services.dispatch_range(bundle_range, reason)
 
     def expire_bundles(self, holding: Holding) -> None:
         self.expiry.expire_bundles(holding)
 
-    def watch_storage(self, threshold: int) -> None:
-        """Check the neighbors' advertisement thresholds once storage use falls to `threshold`."""
-        self._advertisement_threshold = max(self._advertisement_threshold, threshold)
-
     def finish_event(self) -> None:
         """Start the transmissions that the current event has made possible."""
-        queue = self.service_queue
+        queue = self._services.service_queue
         while queue:
             queue.pop().serve()
         used = self.custodian.budget.used
-        if used <= self._advertisement_threshold:
-            self._advertisement_threshold = -1
-            for neighbor in self.neighbors.values():
-                if used <= neighbor.advertiser.threshold:
-                    neighbor.signals.request_signal(0)
-                else:
-                    self.watch_storage(neighbor.advertiser.threshold)
+        if used < self._checked_size and self._services.advertisers:
+            for advertiser in self._services.advertisers.values():
+                advertiser.check_credit()
+        self._checked_size = used
 
     def stop_transmitters(self) -> None:
         for neighbor in self.neighbors.values():
@@ -170,6 +162,9 @@ class Agent:
         records += self.delivery.build_snapshot()
         records.extend(Value(name, numbers) for name, numbers in self.journal.values.items())
         return records
+
+    def _deliver_signal(self, signal: SignalBundle) -> None:
+        self.neighbors[signal.source].receive_signal(signal)
 
     def _dispatch_ranges(self, deferred_ranges: RangeList, reason: int) -> None:
         for bundle_range in deferred_ranges.list_ranges():

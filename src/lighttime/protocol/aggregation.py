@@ -1,38 +1,55 @@
 """Decides when queued bundles form a block, and which."""
 
-from __future__ import annotations
+from typing import Final
 
-from typing import TYPE_CHECKING, Final
-
+from lighttime.ledger.schema import STATE_QUEUED
 from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
 from lighttime.plan.cursor import compute_volume
-from lighttime.protocol.custody.exchange_queue import ExchangeDecision, ProbeDecision
-from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.custody.back_pressure import BackPressure
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
+from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ltp.transmitter import Transmitter
-from lighttime.protocol.queues import OutboundQueue
-from lighttime.protocol.routing.interface import Decision
+from lighttime.protocol.queues import ClaimDecision, OutboundQueue
+from lighttime.protocol.routing.interface import Decision, NeighborState
 from lighttime.protocol.timers import round_up
-
-if TYPE_CHECKING:
-    from lighttime.protocol.neighbor import Neighbor
 
 # A bundle waits for aggregation only if its route has this many aggregation times of slack.
 MIN_SLACK_PERIODS: Final = 20
+# A bundle arrives with the end of its block, which may take 1/n of its slack.
+SLACK_DIVISOR: Final = 4
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
 NO_KEY: Final = 4 * NEVER
 
 
+class ExpiredRanges(RangeList):
+    """Ranges that expired in a queue. Lower priorities wait until their reports are queued."""
+
+    def __init__(self, span: Span) -> None:
+        super().__init__(STATE_QUEUED, span.peer)
+        self._span = span
+
+    def add_size(self, size: int) -> None:
+        super().add_size(size)
+        if not self.size:
+            self._span.request_service()
+
+
 class Aggregator:
     """The outbound queues of one neighbor."""
 
-    def __init__(self, neighbor: Neighbor) -> None:
-        self._neighbor = neighbor
-        self._span = neighbor.span
-        self._context = neighbor.agent.context
+    def __init__(
+        self, span: Span, state: NeighborState, back_pressure: BackPressure, by_deadline: bool
+    ) -> None:
+        self._span = span
+        self._context = span.context
+        self._state = state
+        self._back_pressure = back_pressure
+        self._by_deadline = by_deadline
+        self._expired = ExpiredRanges(span)
         self._period: int = self._context.settings.ltp.aggregation_time
         self.queues: list[OutboundQueue] = []
 
@@ -51,6 +68,9 @@ class Aggregator:
         self._get_queue(holding.priority, holding.link_mask).add_range(bundle_range, flush_time)
         self._span.request_service()
 
+    def is_empty(self) -> bool:
+        return all(not queue.size for queue in self.queues)
+
     def list_ranges(self) -> list[BundleRange]:
         """Return all queued ranges, most urgent first."""
         return [
@@ -68,6 +88,8 @@ class Aggregator:
         return ready_time
 
     def has_expedited(self, type_bit: int) -> bool:
+        if self._expired.size:  # their expiry reports are imminent
+            return True
         for queue in self.queues:
             if queue.priority != EXPEDITED:
                 break
@@ -94,6 +116,7 @@ class Aggregator:
             if (
                 queue.priority == priority
                 and queue.size
+                and not self._expired.size
                 and self._get_flush_time(queue, transmitter) <= self._context.now
             ):
                 ranges = self._select_ranges(queue, transmitter)
@@ -108,9 +131,7 @@ class Aggregator:
                 return queue
             if queue.priority >= priority:
                 index += 1
-        neighbor = self._neighbor
-        by_deadline = neighbor.agent.router.orders_by_deadline
-        queue = OutboundQueue(neighbor.peer, priority, link_mask, neighbor.state, by_deadline)
+        queue = OutboundQueue(self._span.peer, priority, link_mask, self._state, self._by_deadline)
         # A new list, because a caller may be iterating over the old one.
         self.queues = [*self.queues[:index], queue, *self.queues[index:]]
         return queue
@@ -141,7 +162,7 @@ class Aggregator:
         return self._span.parameters.get_block_size(schedule.rate, schedule.loss, can_repair)
 
     def _select_ranges(self, queue: OutboundQueue, transmitter: Transmitter) -> list[BundleRange]:
-        neighbor = self._neighbor
+        credit = self._back_pressure.credit
         now = self._context.now
         schedule = transmitter.radio.schedule
         schedule.seek(now)
@@ -150,20 +171,29 @@ class Aggregator:
         volume = compute_volume(min(schedule.window_end - now, MAX_LOOKAHEAD), schedule.rate)
         volume = (volume - MAX_HEADER_SIZE) * segment_size // (segment_size + TYPICAL_HEADER_SIZE)
         remaining_size = min(self._get_block_size(transmitter), volume)
-        remaining_charge = neighbor.credit.get_max_block_charge()
+        remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
         while queue.size:
             bundle_range = queue.get_first_range()
             holding = bundle_range.holding
             if bundle_range.get_expiry() < now:
-                if selected:
-                    break
-                neighbor.agent.expire_bundles(holding)
-                continue
-            if bundle_range.decision is not None and bundle_range.decision.max_block_size:
-                remaining_size = min(remaining_size, bundle_range.decision.max_block_size)
-            is_probe = isinstance(bundle_range.decision, ProbeDecision)
-            is_alone = is_probe or holding.green_length > 0
+                expired_count = holding.find_first_alive(now) - bundle_range.first
+                if expired_count < bundle_range.count:
+                    bundle_range.split(expired_count)
+                bundle_range.move_to(self._expired)
+                self._context.advance_timer(holding, now)
+                break
+            decision = bundle_range.decision
+            assert decision is not None
+            if decision.max_block_size:
+                remaining_size = min(remaining_size, decision.max_block_size)
+            slack = bundle_range.get_expiry() - decision.arrival
+            if 0 <= slack < SLACK_DIVISOR * MAX_BLOCK_AIRTIME and not selected:
+                remaining_size = min(
+                    remaining_size, compute_volume(slack // SLACK_DIVISOR, schedule.rate)
+                )
+            is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
+            is_alone = is_duplicate_check or holding.green_length > 0
             count = (
                 1
                 if is_alone
@@ -176,23 +206,23 @@ class Aggregator:
                     break
             elif min(bundle_range.encoded_size, segment_size) + MAX_HEADER_SIZE > contact_volume:
                 break
-            if is_probe:
+            if is_duplicate_check:
                 sendable_count = 1
-            elif isinstance(bundle_range.decision, ExchangeDecision):
-                sendable_count = neighbor.credit.get_free_size() // holding.charge
+            elif isinstance(decision, ClaimDecision):
+                sendable_count = credit.get_free_size() // holding.charge
             else:
-                sendable_count = neighbor.credit.count_sendable(holding)
+                sendable_count = credit.count_sendable(holding.traffic_class, holding.charge)
             count = min(max(1, count), sendable_count)
             if not count:
                 if selected:
                     break
-                neighbor.back_pressure.handle_exhausted_credit(bundle_range)
+                self._back_pressure.handle_exhausted_credit(bundle_range, queue.list_ranges())
                 continue
             if count < bundle_range.count:
                 bundle_range.split(count)
             bundle_range.move_to(None)
             selected.append(bundle_range)
-            neighbor.credit.add_in_flight(holding.traffic_class, count * holding.charge)
+            credit.add_in_flight(holding.traffic_class, count * holding.charge)
             remaining_size -= count * bundle_range.encoded_size
             remaining_charge -= count * holding.charge
             if is_alone:

@@ -22,6 +22,7 @@ class Context(Scheduler):
     ) -> None:
         super().__init__(now)
         self.plan = plan
+        self.plan_end: int = plan.end
         self.settings = settings
         self.node = node
         self.incarnation = incarnation

@@ -90,6 +90,12 @@ class Forwarder(Timer):
                 bundle_range.split(decision.count) if decision.count < bundle_range.count else None
             )
             bundle_range.decision = decision
+            if decision.next_hop >= 0 and not self.next_hops[decision.next_hop].can_store(
+                bundle_range.holding
+            ):
+                self.refund_range(bundle_range)
+                decision = Decision(-1, decision.count, decision.valid_until, NEVER, [])
+                bundle_range.decision = decision
             bundle_range.holding.check_arrival(decision.arrival)
             if decision.next_hop >= 0:
                 self.next_hops[decision.next_hop].forward_range(bundle_range, decision, reason)
@@ -153,7 +159,7 @@ class Forwarder(Timer):
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_QUEUED:
                 self.next_hops[decision.next_hop].request_service()
 
-    def list_deferred_ranges(self, peer: int, full_destinations: set[int]) -> list[BundleRange]:
+    def list_deferred_ranges(self, peer: int, full_classes: set[int]) -> list[BundleRange]:
         """Return the held ranges with a route through `peer`, or for which it has no space."""
         context = self._context
         offsets = context.plan.contacts.offsets
@@ -162,17 +168,20 @@ class Forwarder(Timer):
         return [
             bundle_range
             for bundle_range in self._unrouted.list_ranges()
-            if bundle_range.holding.destination in full_destinations
+            if bundle_range.holding.traffic_class in full_classes
             or (
                 bundle_range.decision is not None
                 and any(row in rows for row in bundle_range.decision.contacts[:1])
             )
         ]
 
-    def retry_unrouted(self) -> None:
-        """Route all held ranges again, because a neighbor became usable."""
+    def retry_unrouted(self, classes: set[int] | None = None) -> None:
+        """Route the held ranges again, all or those of `classes`: a neighbor became usable."""
         if self._unrouted.size:
-            self.reroute_ranges(self._unrouted.list_ranges(), QUEUED_RETRY)
+            ranges = self._unrouted.list_ranges()
+            if classes is not None:
+                ranges = [held for held in ranges if held.holding.traffic_class in classes]
+            self.reroute_ranges(ranges, QUEUED_RETRY)
 
     def fire(self) -> None:
         self.reroute_outdated(self._unrouted.list_ranges(), self, QUEUED_RETRY)

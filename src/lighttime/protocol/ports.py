@@ -1,6 +1,6 @@
 """What the components of an agent need from those that are layered above them."""
 
-from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.routing.interface import Decision
 
 
@@ -9,6 +9,10 @@ class NextHop:
 
     def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
         """Queue `bundle_range`, or hold it if the neighbor has no storage for it."""
+        raise NotImplementedError
+
+    def can_store(self, holding: Holding) -> bool:
+        """Return whether the neighbor would admit a bundle of `holding` when empty."""
         raise NotImplementedError
 
     def select_displaced(self, size: int, priority: int) -> list[BundleRange]:

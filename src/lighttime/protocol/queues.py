@@ -5,11 +5,18 @@ from heapq import heappop, heappush
 from lighttime.ledger.schema import STATE_AT_DESTINATION, STATE_QUEUED
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
-from lighttime.protocol.routing.interface import NeighborState
+from lighttime.protocol.routing.interface import Decision, NeighborState
+
+
+class ClaimDecision(Decision):
+    """Sends bundles under a granted claim, whatever their route and their class's credit."""
+
+    # If False, the block reserves no storage, and the neighbor accepts only duplicates.
+    needs_storage: bool = True
 
 
 class RangeQueue(RangeOwner):
-    """Runs in the order of their ranks. A placeholder is expanded when it is first."""
+    """Ranges in the order of their ranks. A placeholder is expanded when it is first."""
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
@@ -41,6 +48,9 @@ class RangeQueue(RangeOwner):
             elif not bundle_range.holding.expand_ranges():
                 return bundle_range
 
+    def get_first_key(self) -> int:
+        return self.get_key(self.get_first_range())
+
     def list_ranges(self) -> list[BundleRange]:
         """Return the ranges in transmission order."""
         entries = {entry[3]: entry for entry in self._heap if entry[3].owner is self}
@@ -65,22 +75,12 @@ class ReadyQueue(RangeQueue):
                 self.list_ranges()
 
 
-class OutboundQueue(RangeQueue):
-    """The ranges of one priority and link mask, by earliest expiry or first in, first out."""
+class TransmissionQueue(RangeQueue):
+    """Ranges for one neighbor, by earliest expiry or first in, first out."""
 
-    def __init__(
-        self, peer: int, priority: int, link_mask: int, state: NeighborState, by_deadline: bool
-    ) -> None:
-        super().__init__(STATE_QUEUED, peer)
-        self.priority = priority
-        self.link_mask = link_mask
-        self.flush_time = NEVER  # when aggregation ends
-        self._backlog = state.backlog
+    def __init__(self, state: int, peer: int, by_deadline: bool) -> None:
+        super().__init__(state, peer)
         self.by_deadline = by_deadline
-
-    def add_range(self, bundle_range: BundleRange, flush_time: int) -> None:
-        bundle_range.move_to(self)
-        self.flush_time = min(self.flush_time, flush_time)
 
     def get_key(self, bundle_range: BundleRange) -> int:
         key = (
@@ -89,6 +89,23 @@ class OutboundQueue(RangeQueue):
             else bundle_range.rank
         )
         return key if bundle_range.decision is None else bundle_range.decision.adjust_queue_key(key)
+
+
+class OutboundQueue(TransmissionQueue):
+    """The ranges of one priority and link mask that may be sent."""
+
+    def __init__(
+        self, peer: int, priority: int, link_mask: int, state: NeighborState, by_deadline: bool
+    ) -> None:
+        super().__init__(STATE_QUEUED, peer, by_deadline)
+        self.priority = priority
+        self.link_mask = link_mask
+        self.flush_time = NEVER  # when aggregation ends
+        self._backlog = state.backlog
+
+    def add_range(self, bundle_range: BundleRange, flush_time: int) -> None:
+        bundle_range.move_to(self)
+        self.flush_time = min(self.flush_time, flush_time)
 
     def add_size(self, size: int) -> None:
         super().add_size(size)

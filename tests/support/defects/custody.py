@@ -12,6 +12,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import Holding
+from lighttime.protocol.services import NodeServices
 from tests.support import audit_cases
 from tests.support.audit_cases import EARTH, RELAY
 from tests.support.defects.registry import register_defect
@@ -67,7 +68,7 @@ def deliver_at_relay(patcher):
             return agent.delivery.receive_range(run)
         return call(agent, run, reason)
 
-    patcher.wrap_function(Agent, "dispatch_range", dispatch_range)
+    patcher.wrap_function(NodeServices, "dispatch_range", dispatch_range)
 
 
 @register_defect(make_short_lifetime_run_config, "delivery.outside_lifetime")
@@ -139,7 +140,7 @@ def evict_received_copies(patcher):
             return agent.custodian.release_range(run, schema.RELEASED_EXPIRED + 1)
         return call(agent, run, reason)
 
-    patcher.wrap_function(Agent, "dispatch_range", evict_run)
+    patcher.wrap_function(NodeServices, "dispatch_range", evict_run)
 
 
 @register_defect(audit_cases.make_priority_run_config, "priority.unqueued")

@@ -43,6 +43,9 @@ class BacklogSlice(Holding):
         header = replace(unpack_header(smallest.packed_header), origin=0, lifetime=latest_expiry)
         encoded_size = custodian.encoder.measure_bundle(header, ())
         super().__init__(custodian.context, header, b"", encoded_size, custodian.on_expiry)
+        self.traffic_class = custodian.get_holding(smallest.packed_header).traffic_class
+        if self.storage_class >= 0:
+            self.storage_class = self.traffic_class
         self._backlog = backlog
         self._columns: IntArray = np.array(
             [table.index.sequences.take(rows), table.headers["offset"].take(rows), lengths]
@@ -61,8 +64,8 @@ class BacklogSlice(Holding):
         bundle_range = BundleRange(self, 0, len(self.rows), self._depth, -1)
         bundle_range.rank = get_recovery_rank(self._first_origin)
         self.insert_range(bundle_range)
-        self._backlog.custodian.budget.add_usage(self.traffic_class, self.stored_size)
-        self._backlog.custodian.budget.grow_slot(self._max_charge)
+        self._backlog.custodian.budget.add_usage(self.storage_class, self.stored_size)
+        self._backlog.custodian.budget.grow_headroom(self._max_charge)
         self._context.advance_timer(self, self.first_expiry - self.expiry_spread)
         self.record_recovery(0, bundle_range.count, bundle_range.depth)
         return bundle_range
@@ -110,7 +113,7 @@ class BacklogSlice(Holding):
     def _replace_placeholders(self) -> list[BundleRange]:
         custodian = self._backlog.custodian
         holds = self._backlog.take_holds(self.rows)
-        custodian.budget.add_usage(self.traffic_class, -self.stored_size)
+        custodian.budget.add_usage(self.storage_class, -self.stored_size)
         expanded: list[BundleRange] = []
         placeholders, self.ranges = self.ranges, []
         for placeholder in placeholders:

@@ -1,14 +1,20 @@
-"""Storage admission, with the reserves that keep full nodes from deadlocking."""
+"""Storage accounting and the limits of admission."""
 
+from operator import attrgetter
 from typing import Final, NamedTuple
 
-from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import Plan
+from lighttime.protocol.custody.classes import (
+    LOCAL_CLASS,
+    get_class_destination,
+    is_expedited_class,
+)
 
 MIN_EXPEDITED_RESERVE: Final = 4 * BUNDLE_STORAGE_OVERHEAD
-# Beside `full_peers`, submissions leave this many slots, as those nodes need some of them back.
-STALLED_SLOT_COUNT: Final = 3
+# Beside `full_peers`, submissions leave this many times the headroom, for those nodes to reclaim.
+LENT_HEADROOM_FACTOR: Final = 3
 
 
 class LargestCharges(NamedTuple):
@@ -20,32 +26,27 @@ class LargestCharges(NamedTuple):
 
 
 def find_largest_charges(plan: Plan, max_bundle_size: int) -> LargestCharges:
-    ordinary = expedited = bundle = 0
-    for flow in plan.flows:
-        fragment_size = choose_fragment_size(
-            plan, max_bundle_size, flow.source.node, flow.destination.node, flow.size
-        )
-        charge = compute_charge(flow.size, fragment_size)
-        bundle = max(bundle, min(flow.size, fragment_size) + BUNDLE_STORAGE_OVERHEAD)
-        if flow.priority == EXPEDITED:
-            expedited = max(expedited, charge)
-        else:
-            ordinary = max(ordinary, charge)
-    return LargestCharges(ordinary, expedited, bundle)
-
-
-def get_traffic_class(destination: int, priority: int) -> int:
-    return 2 * destination + (1 if priority >= EXPEDITED else 0)
+    charges = [0, 0]
+    bundle = 0
+    for is_expedited in (False, True):
+        flows = [flow for flow in plan.flows if (flow.priority == EXPEDITED) == is_expedited]
+        if flows:
+            largest = max(flows, key=attrgetter("max_size"))
+            size = largest.max_size
+            fragment_size = choose_fragment_size(
+                plan, max_bundle_size, largest.source.node, largest.destination.node, size
+            )
+            charges[is_expedited] = compute_charge(size, fragment_size)
+            bundle = max(bundle, min(size, fragment_size) + BUNDLE_STORAGE_OVERHEAD)
+    return LargestCharges(charges[0], charges[1], bundle)
 
 
 class StorageBudget:
-    """The storage use of `node`, by traffic class: a destination, expedited or not.
+    """The storage use of `node` by class (docs/flow-control.md).
 
-    Four ascending limits apply. Bulk and normal traffic may fill the shared limit. Above it, a
-    reserve admits only local deliveries and classes that hold less than `quota`, so one blocked
-    direction cannot stop the others. The same two tiers follow for expedited traffic.
-
-    Bundles for other nodes always leave space for one more bundle, the slot that an exchange needs.
+    A class in transit may use its guarantee, and the space that no other guarantee needs. Small
+    reserves above that admit classes that hold less than `quota`. Bundles for other nodes always
+    leave `headroom`, the space for one more bundle, which only an eviction uses.
     """
 
     def __init__(self, node: int, capacity: int, largest_charges: LargestCharges) -> None:
@@ -57,87 +58,134 @@ class StorageBudget:
         reserve = max(capacity // 100, min(2 * largest_charges.ordinary, capacity // 4))
         self._expedited_limit = capacity - expedited_reserve
         self._reserve_limit = self._expedited_limit - expedited_reserve
-        self.shared_limit = self._reserve_limit - reserve
+        self.shared_limit = self._reserve_limit - reserve  # of bulk and normal submissions
+        self.scarcity_level = self.shared_limit // 2
         # A submission above the shared limit occupies the reserves, or needs them for reassembly.
         is_oversized = max(largest_charges.ordinary, largest_charges.expedited) > self.shared_limit
         self._local_limit = capacity if is_oversized else self._reserve_limit
-        self.slot_size = 0
-        self.grow_slot(largest_charges.bundle)
-        self.full_peers: set[int] = set()  # neighbors with no slot, or stalled with few
-        self.used = 0
+        self._planned_headroom = min(largest_charges.bundle, capacity // 8)
+        self.headroom = self._planned_headroom if is_oversized else 0
+        self.full_peers: set[int] = set()  # neighbors that have lent their headroom
+        self.used = 0  # includes `reserved_size`
+        self.reserved_size = 0  # for open blocks
         self.peak = 0
         self.class_usage: dict[int, int] = {}
+        self.guarantees: dict[int, int] = {}  # by class
+        self.claimed_size = 0  # kept free for the expedited bundles that neighbors hold
+        self._unused_guarantees = [0, 0]  # of all classes, and of the expedited ones
 
-    def grow_slot(self, bundle_charge: int) -> None:
-        if bundle_charge > self.slot_size:
-            self.slot_size = min(bundle_charge, self.capacity // 2)
+    def grow_headroom(self, bundle_charge: int) -> None:
+        if bundle_charge > self.headroom:
+            self.headroom = min(bundle_charge, self.capacity // 2)
 
-    def get_submission_limit(self, priority: int) -> int:
-        return self._expedited_limit if priority >= EXPEDITED else self.shared_limit
+    def set_guarantees(self, guarantees: dict[int, int]) -> None:
+        self.guarantees = guarantees
+        self._unused_guarantees = [0, 0]
+        for storage_class in guarantees:
+            self._add_unused_guarantee(storage_class, self._get_unused_guarantee(storage_class))
+
+    def get_transit_limit(self, charge: int = 0) -> int:
+        """Return the storage that is divided among the classes."""
+        ceiling = self._get_ceiling(charge) - 2 * self.quota
+        return max(0, min(self._reserve_limit, ceiling) - 2 * self.quota)
 
     def count_submittable(self, priority: int, charge: int, fragment_size: int) -> int:
         """Return how many local submissions of `charge` bytes each fit."""
-        slot_count = STALLED_SLOT_COUNT if self.full_peers else 1
-        slot_limit = self._get_slot_limit(fragment_size + BUNDLE_STORAGE_OVERHEAD, slot_count)
-        limit = min(self.get_submission_limit(priority), slot_limit)
+        headroom = max(
+            self.headroom, self._planned_headroom, fragment_size + BUNDLE_STORAGE_OVERHEAD
+        )
+        limit = self.capacity - headroom * (LENT_HEADROOM_FACTOR if self.full_peers else 1)
+        if priority >= EXPEDITED:
+            limit = min(limit, self._expedited_limit)
+        else:
+            limit = min(limit, self.shared_limit) - self.claimed_size
         return self._count_within(limit - self.used, charge)
 
-    def count_admissible(self, destination: int, priority: int, charge: int) -> int:
+    def count_admissible(self, traffic_class: int, charge: int) -> int:
         """Return how many received bundles of `charge` bytes each may be taken into custody."""
-        is_expedited = priority >= EXPEDITED
-        free_size = (self.capacity if is_expedited else self._reserve_limit) - self.used
-        if destination != self._node:
-            usage = self.class_usage.get(get_traffic_class(destination, priority), 0)
-            free_size = min(free_size, max(self.quota - usage, charge)) if usage < self.quota else 0
-            free_size = max(free_size, self.get_submission_limit(priority) - self.used)
-            free_size = min(free_size, self._get_slot_limit(charge) - self.used)
-        elif not is_expedited:
-            free_size = self._local_limit - self.used
-        return self._count_within(free_size, charge)
+        return self._count_within(self.measure_space(traffic_class, charge, self.used), charge)
+
+    def measure_space(self, traffic_class: int, charge: int, used: int) -> int:
+        """Return the bytes that a class may add, in bundles of `charge`, at storage use `used`."""
+        is_expedited = is_expedited_class(traffic_class)
+        if get_class_destination(traffic_class) == self._node:
+            return self.measure_local_space(is_expedited, used)
+        usage = self.class_usage.get(traffic_class, 0)
+        allowance = max(self.quota - usage, charge) if usage < self.quota else 0
+        guarantee = self._get_unused_guarantee(traffic_class)
+        return self.measure_transit_space(is_expedited, guarantee, allowance, charge, used)
+
+    def measure_transit_space(
+        self, is_expedited: bool, guarantee: int, allowance: int, charge: int, used: int
+    ) -> int:
+        """Return the space for a class with an unused `guarantee` and `allowance` in a reserve."""
+        if is_expedited:
+            reserve_space = self._get_ceiling(charge) - used
+            space = reserve_space - self.quota
+        else:
+            space = self.get_transit_limit(charge) - used
+            reserve_space = space + 2 * self.quota
+            space -= self.claimed_size
+        unused = self._unused_guarantees[is_expedited]
+        if not is_expedited:
+            unused -= min(self.claimed_size, self._unused_guarantees[1])  # counted once
+        space = min(space, guarantee + max(0, space - unused))
+        return max(0, max(space, min(allowance, reserve_space)))
+
+    def measure_local_space(self, is_expedited: bool, used: int) -> int:
+        if is_expedited:
+            return self.capacity - used
+        claimed_size = self.claimed_size if self.class_usage.get(LOCAL_CLASS, 0) else 0
+        return max(0, self._local_limit - claimed_size - used)
 
     def can_reserve(self, priority: int, charge: int) -> bool:
         """Return whether an inbound block, whose destinations are still unknown, fits."""
-        return self.count_admissible(self._node, priority, charge) > 0
+        limit = self.capacity if priority >= EXPEDITED or not self.used else self._local_limit
+        return self.used + charge <= limit
 
     def can_reassemble(self, priority: int, charge: int) -> bool:
         """Return whether `charge` bytes of local fragments fit once the open blocks have closed."""
         limit = self.capacity if priority >= EXPEDITED else self._local_limit
         stored_size = self.get_stored_size()
-        if stored_size > self.get_local_size():
-            limit = min(limit, self._get_slot_limit(0))
+        if stored_size > self.class_usage.get(LOCAL_CLASS, 0):
+            limit = min(limit, self._get_ceiling(0))
         return stored_size + charge <= limit
 
     def get_stored_size(self) -> int:
-        """Return the storage use without the reservations of open blocks."""
-        return sum(self.class_usage.values())
-
-    def get_local_size(self) -> int:
-        """Return the storage use of the bundles that are addressed to this node."""
-        classes = [get_traffic_class(self._node, priority) for priority in (BULK, EXPEDITED)]
-        return sum(self.class_usage.get(traffic_class, 0) for traffic_class in classes)
+        return self.used - self.reserved_size
 
     def get_free_size(self) -> int:
         return max(0, self.capacity - self.used)
 
     def add_reservation(self, size: int) -> None:
-        """Change the storage use by `size` bytes, which may be negative."""
+        """Change the storage of open blocks by `size` bytes, which may be negative."""
+        self.reserved_size += size
+        self._add_used(size)
+
+    def add_usage(self, storage_class: int, size: int) -> None:
+        usage = self.class_usage.get(storage_class, 0)
+        self.class_usage[storage_class] = usage + size
+        self._add_used(size)
+        if self.guarantees:
+            unused = self.guarantees.get(storage_class, 0) - usage
+            self._add_unused_guarantee(storage_class, max(0, unused - size) - max(0, unused))
+
+    def _add_used(self, size: int) -> None:
         self.used += size
         if self.used > self.peak:
             self.peak = self.used
 
-    def add_usage(self, traffic_class: int, size: int) -> None:
-        self.class_usage[traffic_class] = self.class_usage.get(traffic_class, 0) + size
-        self.add_reservation(size)
+    def _get_unused_guarantee(self, storage_class: int) -> int:
+        guarantee = self.guarantees.get(storage_class, 0)
+        return max(0, guarantee - self.class_usage.get(storage_class, 0))
 
-    def is_scarce(self) -> bool:
-        """Return whether senders must count their bytes in flight against the free storage."""
-        return 2 * self.used > self.shared_limit
+    def _add_unused_guarantee(self, storage_class: int, size: int) -> None:
+        self._unused_guarantees[0] += size
+        if is_expedited_class(storage_class):
+            self._unused_guarantees[1] += size
 
-    def list_congested_classes(self) -> list[int]:
-        return sorted(key for key, usage in self.class_usage.items() if usage >= self.quota)
-
-    def _get_slot_limit(self, bundle_charge: int, slot_count: int = 1) -> int:
-        return self.capacity - slot_count * max(self.slot_size, bundle_charge)
+    def _get_ceiling(self, bundle_charge: int) -> int:
+        return self.capacity - max(self.headroom, bundle_charge)
 
     def _count_within(self, free_size: int, charge: int) -> int:
         if free_size >= charge:

@@ -78,7 +78,7 @@ class Custodian:
 
     def compute_required_charge(self, holding: Holding, node: int) -> int:
         """Return the charge of a bundle or, if `node` is its destination, of its submission."""
-        if holding.destination != node:
+        if holding.destination != node or holding.length == holding.header.total_length:
             return holding.charge
         header = holding.header
         return compute_charge(header.total_length, self.choose_fragment_size(header))
@@ -155,7 +155,7 @@ class Custodian:
         size = bundle_range.count * holding.charge
         bundle_range.move_to(None)
         holding.remove_range(bundle_range)
-        self.budget.add_usage(holding.traffic_class, -size)
+        self.budget.add_usage(holding.storage_class, -size)
         self.context.payloads.release_bundles(
             holding.header, bundle_range.first, bundle_range.count
         )
@@ -207,6 +207,6 @@ class Custodian:
                 holding.header, bundle_range.gaps
             )
         holding.insert_range(bundle_range)
-        self.budget.add_usage(holding.traffic_class, bundle_range.count * holding.charge)
-        self.budget.grow_slot(holding.charge)
+        self.budget.add_usage(holding.storage_class, bundle_range.count * holding.charge)
+        self.budget.grow_headroom(holding.charge)
         self.schedule_expiry(bundle_range)

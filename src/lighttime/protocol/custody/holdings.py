@@ -9,7 +9,7 @@ from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEA
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
-from lighttime.protocol.custody.budget import get_traffic_class
+from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import Timer
 
@@ -140,7 +140,14 @@ class Holding(Timer):
         self.first_expiry: int = min(NEVER, header.origin + header.lifetime)
         self.expiry_spread = 0  # a `BacklogSlice` has bundles that expire this much earlier
         self.charge = self.length + BUNDLE_STORAGE_OVERHEAD
-        self.traffic_class = get_traffic_class(self.destination, self.priority)
+        self.traffic_class = get_traffic_class(
+            self.destination, self.priority, header.lifetime, context.plan_end
+        )
+        self.storage_class = self.traffic_class
+        if self.destination == context.node:
+            self.storage_class = LOCAL_CLASS
+        elif self.source == context.node:
+            self.storage_class = SOURCE_CLASS
         self.link_mask = ALL_LINK_TYPES
         self.ranges: list[BundleRange] = []  # sorted and disjoint
         self._firsts: list[int] = []

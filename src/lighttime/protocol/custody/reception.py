@@ -1,19 +1,13 @@
 """Decides on custody of the bundles in a received block."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
-
 from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
+from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import BundleRange, Holding
-from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.ranges import add_range, find_missing, find_present
-
-if TYPE_CHECKING:
-    from lighttime.protocol.agent import Agent
+from lighttime.protocol.services import NodeServices
 
 # Entry index, first and end sequence numbers, and custody identifier less sequence number.
 BlockPart = tuple[int, int, int, int]
@@ -24,19 +18,18 @@ class BlockReception:
 
     def __init__(
         self,
-        agent: Agent,
-        signals: SignalAggregator,
-        peer: int,
+        services: NodeServices,
+        sender: EvictionPeer,
         session: int,
         block: Block,
         received: list[int],
         is_stored: bool,
     ) -> None:
-        self._agent = agent
-        self._signals = signals
-        self._peer = peer
+        self._services = services
+        self._signals = sender.signals
+        self._peer = sender.span.peer
         self._session = session
-        self._exchange = agent.neighbors[peer].exchange
+        self._sender = sender
         self._block = block
         self._received = received
         self._is_stored = is_stored  # else only the bundles that are already here are accepted
@@ -59,24 +52,24 @@ class BlockReception:
 
     def measure_charge(self, parts: list[BlockPart]) -> int:
         entries = self._block.entries
-        get_holding = self._agent.custodian.get_holding
+        get_holding = self._services.custodian.get_holding
         return sum(
             (end - first) * get_holding(entries[index].packed_header).charge
             for index, first, end, _ in parts
         )
 
     def process_parts(self, parts: list[BlockPart], charge: int) -> None:
-        agent = self._agent
+        services = self._services
         expiry = NEVER
         for index, first, end, custody_offset in parts:
             entry = self._block.entries[index]
-            holding = agent.custodian.get_entry_holding(entry)
+            holding = services.custodian.get_entry_holding(entry)
             self._entry_index = index
             self._depth = entry.depth
             self._custody_offset = custody_offset
             expiry = min(expiry, holding.first_expiry + first * holding.interval)
-            if holding.destination == agent.context.node:
-                delivered = agent.delivery.find_delivered(holding.stream, first, end)
+            if holding.destination == services.context.node:
+                delivered = services.delivery.find_delivered(holding.stream, first, end)
                 for bound in range(0, len(delivered), 2):
                     self._take_custody(holding, entry, first, delivered[bound])
                     first = delivered[bound + 1]
@@ -87,7 +80,7 @@ class BlockReception:
     def _take_custody(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
         if first == end:
             return
-        agent = self._agent
+        services = self._services
         stored = holding.select_ranges(first, end)
         # Routing may split or release a range, so the bounds are read first.
         bounds = [
@@ -96,7 +89,7 @@ class BlockReception:
         for bundle_range in stored:
             custody_id = self._custody_offset + bundle_range.first
             self._signals.add_disposition(custody_id, bundle_range.count, True)
-            is_deeper = agent.custodian.merge_range(
+            is_deeper = services.custodian.merge_range(
                 bundle_range, self._peer, self._depth, custody_id
             )
             # The signal for the range's open transfer can no longer release it.
@@ -106,57 +99,60 @@ class BlockReception:
                 and bundle_range.owner.state == STATE_UNCONFIRMED
             ):
                 bundle_range.previous_hop = self._peer
-                agent.forwarder.route_range(bundle_range, QUEUED_RETRY)
+                services.forwarder.route_range(bundle_range, QUEUED_RETRY)
         for stored_first, stored_end in bounds:
             self._store_new(holding, entry, first, stored_first)
             first = stored_end
         self._store_new(holding, entry, first, end)
 
     def _store_new(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
-        agent = self._agent
-        is_local = holding.destination == agent.context.node
+        services = self._services
+        is_local = holding.destination == services.context.node
         needs_reassembly = is_local and holding.length < holding.header.total_length
-        if not needs_reassembly and not self._exchange.is_active():
+        if not needs_reassembly and not self._sender.is_granted():
             self._store_admissible(holding, entry, first, end)
             return
         for sequence in range(first, end):
             if (
                 not needs_reassembly
-                or self._exchange.is_exchanged(holding, sequence)
-                or agent.delivery.can_reassemble(holding, sequence)
+                or self._sender.may_use_headroom(holding, sequence)
+                or services.delivery.can_reassemble(holding, sequence)
             ):
                 self._store_admissible(holding, entry, sequence, sequence + 1)
             else:
                 self._skip_bundles(DECLINE, holding, sequence, sequence + 1)
 
     def _store_admissible(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
-        agent = self._agent
-        budget = agent.custodian.budget
+        services = self._services
+        budget = services.custodian.budget
         count = 0
         if self._is_stored:
-            admissible_count = budget.count_admissible(
-                holding.destination, holding.priority, holding.charge
+            admissible_count = services.division.count_admissible(
+                self._peer, holding.traffic_class, holding.charge, end - first
             )
-            if not admissible_count and self._exchange.is_exchanged(holding, first):
+            if not admissible_count and self._sender.may_use_headroom(holding, first):
                 admissible_count = budget.get_free_size() // holding.charge
             count = min(end - first, admissible_count)
         gaps = self._find_gaps(holding, entry) if holding.green_length else ()
-        if count and not agent.context.payloads.verify_import(
+        if count and not services.context.payloads.verify_import(
             self._peer, self._session, self._block, self._entry_index, first, count, gaps
         ):
             count = 0
         if count:
             bundle_range = BundleRange(holding, first, count, self._depth, self._peer)
             bundle_range.gaps = gaps
-            agent.context.payloads.adopt_bundles(
+            services.context.payloads.adopt_bundles(
                 self._peer, self._session, self._block, self._entry_index, first, count
             )
-            agent.custodian.store_range(bundle_range, self._custody_offset + first)
+            services.custodian.store_range(bundle_range, self._custody_offset + first)
             self._signals.add_disposition(self._custody_offset + first, count, True)
-            if self._exchange.is_peer_evicting():
+            services.division.record_arrival(
+                self._peer, holding.traffic_class, count * holding.charge
+            )
+            if self._sender.is_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
                 bundle_range.previous_hop = -1
-            agent.dispatch_range(bundle_range, QUEUED_NEW)
+            services.dispatch_range(bundle_range, QUEUED_NEW)
         if first + count < end:
             self._skip_bundles(DECLINE, holding, first + count, end)
 

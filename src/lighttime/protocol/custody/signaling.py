@@ -7,9 +7,8 @@ from typing import Final
 from lighttime.plan.constants import HOUR, MAX_SHORT_DELAY, MINUTE, NEVER
 from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.encoder import FIRST_SIGNAL_SEQUENCE
-from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.signal_codec import STATUS_SCARCE
 from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SignalRelay
+from lighttime.protocol.custody.storage_status import STATUS_SCARCE
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ports import StatusSource
 from lighttime.protocol.ranges import add_range
@@ -38,7 +37,6 @@ class SignalAggregator(Timer):
     def __init__(
         self,
         span: Span,
-        journal: Journal,
         commit_now: Callable[[], None],
         relay: SignalRelay,
         status_source: StatusSource,

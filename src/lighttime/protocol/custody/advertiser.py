@@ -1,0 +1,112 @@
+"""Tells one neighbor what this node's store would admit."""
+
+from typing import Final
+
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.division import StorageDivision
+from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT, SignalAggregator
+from lighttime.protocol.custody.storage_status import Credit
+from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.timers import Timer
+
+MAX_FORECAST_CLASSES: Final = 32  # in one advertisement, beside the requested ones
+# Credit is advertised again once it has grown by 1/n of the class's guarantee or, without a
+# request, of the store.
+REQUESTED_GROWTH_DIVISOR: Final = 8
+GROWTH_DIVISOR: Final = 8
+
+
+class Advertiser(Timer):
+    """While `advertisers` has it, the neighbor keeps within credit, and `check_credit` is due.
+
+    Its timer defers an advertisement until a contact opens.
+    """
+
+    def __init__(
+        self,
+        span: Span,
+        budget: StorageBudget,
+        division: StorageDivision,
+        advertisers: "dict[int, Advertiser]",
+        signals: SignalAggregator,
+    ) -> None:
+        super().__init__()
+        self._span = span
+        self._budget = budget
+        self._division = division
+        self._advertisers = advertisers
+        self._signals = signals
+        self.reserved_size = 0  # for the peer's partial blocks, which it counts as in flight
+        self._free_size = 0  # as advertised
+
+    def build_credit(self, is_required: bool) -> Credit | None:
+        """Return the credit to send now, if storage is scarce or `is_required`."""
+        budget = self._budget
+        division = self._division
+        peer = self._span.peer
+        if not is_required and not division.is_scarce():
+            if self._advertisers:
+                self._advertisers.pop(peer, None)
+                division.open_credits.pop(peer, None)
+                self.cancel()
+            return None
+        self._advertisers[peer] = self
+        division.update_guarantees()
+        used = budget.used - self.reserved_size
+        self._free_size = budget.capacity - used
+        class_sizes = division.open_credits[peer] = {
+            key: budget.measure_space(key, charge, used) for key, charge in self._list_classes()
+        }
+        allowance = max(budget.quota, BUNDLE_STORAGE_OVERHEAD)
+        default_sizes = [
+            budget.measure_transit_space(False, 0, allowance, 0, used),
+            budget.measure_transit_space(True, 0, allowance, 0, used),
+            budget.measure_local_space(False, used),
+            budget.measure_local_space(True, used),
+        ]
+        shared_size = budget.measure_transit_space(False, 0, 0, 0, used)
+        return Credit(self._free_size, shared_size, default_sizes, class_sizes)
+
+    def check_credit(self) -> None:
+        """Advertise again, at the next contact, if the credit has grown enough."""
+        context = self._span.context
+        start, _ = self._span.round_trip.outbound.find_window(context.now)
+        context.advance_timer(
+            self, start if start <= context.now + MAX_DIRECT_WAIT else context.now
+        )
+
+    def handle_requests(self) -> None:
+        """Answer new requests, if one of them can now be met."""
+        self._advertisers[self._span.peer] = self
+        self.check_credit()
+
+    def fire(self) -> None:
+        if self._has_credit_grown():
+            self._signals.request_signal(0)
+
+    def _list_classes(self) -> list[tuple[int, int]]:
+        """Return the classes to advertise, each with the charge of a bundle."""
+        peer = self._span.peer
+        charges = self._division.get_forecast().peer_classes.get(peer, {})
+        guarantees = self._budget.guarantees
+        largest = sorted([(-guarantees[key], key) for key in charges if key in guarantees])
+        classes = [(key, charges[key]) for _, key in largest[:MAX_FORECAST_CLASSES]]
+        requests = self._division.get_requests(peer).values()
+        return classes + [(request.traffic_class, request.charge) for request in requests]
+
+    def _has_credit_grown(self) -> bool:
+        budget = self._budget
+        used = budget.used - self.reserved_size
+        growth = budget.capacity - used - self._free_size
+        if growth > budget.capacity // GROWTH_DIVISOR or (growth > 0 and not used):
+            return True
+        self._division.update_guarantees()
+        open_credits = self._division.open_credits.get(self._span.peer, {})
+        for key, size, charge in self._division.get_requests(self._span.peer).values():
+            space = budget.measure_space(key, charge, used)
+            advertised_size = max(0, open_credits.get(key, 0))
+            step = max(charge, budget.guarantees.get(key, 0) // REQUESTED_GROWTH_DIVISOR)
+            if advertised_size < min(size, step) <= space or space >= advertised_size + step:
+                return True
+        return False

@@ -1,0 +1,194 @@
+"""Divides a store among traffic classes, from the forecast and the neighbors' requests."""
+
+from math import isqrt
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import HOUR
+from lighttime.plan.model import IntArray
+from lighttime.protocol.context import Context
+from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.class_forecast import ClassForecast, Need
+from lighttime.protocol.custody.classes import (
+    LOCAL_CLASS,
+    get_class_destination,
+    is_expedited_class,
+)
+from lighttime.protocol.custody.storage_status import CreditRequest
+
+_LOAD_ROW_COUNT: Final = 7
+_DIVISIONS_PER_PERIOD: Final = 2
+
+
+def share_fairly(total: int, sizes: dict[int, int]) -> dict[int, int]:
+    """Return the max-min fair shares of `total`, weighted by the square roots of the `sizes`."""
+    weight_sum = sum([isqrt(size) for size in sizes.values()])
+    shares: dict[int, int] = {}
+    for size, key in sorted([(size, key) for key, size in sizes.items()]):
+        shares[key] = min(size, total * isqrt(size) // max(1, weight_sum))
+        total -= shares[key]
+        weight_sum -= isqrt(size)
+    return shares
+
+
+def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
+    """Return guarantees that sum to at most `total`.
+
+    Each class first gets one bundle, in the order of `needs`. Expedited classes then get up to half
+    of the remainder, and so does the node's own traffic. The destinations share the rest, each
+    serving its most urgent class first.
+    """
+    guarantees: dict[int, int] = {}
+    for key, need in needs.items():
+        guarantees[key] = need.charge if need.charge <= total else 0
+        total -= guarantees[key]
+    expedited: dict[int, int] = {}
+    own: dict[int, int] = {}
+    transit: dict[int, int] = {}
+    for key, need in needs.items():
+        group = own if key < 0 else expedited if is_expedited_class(key) else transit
+        group[key] = max(0, need.size - guarantees[key])
+    for group in (expedited, own):
+        for key, share in share_fairly(total // 2, group).items():
+            guarantees[key] += share
+            total -= share
+    sizes: dict[int, int] = {}
+    for key, size in transit.items():
+        sizes[get_class_destination(key)] = sizes.get(get_class_destination(key), 0) + size
+    shares = share_fairly(total, sizes)
+    for key in sorted(transit, reverse=True):
+        share = min(transit[key], shares[get_class_destination(key)])
+        shares[get_class_destination(key)] -= share
+        guarantees[key] += share
+    return guarantees
+
+
+class StorageDivision:
+    """Keeps the guarantees of `budget` current.
+
+    They bind once the store is half full or a neighbor requests credit, so a node with ample
+    storage never computes them.
+    """
+
+    def __init__(
+        self, context: Context, budget: StorageBudget, tables: dict[str, IntArray]
+    ) -> None:
+        self._context = context
+        self._budget = budget
+        self._tables = tables
+        self._forecast: ClassForecast | None = None
+        self._requests: dict[int, dict[int, CreditRequest]] = {}  # by peer and class
+        self._request_times: dict[int, int] = {}  # by peer
+        self.open_credits: dict[int, dict[int, int]] = {}  # advertised, unused; by peer and class
+        self._contended_until = -1
+        self._division_time = 0  # when the guarantees are next due
+        self._forecast_needs: dict[int, Need] = {}
+        self._forecast_time = 0  # when they are next due
+        self._received_sizes: dict[int, int] = {}  # by class
+
+    def apply_plan_update(self, tables: dict[str, IntArray]) -> None:
+        self._tables = tables
+        self._forecast = None
+        self._division_time = self._forecast_time = 0
+
+    def is_scarce(self, added_size: int = 0) -> bool:
+        """Return whether the guarantees bind, and senders must keep within their credit."""
+        budget = self._budget
+        return (
+            budget.used + added_size > budget.scarcity_level
+            or self._context.now <= self._contended_until
+        )
+
+    def count_admissible(self, peer: int, traffic_class: int, charge: int, count: int) -> int:
+        """Return how many of `count` received bundles of `charge` bytes each may be stored."""
+        budget = self._budget
+        if not self.is_scarce(count * charge):
+            return count
+        self.update_guarantees()
+        ample_count = 0 if self.is_scarce() else (budget.scarcity_level - budget.used) // charge
+        # Advertised credit stays valid when the guarantees shift.
+        space = budget.get_transit_limit(charge) - budget.claimed_size - budget.used
+        credit = min(space, self.open_credits.get(peer, {}).get(traffic_class, 0))
+        return min(
+            count,
+            max(ample_count, credit // charge, budget.count_admissible(traffic_class, charge)),
+        )
+
+    def record_arrival(self, peer: int, traffic_class: int, size: int) -> None:
+        self._received_sizes[traffic_class] = self._received_sizes.get(traffic_class, 0) + size
+        if self.open_credits and traffic_class in self.open_credits.get(peer, {}):
+            self.open_credits[peer][traffic_class] -= size
+        if self._requests and traffic_class in self.get_requests(peer):
+            requests = self._requests[peer]
+            request = requests.pop(traffic_class)
+            if request.size > size:
+                requests[traffic_class] = CreditRequest(
+                    traffic_class, request.size - size, request.charge
+                )
+            else:
+                self._division_time = 0
+
+    def get_requests(self, peer: int) -> dict[int, CreditRequest]:
+        return self._requests.get(peer, {})
+
+    def set_requests(self, peer: int, requests: list[CreditRequest]) -> None:
+        """Replace what `peer` has requested."""
+        if self._requests.pop(peer, None) or requests:
+            self._division_time = 0
+        if requests:
+            self._requests[peer] = {request.traffic_class: request for request in requests}
+            self._request_times[peer] = self._context.now
+            self._contended_until = self._context.now + self._get_request_timeout()
+        if requests or self._budget.claimed_size:
+            self.update_guarantees()
+
+    def get_forecast(self) -> ClassForecast:
+        if self._forecast is None:
+            context = self._context
+            loads = self._tables.get("transit_load", np.empty((_LOAD_ROW_COUNT, 0), np.int64))
+            start, end = loads[0].searchsorted([context.node, context.node + 1])
+            self._forecast = ClassForecast(
+                context.plan, context.settings.max_bundle_size, context.node, loads[:, start:end]
+            )
+        return self._forecast
+
+    def update_guarantees(self) -> None:
+        now = self._context.now
+        if now < self._division_time:
+            return
+        budget = self._budget
+        forecast = self.get_forecast()
+        if now >= self._forecast_time:
+            self._forecast_time = now + forecast.period // _DIVISIONS_PER_PERIOD
+            self._forecast_needs = forecast.estimate_needs(now, self._received_sizes)
+        self._division_time = self._forecast_time
+        needs = self._sum_requests()
+        for key, need in self._forecast_needs.items():
+            requested = needs.get(key, need)
+            needs[key] = Need(max(need.charge, requested.charge), max(need.size, requested.size))
+        budget.set_guarantees(divide_storage(budget.get_transit_limit(), needs))
+
+    def _get_request_timeout(self) -> int:
+        return 2 * self.get_forecast().period + HOUR
+
+    def _sum_requests(self) -> dict[int, Need]:
+        """Return the needs of the requested classes, and set the budget's `claimed_size`."""
+        budget = self._budget
+        needs: dict[int, Need] = {}
+        claimed_size = claimed_charge = 0
+        for peer in list(self._requests):
+            if self._context.now > self._request_times[peer] + self._get_request_timeout():
+                del self._requests[peer]
+            for key, size, charge in self.get_requests(peer).values():
+                if is_expedited_class(key):
+                    claimed_size += size
+                    claimed_charge = max(claimed_charge, charge)
+                if get_class_destination(key) == self._context.node:
+                    needs[LOCAL_CLASS] = max(Need(0, charge), needs.get(LOCAL_CLASS, Need(0, 0)))
+                else:
+                    need = needs.get(key, Need(0, budget.class_usage.get(key, 0)))
+                    needs[key] = Need(max(need.charge, charge), need.size + size)
+                    budget.grow_headroom(charge)
+        budget.claimed_size = max(claimed_charge, min(claimed_size, budget.capacity // 4))
+        return needs

@@ -1,0 +1,334 @@
+"""Frees storage where classes cannot: for submissions that are about as large as a store.
+
+A node whose bundles wait without progress reports its distance from a node that can progress. In a
+deadlock the distances count up to the number of nodes. A node then claims its neighbor's storage
+for the submission with the highest precedence. A neighbor without space passes the claim on, and
+evicts other bundles to the nodes that grant it (journal/storage-classes.md).
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from lighttime.ledger.schema import (
+    QUEUED_EXCHANGE,
+    STATE_AT_DESTINATION,
+    STATE_QUEUED,
+    STATE_UNCONFIRMED,
+)
+from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER
+from lighttime.protocol.custody.advertiser import Advertiser
+from lighttime.protocol.custody.back_pressure import ADVERTISEMENT_TIMEOUT, BackPressure
+from lighttime.protocol.custody.budget import LENT_HEADROOM_FACTOR
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.custody.signaling import SignalAggregator
+from lighttime.protocol.custody.storage_status import Claim, Precedence, Stall, StorageStatus
+from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.queues import ClaimDecision
+from lighttime.protocol.routing.interface import Decision
+from lighttime.protocol.timers import CallbackTimer, Timer
+
+MAX_DISTANCE: Final = 32
+RETRY_DELAY: Final = MINUTE  # after a neighbor has refused bundles despite its grant
+
+
+def get_precedence(holding: Holding, sequence: int) -> Precedence:
+    created = holding.header.origin + sequence * holding.interval
+    return -holding.priority, created, holding.stream, sequence
+
+
+def _get_range_precedence(bundle_range: BundleRange) -> Precedence:
+    return get_precedence(bundle_range.holding, bundle_range.first)
+
+
+def _is_leaving(bundle_range: BundleRange) -> bool:
+    """Return whether the range is in a transfer, or queued under a claim."""
+    owner = bundle_range.owner
+    if owner is None or owner.state == STATE_UNCONFIRMED:
+        return True
+    return owner.state == STATE_QUEUED and isinstance(bundle_range.decision, ClaimDecision)
+
+
+class EvictionPeer:
+    """One neighbor. `list_ranges` returns the ranges that wait for it or are in transfer to it."""
+
+    def __init__(
+        self,
+        span: Span,
+        signals: SignalAggregator,
+        advertiser: Advertiser,
+        back_pressure: BackPressure,
+        list_ranges: Callable[[], list[BundleRange]],
+        enqueue_range: Callable[[BundleRange, Decision, int], None],
+    ) -> None:
+        self.span = span
+        self.signals = signals
+        self.advertiser = advertiser
+        self.back_pressure = back_pressure
+        self.list_ranges = list_ranges
+        self.enqueue_range = enqueue_range
+        self.received: Stall | None = None  # in its latest signal
+        self.requested_classes: list[int] = []
+        self.sent: Stall | None = None  # in the latest signal to it
+        self.current: Stall | None = None  # for the next signal
+
+    def is_granted(self) -> bool:
+        return self.sent is not None and self.sent.grant is not None
+
+    def is_evicting(self) -> bool:
+        return self.sent is not None and self.sent.grant is not None and self.sent.grant.depth > 0
+
+    def may_use_headroom(self, holding: Holding, sequence: int) -> bool:
+        """Return whether this node has granted all its free storage to a bundle of the peer."""
+        grant = None if self.sent is None else self.sent.grant
+        if grant is None:
+            return False
+        return grant.depth > 0 or grant.precedence == get_precedence(holding, sequence)
+
+    def get_distance(self) -> int:
+        return 0 if self.received is None else self.received.distance
+
+
+class Evictor(Timer):
+    """Its timer reviews the claims. It stays idle while no neighbor is overdue or stalled."""
+
+    def __init__(self, custodian: Custodian, delivery: Delivery, forwarder: Forwarder) -> None:
+        super().__init__()
+        self._context = custodian.context
+        self._custodian = custodian
+        self._budget = custodian.budget
+        self._delivery = delivery
+        self._forwarder = forwarder
+        self.deadlock_distance = min(MAX_DISTANCE, len(self._context.plan.nodes) + 1)
+        self.peers: list[EvictionPeer] = []
+        self._waiting: dict[EvictionPeer, list[BundleRange]] = {}  # during a review
+        self._review_timer = CallbackTimer(self._renew_claims)
+        self._duplicate_check_time = NEVER
+
+    def receive_status(self, peer: EvictionPeer, status: StorageStatus, has_refused: bool) -> None:
+        budget = self._budget
+        credit = peer.back_pressure.credit
+        free_size = credit.get_advertised_free_size()
+        headroom = budget.headroom * (1 if status.stall is None else LENT_HEADROOM_FACTOR)
+        if free_size < min(headroom, credit.capacity // 2):
+            budget.full_peers.add(peer.span.peer)
+        elif budget.full_peers:
+            budget.full_peers.discard(peer.span.peer)
+        if peer.back_pressure.is_overdue or status.stall or peer.received or peer.sent:
+            peer.received = status.stall
+            peer.requested_classes = [request.traffic_class for request in status.requests]
+            if has_refused or self.deadline == NEVER:
+                self._context.set_timer(self, self._context.now + has_refused * RETRY_DELAY)
+
+    def fire(self) -> None:
+        self._waiting = {
+            peer: self._list_waiting(peer)
+            for peer in self.peers
+            if peer.back_pressure.is_overdue or peer.back_pressure.is_blocking() or peer.received
+        }
+        ranges = self._delivery.list_incomplete_ranges()
+        for waiting in self._waiting.values():
+            ranges += waiting
+        ranges = list(dict.fromkeys(ranges))  # an unrouted range can wait for several neighbors
+        distances = self._measure_distances(ranges)
+        grantee, grant = self._choose_grant(distances)
+        shortage = self._measure_shortage(grantee, grant)
+        if shortage is None:
+            self._duplicate_check_time = NEVER
+        else:
+            ranges.sort(key=_get_range_precedence, reverse=True)
+            check_time = self._context.now + ADVERTISEMENT_TIMEOUT
+            self._duplicate_check_time = min(self._duplicate_check_time, check_time)
+        for peer in self.peers:
+            claim = self._advance_claim(peer, ranges, shortage)
+            is_overdue = peer.back_pressure.is_overdue
+            peer.current = None
+            if (
+                is_overdue
+                or claim
+                or peer is grantee
+                or (peer.received and peer.received.is_overdue)
+            ):
+                peer.current = Stall(
+                    is_overdue, distances.get(peer, 0), claim, grant if peer is grantee else None
+                )
+                if claim or peer is grantee:
+                    self._context.advance_timer(
+                        self._review_timer, self._context.now + ADVERTISEMENT_TIMEOUT
+                    )
+            if peer.current != peer.sent:
+                peer.signals.request_signal(0)
+        if self._context.now >= self._duplicate_check_time:
+            self._duplicate_check_time = NEVER
+        self._waiting = {}
+
+    def _renew_claims(self) -> None:
+        """Repeat the claims and grants, which a lost signal or a restart may have erased."""
+        self._context.advance_timer(self, self._context.now)
+        for peer in self.peers:
+            if peer.sent is not None and (peer.sent.claim or peer.sent.grant):
+                peer.signals.send_query()
+
+    def _list_waiting(self, peer: EvictionPeer) -> list[BundleRange]:
+        if self._custodian.backlog is not None:
+            for bundle_range in peer.list_ranges():
+                if bundle_range.owner is not None:  # else its slice is already expanded
+                    bundle_range.holding.expand_ranges()
+        return peer.list_ranges()
+
+    def _measure_distances(self, blocked: list[BundleRange]) -> dict[EvictionPeer, int]:
+        """Return for each peer the hops to a node whose progress would let its bundles in."""
+        limit = node_distance = self.deadlock_distance
+        class_distances: dict[int, int] = {}
+        for peer, ranges in self._waiting.items():
+            distance = peer.get_distance() + 1
+            for bundle_range in ranges:
+                key = bundle_range.holding.storage_class
+                class_distances[key] = min(distance, class_distances.get(key, limit))
+                node_distance = min(node_distance, distance)
+        blocked_size = sum([waiting.count * waiting.holding.charge for waiting in blocked])
+        if self._budget.get_stored_size() - blocked_size >= self._budget.quota:
+            node_distance = 0
+        return {
+            peer: max(
+                [node_distance] + [class_distances.get(key, 0) for key in peer.requested_classes]
+            )
+            for peer in self._waiting
+        }
+
+    def _choose_grant(
+        self, distances: dict[EvictionPeer, int]
+    ) -> tuple[EvictionPeer | None, Claim | None]:
+        grantee: EvictionPeer | None = None
+        grant: Claim | None = None
+        for peer, distance in distances.items():
+            claim = None if peer.received is None else peer.received.claim
+            if claim is None or (grant is not None and grant <= claim):
+                continue
+            if claim.depth or (
+                distance == self.deadlock_distance and self._must_yield(peer, claim)
+            ):
+                grantee, grant = peer, claim
+        return grantee, grant
+
+    def _must_yield(self, claimant: EvictionPeer, claim: Claim) -> bool:
+        """Return whether no deadlocked bundle at this node takes precedence over `claim`."""
+        for bundle_range in self._delivery.list_incomplete_ranges():
+            if _get_range_precedence(bundle_range) < claim.precedence:
+                return False
+        node = self._context.node
+        for peer, ranges in self._waiting.items():
+            if peer.get_distance() + 1 < self.deadlock_distance:
+                continue
+            for bundle_range in ranges:
+                precedence = _get_range_precedence(bundle_range)
+                # Of two relays that route one submission to each other, the lower index yields.
+                destination = bundle_range.holding.destination
+                yields_on_tie = destination == node or (
+                    peer is claimant and node < peer.span.peer != destination
+                )
+                if precedence < claim.precedence or (
+                    precedence == claim.precedence and not yields_on_tie
+                ):
+                    return False
+        return True
+
+    def _measure_shortage(self, grantee: EvictionPeer | None, grant: Claim | None) -> Claim | None:
+        """Return the claim to pass on, if the next bundle of `grant` does not fit."""
+        if grantee is None or grant is None:
+            return None
+        self._budget.grow_headroom(grant.charge)
+        free_size = self._budget.get_free_size() + grantee.advertiser.reserved_size
+        if free_size >= grant.charge or grant.depth >= self.deadlock_distance:
+            return None
+        return Claim(grant.precedence, grant.depth + 1, grant.size - free_size, 0)
+
+    def _advance_claim(
+        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: Claim | None
+    ) -> Claim | None:
+        """Return this node's claim on `peer`, and queue its bundles if `peer` has granted it."""
+        claim: Claim | None = None
+        selected: list[BundleRange] = []
+        waiting = self._waiting.get(peer)
+        if waiting and peer.get_distance() == self.deadlock_distance:
+            precedence = min([_get_range_precedence(bundle_range) for bundle_range in waiting])
+            selected = [other for other in waiting if _get_range_precedence(other) == precedence]
+            charges = [bundle_range.holding.charge for bundle_range in selected]
+            claim = Claim(precedence, 0, sum(charges), max(charges))
+        if shortage is not None and (claim is None or shortage.precedence <= claim.precedence):
+            evictable = self._list_evictable(peer, ranges, shortage)
+            if evictable:
+                selected = evictable
+                charge = evictable[0].holding.charge
+                claim = Claim(shortage.precedence, shortage.depth, charge, charge)
+        grant = None if peer.received is None else peer.received.grant
+        if claim is not None and grant is not None and grant[:2] == claim[:2]:
+            size = claim.size
+            if claim.depth and shortage is not None:
+                # A crash can leave a copy of each evicted bundle at both nodes, so half stays free.
+                size = min(shortage.size, peer.back_pressure.credit.get_free_size() // 2)
+            self._queue_bundles(peer, selected, size, claim.depth > 0)
+        if waiting and self._context.now >= self._duplicate_check_time:
+            self._check_duplicates(peer, waiting)
+        return claim
+
+    def _list_evictable(
+        self, peer: EvictionPeer, ranges: list[BundleRange], shortage: Claim
+    ) -> list[BundleRange]:
+        """Return those of `ranges` that may go to `peer`, unless the shortage came through it."""
+        claim = None if peer.received is None else peer.received.claim
+        if claim is not None and claim.depth and claim[:2] < shortage[:2]:
+            return []
+        if peer.span.round_trip.outbound.find_window(self._context.now)[0] >= NEVER:
+            return []
+        link_types = sum([transmitter.type_bit for transmitter in peer.span.transmitters])
+        min_priority = EXPEDITED if peer.back_pressure.has_expedited(ALL_LINK_TYPES) else 0
+        return [
+            bundle_range
+            for bundle_range in ranges
+            if bundle_range.holding.link_mask & link_types
+            and bundle_range.holding.priority >= min_priority
+            and bundle_range.holding.charge <= peer.back_pressure.credit.capacity
+            and (shortage.depth > 1 or _get_range_precedence(bundle_range) > shortage.precedence)
+        ]
+
+    def _queue_bundles(
+        self, peer: EvictionPeer, ranges: list[BundleRange], size: int, is_eviction: bool
+    ) -> None:
+        """Queue about `size` bytes of `ranges`, as far as the free storage of `peer` permits."""
+        free_size = peer.back_pressure.credit.get_free_size()
+        for bundle_range in ranges:
+            if _is_leaving(bundle_range):
+                size -= bundle_range.count * bundle_range.holding.charge
+        for bundle_range in ranges:
+            charge = bundle_range.holding.charge
+            if size > 0 and charge <= free_size and not _is_leaving(bundle_range):
+                count = max(1, min(size, free_size) // charge) if is_eviction else 1
+                self._queue_range(peer, bundle_range, count)
+                size -= bundle_range.count * charge
+                free_size -= bundle_range.count * charge
+
+    def _check_duplicates(self, peer: EvictionPeer, waiting: list[BundleRange]) -> None:
+        """Offer the bundles of which a crash may have left a second copy at `peer`."""
+        size = LENT_HEADROOM_FACTOR * self._budget.headroom
+        for bundle_range in sorted(waiting, key=lambda other: other.attempt):
+            if size > 0 and bundle_range.may_be_forwarded and not _is_leaving(bundle_range):
+                self._queue_range(peer, bundle_range, 1).needs_storage = False
+                size -= bundle_range.holding.charge
+
+    def _queue_range(
+        self, peer: EvictionPeer, bundle_range: BundleRange, count: int
+    ) -> ClaimDecision:
+        if count < bundle_range.count:
+            bundle_range.split(count)
+        if bundle_range.owner is not None and bundle_range.owner.state == STATE_AT_DESTINATION:
+            self._delivery.withdraw_fragment(bundle_range)
+        self._forwarder.withdraw_range(bundle_range)
+        start, end = peer.span.round_trip.outbound.find_window(self._context.now)
+        valid_until = min(end, start + ADVERTISEMENT_TIMEOUT)
+        decision = ClaimDecision(peer.span.peer, bundle_range.count, valid_until, NEVER, [])
+        bundle_range.decision = decision
+        peer.enqueue_range(bundle_range, decision, QUEUED_EXCHANGE)
+        return decision

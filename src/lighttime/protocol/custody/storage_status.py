@@ -1,0 +1,73 @@
+"""The storage status block that travels with every custody signal (docs/flow-control.md)."""
+
+from typing import Final, NamedTuple
+
+import cbor2
+
+STATUS_SCARCE: Final = 2  # the source has refused bundles
+
+# Negated priority, creation time, stream and sequence number. The lowest takes precedence.
+Precedence = tuple[int, ...]
+
+
+class Credit(NamedTuple):
+    """The bytes that a node with scarce storage would admit."""
+
+    free_size: int  # including reserves and headroom
+    shared_size: int  # outside all guarantees
+    # For unlisted classes: in transit, then local; each not expedited, then expedited.
+    default_sizes: list[int]
+    class_sizes: dict[int, int]
+
+
+class CreditRequest(NamedTuple):
+    """Bundles of one class that a node holds for lack of credit."""
+
+    traffic_class: int
+    size: int
+    charge: int  # that the first of them needs
+
+
+class Claim(NamedTuple):
+    """Storage that a deadlocked submission needs, itself or `depth` evictions away."""
+
+    precedence: Precedence
+    depth: int
+    size: int
+    charge: int  # of one bundle
+
+
+class Stall(NamedTuple):
+    is_overdue: bool  # the source's bundles wait for the receiver without progress
+    distance: int  # hops to a node whose progress would let the receiver's bundles in
+    claim: Claim | None  # on the receiver's storage
+    grant: Claim | None  # the receiver's claim, if the source admits it
+
+
+class StorageStatus(NamedTuple):
+    flags: int
+    credit: Credit | None  # None while storage is not scarce
+    requests: list[CreditRequest]
+    stall: Stall | None
+
+
+def encode_status(status: StorageStatus) -> bytes:
+    """Return a CBOR array of the fields up to the last one that is not empty."""
+    fields: list[object] = [status.flags, status.credit, status.requests, status.stall]
+    while len(fields) > 1 and not fields[-1]:
+        fields.pop()
+    return cbor2.dumps(fields)
+
+
+def decode_status(encoded: bytes) -> StorageStatus:
+    fields = cbor2.loads(encoded)
+    flags, credit, requests, stall = fields + [None] * (4 - len(fields))
+    if stall is not None:
+        claims = [claim and Claim(tuple(claim[0]), *claim[1:]) for claim in stall[2:]]
+        stall = Stall(stall[0], stall[1], claims[0], claims[1])
+    return StorageStatus(
+        flags,
+        None if credit is None else Credit(*credit),
+        [CreditRequest(*request) for request in requests or ()],
+        stall,
+    )
