@@ -182,7 +182,7 @@ class EmulatedNode(ChannelOutput):
             self._journal.set_value("closed", (1,))
             self.committer.add_commit_point(self.agent)
             self.agent.custodian.record_held()
-            self._ledger.record_end(self.now, self.agent.custodian.budget.peak)
+            self._ledger.record_end(self.now, self._get_peak_storage())
             self.committer.write_commit(self.now, True)
         self.committer.store.close()
 
@@ -194,6 +194,9 @@ class EmulatedNode(ChannelOutput):
     def record_burst(self, link: int, burst: Burst) -> None:
         if self.burst_observer is not None:
             self.burst_observer(link, burst)
+
+    def _get_peak_storage(self) -> int:
+        return max(self.agent.custodian.budget.peak, self._journal.get_counter("peak_storage"))
 
     def _commit_now(self) -> None:
         self.committer.needs_signal_sync = True
@@ -224,7 +227,11 @@ class EmulatedNode(ChannelOutput):
         self.agent.stop_transmitters()
         self._ledger.record_crash(self.now)
         self.committer.discard_uncommitted(
-            [Value("crashes", (self._crash_count + 1,)), Value("down_until", (self._restart_time,))]
+            [
+                Value("crashes", (self._crash_count + 1,)),
+                Value("down_until", (self._restart_time,)),
+                Value("peak_storage", (self._get_peak_storage(),)),
+            ]
         )
         self.committer.write_commit(self.now, True)
         self.has_crashed = True

@@ -87,6 +87,7 @@ class FlowSource(Timer):
         self._decided_count = self._recorded_count
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
+        self._retry_reason = REFUSED_STORAGE
         self._route_deadline = 0  # until which a deferral keeps the latest route
         self._schedule_dispatch()
 
@@ -129,6 +130,7 @@ class FlowSource(Timer):
     def refuse_due(self, now: int, reason: int) -> None:
         if self._flow.retry:
             self._is_retrying = True
+            self._retry_reason = reason
         else:
             self._add_decision(self.count_due(now), reason)
 
@@ -144,7 +146,7 @@ class FlowSource(Timer):
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
         self._is_retrying = False
-        self._add_decision(self.count_due(until), REFUSED_STORAGE)
+        self._add_decision(self.count_due(until), self._retry_reason)
 
     def record_decisions(self) -> None:
         agent = self._agent
