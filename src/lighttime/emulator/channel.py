@@ -30,13 +30,19 @@ class ChannelOutput:
         raise NotImplementedError
 
 
+def _continues_block(burst: Burst, transmission: DataTransmission) -> bool:
+    """Return whether the receiver may have buffered segments from before `burst`."""
+    return burst.first > 0 or (transmission.ranges[0] > 0 and not transmission.tail.reply_serial)
+
+
 class Channel(Radio):
     """Turns bursts into frames.
 
     A frame is emitted once its last segment has started, so no preemption can change it. Only two
-    kinds of segment make a receiver act: the first with a reservation to reach it after an
-    interruption, and the last of a transmission. Each of them ends a frame, and no frame spans an
-    action that another burst causes, so a batch behaves as its segments would.
+    kinds of segment make a receiver act: the last of a transmission, and the first to reach it
+    after an interruption, unless it only starts to fill an input buffer. Each of them ends a
+    frame, and no frame spans an action that another burst causes, so a batch behaves as its
+    segments would.
     """
 
     def __init__(
@@ -151,7 +157,7 @@ class Channel(Radio):
         if end > first + 1 and isinstance(transmission, DataTransmission):
             if self._output.splits_batches:
                 cuts = list(range(first + 1, end))
-            elif transmission.plain_charge:
+            elif transmission.plain_charge or _continues_block(burst, transmission):
                 cuts.append(first + 1)
             latency = delay + self._processing_delay
             for time in transmission.data_format.action_times:

@@ -1,24 +1,41 @@
 """Directs the data segments from one neighbor to their import sessions."""
 
+from __future__ import annotations
+
 from typing import Final
 
-from lighttime.plan.constants import CONTROL
+from lighttime.plan.constants import CONTROL, DAY
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, merge_data
 from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, REASON_SYSTEM, Batch
 from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.timers import Timer
 
 # Late segments of this many closed sessions are recognized and discarded.
 CLOSED_SESSION_LIMIT: Final = 256
 # The input buffer keeps the data of this many sessions until their first checkpoint.
 BUFFERED_SESSION_LIMIT: Final = 8
+BUFFER_TIMEOUT: Final = DAY
+
+
+class BufferedData(Timer):
+    """Block ranges that have no reservation yet. The timer discards them."""
+
+    def __init__(self, table: ImportTable, session: int) -> None:
+        super().__init__()
+        self._table = table
+        self._session = session
+        self.ranges: list[int] = []
+
+    def fire(self) -> None:
+        self._table.discard_buffered(self._session)
 
 
 class ImportTable(ImportOwner):
     def __init__(self, hop: Hop) -> None:
         super().__init__(hop)
         self.sessions: dict[int, ImportSession] = {}
-        self.buffered: dict[int, list[int]] = {}  # block ranges without a reservation, by session
+        self.buffered: dict[int, BufferedData] = {}
         # A delivered session whose report was never acknowledged is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
 
@@ -35,14 +52,14 @@ class ImportTable(ImportOwner):
         elif session in self._closed or session in self.cancellations.requests:
             return self._receive_late_batch(batch, arrival)
         elif not is_active:
-            return self._buffer_data(session, ranges)
+            return self._buffer_data(session, ranges, arrival)
         elif tail is not None and batch.priority == CONTROL and tail.type == GREEN_END_OF_BLOCK:
             # A best-effort signal is one segment, so it needs no session.
             assert tail.block is not None and tail.block.signal is not None
             self.hop.client.receive_signal_block(tail.block.signal)
             return 0
         elif self.hop.client.reserve_block(session, batch.priority, batch.charge):
-            received = self.buffered.pop(session, []) if self.buffered else []
+            received = self._take_buffered(session) if session in self.buffered else []
             if received and not batch.charge:  # the client stores none of this block
                 self.hop.context.payloads.close_import(self.hop.peer, session)
             receiver = self.sessions[session] = ImportSession(self, session, batch.charge, received)
@@ -61,7 +78,7 @@ class ImportTable(ImportOwner):
             self.sessions[session].close()
             return
         if session in self.buffered:
-            self._discard_buffered(session)
+            self.discard_buffered(session)
         self._add_closed(session, None)
 
     def close_unanswerable(self) -> None:
@@ -71,9 +88,9 @@ class ImportTable(ImportOwner):
             if receiver.is_delivered:
                 receiver.close()
 
-    def clear_buffer(self) -> None:
-        for session in list(self.buffered):
-            self._discard_buffered(session)
+    def discard_buffered(self, session: int) -> None:
+        self._take_buffered(session)
+        self.hop.context.payloads.close_import(self.hop.peer, session)
 
     def remove_session(self, session: ImportSession) -> None:
         del self.sessions[session.session]
@@ -91,17 +108,20 @@ class ImportTable(ImportOwner):
         if len(self._closed) > CLOSED_SESSION_LIMIT:
             del self._closed[next(iter(self._closed))]
 
-    def _buffer_data(self, session: int, ranges: list[int]) -> int:
+    def _buffer_data(self, session: int, ranges: list[int], arrival: int) -> int:
+        context = self.hop.context
         if session not in self.buffered:
             if len(self.buffered) >= BUFFERED_SESSION_LIMIT:
-                self._discard_buffered(min(self.buffered))
-            self.buffered[session] = []
-            self.hop.context.payloads.open_import(self.hop.peer, session)
-        return merge_data(self.buffered[session], ranges)
+                self.discard_buffered(min(self.buffered))
+            self.buffered[session] = BufferedData(self, session)
+            context.payloads.open_import(self.hop.peer, session)
+        context.set_timer(self.buffered[session], arrival + BUFFER_TIMEOUT)
+        return merge_data(self.buffered[session].ranges, ranges)
 
-    def _discard_buffered(self, session: int) -> None:
-        del self.buffered[session]
-        self.hop.context.payloads.close_import(self.hop.peer, session)
+    def _take_buffered(self, session: int) -> list[int]:
+        data = self.buffered.pop(session)
+        data.cancel()
+        return data.ranges
 
     def _receive_late_batch(self, batch: Batch, arrival: int) -> int:
         cancellation = self.cancellations.requests.get(batch.session)

@@ -56,5 +56,4 @@ class Batch(msgspec.Struct, array_like=True, gc=False):
 
 def is_passive(batch: Batch) -> bool:
     """Return whether receiving `batch` causes no transmission and advances no timer."""
-    tail = batch.tail
-    return not batch.charge if tail is None else tail.type == REPORT_ACK
+    return batch.tail is not None and batch.tail.type == REPORT_ACK

@@ -136,8 +136,6 @@ class Span(ServiceRequester):
         if not can_answer or not usable_types:
             self.exports.cancellations.discard_requests()
             self.imports.close_unanswerable()
-        if self._stall_timer.deadline == NEVER:
-            self.imports.clear_buffer()
 
     def _receive_control(self, session: int, segment_type: int, segment: Segment) -> None:
         hop = self._hop
