@@ -24,8 +24,7 @@ def run_shell(commands, directory):
 def test_readme_commands_deliver_every_byte(tmp_path):
     (commands,) = re.findall(r"```sh\n(lighttime [^`]*)```", (ROOT / "README.md").read_text())
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    # This search takes a minute on two cores. The tutorial's test runs a smaller one.
-    run_shell(commands.replace("lighttime tune ", "lighttime tune --plan-only "), tmp_path)
+    run_shell(commands, tmp_path)
     assert read_summary(tmp_path / "runs" / "second").is_fully_delivered
 
 
