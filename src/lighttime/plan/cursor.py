@@ -1,33 +1,32 @@
 """Scalar access to the contacts of one link."""
 
 from bisect import bisect_right
+from typing import Final
 
-from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.plan.model import ContactTable
+
+_BYTE_TIME: Final = 8 * SECOND  # at 1 bit/s
+_RECENT_CONTACT_COUNT: Final = 8
 
 
 def compute_airtime(size: int, rate: int) -> int:
     """Return the nanoseconds, rounded up, that `size` bytes take at `rate` bit/s."""
-    return (size * 8 * SECOND + rate - 1) // rate
+    return (size * _BYTE_TIME + rate - 1) // rate
 
 
 def compute_volume(duration: int, rate: int) -> int:
     """Return the whole bytes that fit in `duration` nanoseconds at `rate` bit/s."""
-    return duration * rate // (8 * SECOND)
+    # Two products, because compiled code is slow beyond 62 bits.
+    return duration // _BYTE_TIME * rate + duration % _BYTE_TIME * rate // _BYTE_TIME
 
 
-class ContactCursor:
-    """One contact of a link. Past the last contact, `start` and `end` are NEVER."""
+class Contact:
+    """One row of a contact table, as scalars."""
 
-    def __init__(self, table: ContactTable, link: int) -> None:
-        self._table = table
-        self._first_row = int(table.offsets[link])
-        self._end_row = int(table.offsets[link + 1])
-        self._ends = table.end.data
-        self._previous_end = 0
-        self._window_row = -1
-        self._window_end_row = -1
-        self.row = self._first_row
+    def __init__(self) -> None:
+        self.row = 0
+        self.previous_end = 0
         self.start = 0
         self.end = 0
         self.rate = 1
@@ -37,16 +36,54 @@ class ContactCursor:
         # The window is the contact and the contacts that follow it without a gap.
         self.window_end = 0
 
+    def copy_fields(self, source: "Contact") -> None:
+        self.row = source.row
+        self.previous_end = source.previous_end
+        self.start = source.start
+        self.end = source.end
+        self.rate = source.rate
+        self.delay = source.delay
+        self.loss = source.loss
+        self.burst = source.burst
+        self.window_end = source.window_end
+
+
+class ContactCursor(Contact):
+    """One contact of a link. Past the last contact, `start` and `end` are NEVER."""
+
+    def __init__(self, table: ContactTable, link: int) -> None:
+        super().__init__()
+        self._table = table
+        self._first_row = int(table.offsets[link])
+        self._end_row = int(table.offsets[link + 1])
+        self._ends = table.end.data
+        self._window_row = -1
+        self._window_end_row = -1
+        self.row = self._first_row
+        # On a long-delay link, callers alternate between times that are light times apart.
+        self._recent: list[Contact] | None = None
+
     def seek(self, time: int) -> None:
         """Move to the first contact that ends after `time`."""
-        if self._previous_end <= time < self.end:
+        if self.previous_end <= time < self.end:
             return
+        if self._recent is not None:
+            for contact in self._recent:
+                if contact.previous_end <= time < contact.end:
+                    self.copy_fields(contact)
+                    return
+        self._read_contact(time)
+        if self.delay > MAX_SHORT_DELAY:
+            contact = Contact()
+            contact.copy_fields(self)
+            self._recent = [contact, *(self._recent or [])][:_RECENT_CONTACT_COUNT]
+
+    def _read_contact(self, time: int) -> None:
         table = self._table
         row = self.row = bisect_right(self._ends, time, self._first_row, self._end_row)
-        self._previous_end = self._ends[row - 1] if row > self._first_row else 0
+        self.previous_end = self._ends[row - 1] if row > self._first_row else 0
         if row == self._end_row:
             self.start = self.end = self.window_end = NEVER
-            self._window_end_row = -1
             return
         self.start = table.start.item(row)
         self.end = self._ends[row]
@@ -55,12 +92,12 @@ class ContactCursor:
         self.loss = table.loss.item(row)
         self.burst = table.burst.item(row)
         if not self._window_row <= row < self._window_end_row:
-            self._window_row = row
             row += 1
             while row < self._end_row and table.start.item(row) == self._ends[row - 1]:
-                row += 1
+                row = self._window_end_row if row == self._window_row else row + 1
+            self._window_row = self.row
             self._window_end_row = row
-            self.window_end = self._ends[row - 1]
+        self.window_end = self._ends[self._window_end_row - 1]
 
 
 def find_next_window(cursors: list[ContactCursor], time: int) -> tuple[int, int]:
