@@ -1,7 +1,6 @@
 """One emulated node: protocol core, channels, traffic and store. Both drivers run this class."""
 
 from collections.abc import Callable
-from heapq import heappop, heappush
 from typing import Final
 
 from lighttime.emulator.channel import Channel, ChannelOutput
@@ -19,20 +18,29 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
-from lighttime.protocol.timers import CallbackTimer
+from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
 # Events create few reference cycles; at the default thresholds, collection takes 9% of the time.
 GC_THRESHOLDS: Final = (20_000, 20, 100)
+FRAME_COUNT_BITS: Final = 40
 # A frame that waits to be sent: (peer, frame, real payload bytes).
 OutboundFrame = tuple[int, Frame, memoryview | list[PayloadRange] | None]
+
+
+class InboundFrame(Timer):
+    def __init__(self, peer: int, link: int, frame: Frame) -> None:
+        super().__init__()
+        self.peer = peer
+        self.link = link
+        self.frame = frame
 
 
 class EmulatedNode(ChannelOutput):
     """One incarnation of a node, recovered from `store`.
 
-    At equal times, the start comes first, then a scripted crash, then frames by link and end of
+    At equal times, the start comes first, then a scripted crash, then frames by link and order of
     transmission, then timers.
     """
 
@@ -54,7 +62,7 @@ class EmulatedNode(ChannelOutput):
         self._run_config = run_config
         self._speed: float = run_config.speed or 0.0
         self._processing_delay: int = run_config.settings.processing_delay
-        self._inbox: list[tuple[int, int, int, int, int, Frame]] = []
+        self._inbox = Scheduler(0)  # of `InboundFrame`
         self._frame_count = 0
         self._journal = Journal(state.values)
         self._ledger = LedgerWriter()
@@ -115,16 +123,18 @@ class EmulatedNode(ChannelOutput):
         return successor
 
     def receive_frame(self, peer: int, frame: Frame, data: memoryview | None) -> None:
-        if frame.time < self.now:
+        time: int = frame.time
+        link: int = frame.link
+        if time < self.now:
             raise RuntimeError(
                 f"node {self.index} at plan time {self.now} received a frame for plan time "
                 f"{frame.time} from node {peer}"
             )
         if frame.pieces is not None and data is not None:
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
-        # The counter decides only between frames of different incarnations of one sender.
         self._frame_count += 1
-        heappush(self._inbox, (frame.time, frame.link, frame.end, self._frame_count, peer, frame))
+        order = link << FRAME_COUNT_BITS | self._frame_count
+        self._inbox.insert_timer(InboundFrame(peer, link, frame), time, order)
 
     def set_earliest_send_time(self, peer: int, time: int) -> None:
         """Start no transmission to `peer` before `time`."""
@@ -139,7 +149,7 @@ class EmulatedNode(ChannelOutput):
         if not self.has_started:
             return self._start_time
         time = min(self.context.get_next_deadline(), self._crash_time)
-        return min(time, self._inbox[0][0]) if self._inbox else time
+        return min(time, self._inbox.get_next_deadline())
 
     def is_restart_due(self) -> bool:
         """Return whether the next event is a restart at the current time, which needs no input."""
@@ -155,7 +165,7 @@ class EmulatedNode(ChannelOutput):
             if time == self._crash_time:
                 self._crash()
                 return
-            if self._inbox and self._inbox[0][0] == time:
+            if self._inbox.get_next_deadline() == time:
                 self._process_frame(True)
             else:
                 self.context.fire_next()
@@ -218,7 +228,7 @@ class EmulatedNode(ChannelOutput):
             self._backlog = None
         if is_scripted:
             self._traffic.refuse_downtime(self.now)
-            while self._inbox and self._inbox[0][0] <= self.now:
+            while self._inbox.get_next_deadline() <= self.now:
                 self._process_frame(False)
 
     def _crash(self) -> None:
@@ -237,7 +247,10 @@ class EmulatedNode(ChannelOutput):
         self.has_crashed = True
 
     def _process_frame(self, is_up: bool) -> None:
-        _, link, end, _, peer, frame = heappop(self._inbox)
+        inbound = self._inbox.pop_timer()
+        assert isinstance(inbound, InboundFrame)
+        peer, link, frame = inbound.peer, inbound.link, inbound.frame
+        end: int = frame.end
         arrival: int = frame.arrival
         if is_up and arrival + self._processing_delay > self._last_crash_time:
             redundant_size = self.agent.receive_batch(link, arrival, frame.batch)

@@ -62,8 +62,12 @@ class Scheduler:
             timer.cancel()
             return
         self._order += 1
-        timer.deadline = max(deadline, self.now)
-        timer.order = self._order
+        self.insert_timer(timer, max(deadline, self.now), self._order)
+
+    def insert_timer(self, timer: Timer, deadline: int, order: int) -> None:
+        """Start `timer`. Among equal deadlines, the least `order` is first."""
+        timer.deadline = deadline
+        timer.order = order
         if timer.scheduler is None:
             timer.scheduler = self
             timer.heap_index = len(self._heap)
@@ -87,12 +91,15 @@ class Scheduler:
 
     def fire_next(self) -> None:
         """Fire the timer whose deadline `get_next_deadline` has just returned."""
+        self.pop_timer().fire()
+
+    def pop_timer(self) -> Timer:
         timer = self._heap[0]
         self.remove_timer(timer)
-        timer.fire()
+        return timer
 
     def _sift_timer(self, timer: Timer, index: int) -> None:
-        """Put `timer` at heap position `index`, and move it up or down to its place in order."""
+        """Put `timer` at heap position `index`, and move it up or down to restore the order."""
         heap = self._heap
         while index:
             parent = heap[(index - 1) >> 1]
