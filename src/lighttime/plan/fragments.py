@@ -1,12 +1,89 @@
 """How a source fragments a submission, and the storage that the fragments take."""
 
+import weakref
+from functools import cached_property
 from typing import Final
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
-from lighttime.plan.model import Plan
+import numpy as np
+
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND, UNLIMITED
+from lighttime.plan.model import FloatArray, IntArray, Plan
 
 MIN_STORED_BUNDLES: Final = 8
 MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
+_MIN_BUNDLES_PER_PASS: Final = 8
+
+
+def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
+    """Return each link's volume, and the largest fragment that suits its passes and its receiver.
+
+    A link without contacts has the fragment size 0.
+    """
+    contacts, link_count = plan.contacts, len(plan.link_source)
+    starts_pass = np.ones(len(contacts.start) + 1, dtype=np.bool_)
+    starts_pass[1:-1] = contacts.start[1:] != contacts.end[:-1]
+    starts_pass[contacts.offsets] = True
+    rows = np.flatnonzero(starts_pass[:-1])
+    volumes = np.add.reduceat((contacts.end - contacts.start) / (8 * SECOND) * contacts.rate, rows)
+    pass_counts = np.diff(rows.searchsorted(contacts.offsets))
+    links = np.arange(link_count).repeat(pass_counts)
+    mean_logarithms = np.bincount(links, np.log1p(volumes), link_count) / pass_counts.clip(1)
+    budgets = np.array([node.storage_bytes for node in plan.nodes])[plan.link_destination]
+    sizes = np.minimum(
+        np.exp(mean_logarithms) / _MIN_BUNDLES_PER_PASS,
+        budgets // MIN_STORED_BUNDLES - BUNDLE_STORAGE_OVERHEAD,
+    ).clip(MIN_FRAGMENT_SIZE)
+    totals = np.bincount(links, volumes, link_count).astype(np.float64)
+    return totals, (sizes * (pass_counts > 0)).astype(np.int64)
+
+
+class _RouteLimits:
+    """The largest fragments that suit the routes between two nodes of one plan."""
+
+    def __init__(self, plan: Plan) -> None:
+        self._plan = weakref.proxy(plan)
+        self._widest_paths: dict[int, IntArray] = {}  # by source
+        self._forecast: dict[tuple[int, int], tuple[int, int]] = {}  # (largest submission, limit)
+        for flow in plan.flows:
+            pair = flow.source.node, flow.destination.node
+            size, limit = self._forecast.get(pair, (0, UNLIMITED))
+            self._forecast[pair] = max(size, flow.max_size), min(limit, flow.max_fragment_size)
+
+    def find_limit(self, source: int, destination: int, size: int) -> int:
+        max_size, limit = self._forecast.get((source, destination), (MIN_FRAGMENT_SIZE, UNLIMITED))
+        if size <= max_size:
+            return limit
+        if source not in self._widest_paths:
+            self._widest_paths[source] = self._find_widest_paths(source)
+        return min(limit, self._widest_paths[source].item(destination) or UNLIMITED)
+
+    @cached_property
+    def _link_limits(self) -> IntArray:
+        return measure_links(self._plan)[1]
+
+    def _find_widest_paths(self, source: int) -> IntArray:
+        """Return the largest fragment that suits some path to each node, or 0 without a path."""
+        plan = self._plan
+        forwards = np.array([node.transit for node in plan.nodes])
+        forwards[source] = True
+        link_limits = self._link_limits * forwards[plan.link_source]
+        limits = np.zeros(len(plan.nodes), dtype=np.int64)
+        limits[source] = UNLIMITED
+        while True:
+            candidates = np.minimum(limits[plan.link_source], link_limits)
+            if (candidates <= limits[plan.link_destination]).all():
+                return limits
+            np.maximum.at(limits, plan.link_destination, candidates)
+
+
+_ROUTE_LIMITS: Final[dict[int, _RouteLimits]] = {}  # by the identity of a live plan
+
+
+def _get_route_limits(plan: Plan) -> _RouteLimits:
+    if id(plan) not in _ROUTE_LIMITS:
+        _ROUTE_LIMITS[id(plan)] = _RouteLimits(plan)
+        weakref.finalize(plan, _ROUTE_LIMITS.pop, id(plan), None)
+    return _ROUTE_LIMITS[id(plan)]
 
 
 def compute_charge(size: int, fragment_size: int) -> int:
@@ -21,14 +98,19 @@ def choose_fragment_size(
 
     It is below `max_bundle_size` if otherwise `source` or `destination` could not store one more
     bundle beside the submission, or a node could store some, but not `MIN_STORED_BUNDLES`. Such
-    nodes could not resolve a deadlock.
+    nodes could not resolve a deadlock. It also suits the passes and stores of the route.
     """
-    bundle_size = fragment_size = min(size, max_bundle_size)
+    route_limit = _get_route_limits(plan).find_limit(source, destination, size)
     capacity = min(plan.nodes[source].storage_bytes, plan.nodes[destination].storage_bytes)
+    if route_limit < min(size, max_bundle_size) and _fits_extra_fragment(
+        size, route_limit, capacity
+    ):
+        max_bundle_size = route_limit
+    bundle_size = fragment_size = min(size, max_bundle_size)
     # Half of the free space is for the extra bundle, and half for the fragments' overhead.
     reduced_size = min(bundle_size, (capacity - size) // 2 - BUNDLE_STORAGE_OVERHEAD)
-    if not _leaves_free_slot(size, bundle_size, capacity):
-        if not _leaves_free_slot(size, reduced_size, capacity):
+    if not _fits_extra_fragment(size, bundle_size, capacity):
+        if not _fits_extra_fragment(size, reduced_size, capacity):
             return max_bundle_size
         fragment_size = reduced_size
     if MIN_STORED_BUNDLES * (fragment_size + BUNDLE_STORAGE_OVERHEAD) > plan.storage_budgets[-1]:
@@ -37,11 +119,11 @@ def choose_fragment_size(
                 MIN_FRAGMENT_SIZE, budget // MIN_STORED_BUNDLES - BUNDLE_STORAGE_OVERHEAD
             )
             is_storable = fragment_size + BUNDLE_STORAGE_OVERHEAD <= budget
-            if is_storable and _leaves_free_slot(size, reduced_size, capacity):
+            if is_storable and _fits_extra_fragment(size, reduced_size, capacity):
                 fragment_size = min(fragment_size, reduced_size)
     return fragment_size if fragment_size < bundle_size else max_bundle_size
 
 
-def _leaves_free_slot(size: int, fragment_size: int, capacity: int) -> bool:
-    slot_size = fragment_size + BUNDLE_STORAGE_OVERHEAD
-    return fragment_size > 0 and compute_charge(size, fragment_size) + slot_size <= capacity
+def _fits_extra_fragment(size: int, fragment_size: int, capacity: int) -> bool:
+    extra_charge = fragment_size + BUNDLE_STORAGE_OVERHEAD
+    return fragment_size > 0 and compute_charge(size, fragment_size) + extra_charge <= capacity

@@ -1,14 +1,19 @@
 """Routing tables that follow from routes for samples of the forecast traffic."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import chain
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
+from lighttime.plan.fragments import measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.graph import MAX_VOLUME, MIN_HOP_COST
+from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
 
@@ -28,6 +33,8 @@ _MAX_ENTRY_COUNT: Final = 1200
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
 _LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
+_MAX_SEARCHES_PER_SAMPLE: Final = 3
+_MIN_LINK_SHARE: Final = 0.02  # of a flow's bytes
 _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
 
@@ -97,6 +104,72 @@ def choose_targets(
     }
 
 
+def _sample_routes(
+    plan: Plan, search: RouteSearch, hop_costs: list[int], flows: list[Flow]
+) -> Iterator[tuple[Flow, list[list[int]]]]:
+    """Yield each flow with the windows of the routes of some of its submissions.
+
+    The routes avoid links that could carry only a small share of the flow, if others exist.
+    """
+    max_count = int(np.clip(_LOAD_SAMPLE_COUNT // max(1, len(flows)), *_LOAD_SAMPLES_PER_FLOW))
+    policies = PolicyRestrictions(plan, search)
+    link_volumes = np.bincount(search.windows[LINK], compute_window_volumes(search.windows))
+
+    def find_windows(flow: Flow, time: int, min_volume: float) -> list[int]:
+        excluded = policies.get_flow_restrictions(flow) or {}
+        windows: list[int] = []
+        for _ in range(_MAX_SEARCHES_PER_SAMPLE):
+            _, candidate = search.find_route(
+                flow.source.node,
+                flow.destination.node,
+                time,
+                ready_times=excluded,
+                hop_cost=hop_costs[flow.priority == EXPEDITED],
+                deadline=min(NEVER, time + flow.lifetime),
+            )
+            windows = candidate or windows
+            links = [search.windows.item(LINK, window) for window in candidate]
+            keys = [search.get_link_key(link) for link in links if link_volumes[link] < min_volume]
+            if not keys:
+                break
+            excluded = excluded | dict.fromkeys(keys, NEVER)
+        return windows
+
+    for flow in flows:
+        submission_count = flow.count_submissions(plan.end)
+        count = min(max_count, submission_count)
+        min_volume = _MIN_LINK_SHARE * flow.count_bytes(plan.end)
+        routes = []
+        for index in range(count):
+            # Flows to one destination are sampled at similar times, and so share cost tables.
+            fraction = (index + (index + flow.destination.node) * _GOLDEN_RATIO % 1) / count
+            time = flow.get_time(int(fraction * submission_count))
+            routes.append(find_windows(flow, time, min_volume))
+        if any(routes):
+            yield flow, [windows for windows in routes if windows]
+
+
+def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntArray]) -> Plan:
+    """Return `plan` with the `max_fragment_size` that suits the routes of each flow."""
+    _, link_limits = measure_links(plan)
+    least_limit = link_limits[link_limits > 0].min(initial=UNLIMITED)
+    flows = [
+        flow
+        for flow in _list_active_flows(plan)
+        if min(flow.max_size, settings.max_bundle_size) > least_limit
+    ]
+    search = RouteSearch(tables, settings.processing_delay)
+    limits = {
+        flow.name: int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
+        for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows)
+    }
+    flows = [
+        structs.replace(flow, max_fragment_size=limits.get(flow.name, UNLIMITED))
+        for flow in plan.flows
+    ]
+    return replace(plan, flows=flows)
+
+
 def estimate_transit_load(
     plan: Plan, search: RouteSearch, hop_costs: list[int]
 ) -> dict[str, IntArray]:
@@ -108,28 +181,14 @@ def estimate_transit_load(
     flows = _list_active_flows(plan)
     if not flows or plan.storage_budgets[-1] >= UNLIMITED:
         return {}
-    max_count = int(np.clip(_LOAD_SAMPLE_COUNT // len(flows), *_LOAD_SAMPLES_PER_FLOW))
-    policies = PolicyRestrictions(plan, search)
     loads: Counter[tuple[int, ...]] = Counter()
-    for flow in flows:
-        destination, submission_count = flow.destination.node, flow.count_submissions(plan.end)
-        sample_count = min(max_count, submission_count)
-        size = flow.count_bytes(plan.end) // sample_count
-        for index in range(sample_count):
-            # Flows to one destination are sampled at similar times, and so share cost tables.
-            fraction = (index + (index + destination) * _GOLDEN_RATIO % 1) / sample_count
-            previous_hop, node = -1, flow.source.node
-            _, windows = search.find_route(
-                node,
-                destination,
-                flow.get_time(int(fraction * submission_count)),
-                ready_times=policies.get_flow_restrictions(flow),
-                hop_cost=hop_costs[flow.priority == EXPEDITED],
-            )
+    for flow, routes in _sample_routes(plan, search, hop_costs, flows):
+        size = flow.count_bytes(plan.end) // len(routes)
+        source, destination = flow.source.node, flow.destination.node
+        for windows in routes:
+            previous_hop, node = -1, source
             for next_hop in map(search.get_receiver, windows):
-                loads[
-                    node, destination, previous_hop, next_hop, flow.priority, flow.source.node
-                ] += size
+                loads[node, destination, previous_hop, next_hop, flow.priority, source] += size
                 previous_hop, node = node, next_hop
     columns = [(*key[:-1], min(size, MAX_VOLUME), key[-1]) for key, size in sorted(loads.items())]
     return {"transit_load": np.array(columns, dtype=np.int64).T.copy()} if columns else {}
