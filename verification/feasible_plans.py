@@ -3,8 +3,8 @@
 python -m verification.feasible_plans [--first-seed 0] [--count 1000] [--jobs 4]
 
 In that reference schedule, each submission crosses each hop whole, in exclusive contact time of
-twice its airtime, and arrives within half its lifetime. Stores hold twice the schedule's peak. The
-nodes know nothing of the schedule. Times are in seconds.
+twice its airtime plus the round trips that repair its losses, and arrives within half its lifetime.
+Stores hold twice the schedule's peak. The nodes know nothing of the schedule. Times are in seconds.
 """
 
 import argparse
@@ -31,6 +31,8 @@ MIN_DELIVERING_SHARE = 0.995
 # A reservation also covers processing at both ends of the hop.
 PROCESSING_TIME = 2
 HEADER_SIZE = 100
+SEGMENT_SIZE = 1400
+MAX_FAILURE_PROBABILITY = 1e-4
 MAX_PASSES_PER_HOP = 10
 
 Interval = tuple[float, float]
@@ -40,6 +42,7 @@ Interval = tuple[float, float]
 class Link:
     rate: float
     delay: float
+    loss: float
     passes: list[Interval]
     unreserved: list[Interval]
 
@@ -93,19 +96,24 @@ def draw_pair_passes(
 
 def draw_links(random: Random, names: list[str], duration: int, shape: str) -> Links:
     links = {}
+    loss = random.choice((0, 0.001))
     for pair, passes in draw_pair_passes(random, names, duration, shape).items():
         rate = random.choice(
             (9600, 32e3, 256e3) if shape == "short-passes" else (32e3, 256e3, 2e6, 1e7)
         )
         delay = random.choice((0.01, 0.1, 1.3) if shape == "mule" else (0.01, 0.1, 1.3, 30, 300))
-        links[pair] = Link(rate, delay, passes, passes.copy())
-        links[pair[::-1]] = Link(rate / random.choice((1, 8)), delay, passes, passes.copy())
+        links[pair] = Link(rate, delay, loss, passes, passes.copy())
+        links[pair[::-1]] = Link(rate / random.choice((1, 8)), delay, loss, passes, passes.copy())
     return links
 
 
 def find_reservations(link: Link, time: float, size: int, can_split: bool) -> list[Interval]:
     """Return the earliest unreserved intervals from `time` on that carry `size` bytes twice."""
     remaining = 2 * 8 * (size + HEADER_SIZE) / link.rate
+    missing_segment_count = math.ceil(size / SEGMENT_SIZE) * link.loss
+    while missing_segment_count > MAX_FAILURE_PROBABILITY:
+        remaining += 2 * link.delay + PROCESSING_TIME
+        missing_segment_count *= link.loss
     reservations: list[Interval] = []
     for start, end in link.unreserved:
         departure = max(start, time)
@@ -184,9 +192,8 @@ def generate_feasible(seed: int) -> Scenario:
         name: 2 * max(accumulate(change for _, change in sorted(changes)))
         for name, changes in storage_changes.items()
     }
-    loss = random.choice((0, 0.001))
     contacts = [
-        (*pair, *interval, link.rate, link.delay, loss)
+        (*pair, *interval, link.rate, link.delay, link.loss)
         for pair, link in links.items()
         for interval in link.passes
     ]

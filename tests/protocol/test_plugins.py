@@ -35,6 +35,19 @@ def install_example(tmp_path, monkeypatch):
     plugins._find_entry_points.cache_clear()
 
 
+@pytest.mark.parametrize(("algorithm", "expected_hops"), [("balanced", 2), ("fewest-hops", 1)])
+def test_only_the_fewest_hops_router_waits_for_the_direct_contact(algorithm, expected_hops):
+    run = RecordedRun(
+        make_run_config(
+            [*both_ways("a", "b", 0, 99), *both_ways("b", "c", 0, 99), ("a", "c", 5000, 5100)],
+            [make_flow("a", "c")],
+            settings=[f"routing.algorithm={algorithm}"],
+        )
+    )
+    assert run.sum_field(schema.FORWARD) == expected_hops
+    assert run.sum_field(schema.DELIVER) == 1
+
+
 def test_backoff_policy_doubles_the_checkpoint_timeout():
     run = RecordedRun(
         make_run_config(

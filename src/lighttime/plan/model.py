@@ -78,6 +78,7 @@ class Flow(msgspec.Struct, frozen=True):
     deadline: int = NEVER  # the latency that the mission requires
     submissions: SubmissionList | None = None
     shared_class: str | None = None  # the name of its class, if that has several flows
+    max_fragment_size: int = UNLIMITED  # the largest fragment that suits the flow's routes
 
     @property
     def class_name(self) -> str:

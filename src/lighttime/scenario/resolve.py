@@ -21,6 +21,7 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
+from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
 
 
@@ -121,9 +122,12 @@ def build_run_config(
         )
         for revision in scenario.revisions
     ]
+    routing_tables = {} if revisions else build_routing_tables(plan, settings)
+    first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
+    first_tables = revisions[0].routing_tables if revisions else routing_tables
     return RunConfig(
         name=scenario.name,
-        plan=plan,
+        plan=replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables)),
         radio=radio,
         actual=actual,
         crashes=_merge_crashes(scenario.crashes, plan.end),
@@ -134,6 +138,6 @@ def build_run_config(
         unplanned=_find_unplanned_time(scenario),
         fast_forward=fast_forward,
         load=float(load),
-        routing_tables={} if revisions else build_routing_tables(plan, settings),
         revisions=revisions,
+        routing_tables=routing_tables,
     )

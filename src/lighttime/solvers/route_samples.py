@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
 from itertools import chain
 from typing import Final
 
@@ -149,8 +148,8 @@ def _sample_routes(
             yield flow, [windows for windows in routes if windows]
 
 
-def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntArray]) -> Plan:
-    """Return `plan` with the `max_fragment_size` that suits the routes of each flow."""
+def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntArray]) -> list[Flow]:
+    """Return the plan's flows, each with the `max_fragment_size` that suits its routes."""
     _, link_limits = measure_links(plan)
     least_limit = link_limits[link_limits > 0].min(initial=UNLIMITED)
     flows = [
@@ -163,11 +162,10 @@ def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntAr
         flow.name: int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
         for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows)
     }
-    flows = [
+    return [
         structs.replace(flow, max_fragment_size=limits.get(flow.name, UNLIMITED))
         for flow in plan.flows
     ]
-    return replace(plan, flows=flows)
 
 
 def estimate_transit_load(

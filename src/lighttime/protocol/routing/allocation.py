@@ -128,7 +128,7 @@ class CheapestAllocator(Allocator):
     def can_overtake(self, now: int, request: RouteRequest) -> bool:
         """Return whether deadline order puts `request` ahead of most backlog of its priority."""
         latest_expiry = self._latest_expiry[request.priority]
-        return request.priority < EXPEDITED and 2 * (request.expiry - now) < latest_expiry - now
+        return 2 * (request.expiry - now) < latest_expiry - now
 
     def is_restricted(self, now: int, request: RouteRequest, route: Route) -> bool:
         return self._detours.find_restriction(now, request, route) is not None

@@ -26,7 +26,7 @@ class ContactGraphRouter(Router):
         return self._cache.model.take_overbooked()
 
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
-        return self._cache.search.find_first_hop(source, destination, time, MIN_HOP_COST)
+        return self._cache.search.find_first_hop(source, destination, time)
 
     def _decide_route(self, now: int, request: RouteRequest, is_booked: bool) -> Decision:
         priority, model = request.priority, self._cache.model

@@ -130,6 +130,8 @@ class BalancedDetourRule(DetourRule):
         """
         window, time = route.windows[0], route.search_time
         path = [self._node]
+        if route.detour_basis == BASIS_VISITED:
+            path.insert(0, request.previous_hop)
         while window.receiver != request.destination and window.receiver not in path:
             time = max(time, window.start) + window.latency
             excluded = {

@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import IntArray
 from lighttime.protocol.numba_kernels import compile_borrowing_kernel
 from lighttime.protocol.routing.cost_kernel import estimate_cost
@@ -40,6 +40,8 @@ from lighttime.protocol.routing.primitives import (
 # Hops already taken are discounted by this fraction of their cost, so that the search follows one
 # of many nearly equal routes to its end.
 _DISCOUNT_DIVISOR: Final = 16
+# A hop costs double if less of its pass remains than this plus its airtime: it is easily missed.
+_MIN_SLACK: Final = 10 * SECOND
 
 # Columns of a label. The first four are its order.
 _COST: Final = 0  # a lower bound for the routes that continue it from _READY_TIME on
@@ -185,12 +187,13 @@ def search_route(
             byte_time = BYTE_TIME / windows[RATE, window]
             # A gigabyte at a goodput of 1 bit/s overflows 64 bits.
             airtime = int(min(size * byte_time, float(NEVER)))
-            if duration <= 0 or (
-                airtime > duration and duration / byte_time + windows[TAIL, window] < size
-            ):
+            slack = duration - airtime + windows[TAIL, window] * byte_time
+            if duration <= 0 or slack < 0:
                 continue
             cost = arrival = departure + airtime + latency
-            next_penalty = penalty + hop_cost - discount + airtime * (hop_cost > MIN_HOP_COST)
+            next_penalty = penalty + hop_cost - discount
+            if hop_cost > MIN_HOP_COST:
+                next_penalty += airtime + hop_cost * (slack < _MIN_SLACK + airtime)
             if receiver != destination:
                 cost = estimate_cost(cost_table, receiver, arrival, hop_cost)
             cost += next_penalty

@@ -96,7 +96,7 @@ class RouteSearch:
             workspace = np.empty((8 * len(workspace), WORKSPACE_WIDTH), dtype=np.int64)
 
     def find_first_hop(
-        self, source: int, destination: int, time: int, hop_cost: int
+        self, source: int, destination: int, time: int, hop_cost: int = MIN_HOP_COST
     ) -> tuple[int, int]:
         """Return (arrival, first hop) of the best route for zero bytes, or (NEVER, -1)."""
         arrival, windows = self.find_route(source, destination, time, hop_cost=hop_cost)
