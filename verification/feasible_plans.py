@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
@@ -169,6 +170,8 @@ def generate_feasible(seed: int) -> Scenario:
     duration = random.choice((14_400, 43_200, 86_400))
     links = draw_links(random, names, duration, shape)
     flows = []
+    # The schedule ignores priorities, so nodes could not follow it if they differed.
+    priority = random.choice((BULK, NORMAL, NORMAL, EXPEDITED))
     storage_changes: dict[str, list[tuple[float, int]]] = defaultdict(list)
     for _ in range(random.randint(5, 40)):
         source, destination = random.sample(names, 2)
@@ -176,7 +179,7 @@ def generate_feasible(seed: int) -> Scenario:
         arrival, hops = find_path(links, source, destination, start, size, shape == "short-passes")
         if not hops or 2 * arrival - start > duration:
             continue
-        options = {"start": start, "size": size, "priority": random.randrange(3)}
+        options = {"start": start, "size": size, "priority": priority}
         flows.append(make_flow(source, destination, lifetime=2 * (arrival - start), **options))
         charge = compute_charge(size, Settings().max_bundle_size)
         storage_changes[source].append((start, charge))

@@ -10,6 +10,7 @@ from lighttime.protocol.routing.holds import HoldRule
 from lighttime.protocol.routing.interface import (
     BASIS_CHEAPEST,
     BASIS_DEADLINE,
+    BASIS_FRAGILE,
     BASIS_SPARE,
     Decision,
     RouterContext,
@@ -21,7 +22,7 @@ from lighttime.protocol.routing.volume import Window
 # A hop cost applies only if the route arrives this many hop costs before the expiry.
 _MIN_SLACK_HOPS: Final = 2
 # Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
-_CONNECTION_MARGIN: Final = 30 * SECOND
+CONNECTION_MARGIN: Final = 30 * SECOND
 
 
 class BookedDecision(Decision):
@@ -37,7 +38,7 @@ class RouteDecision(BookedDecision):
         self.count = count
         self.valid_until = route.find_departure_limit(0)
         airtime = route.arrival_step * count * len(route.windows)
-        self.flush_deadline = self.valid_until - airtime - _CONNECTION_MARGIN
+        self.flush_deadline = self.valid_until - route.queue_delay - airtime - CONNECTION_MARGIN
         self.arrival = route.arrival
         self.contacts = route.contacts
         self._cache = cache
@@ -131,7 +132,8 @@ class CheapestAllocator(Allocator):
         return 2 * (request.expiry - now) < latest_expiry - now
 
     def is_restricted(self, now: int, request: RouteRequest, route: Route) -> bool:
-        return self._detours.find_restriction(now, request, route) is not None
+        restriction = self._detours.find_restriction(now, request, route)
+        return restriction is not None and restriction.basis != BASIS_FRAGILE
 
     def find_onward_arrival(self, request: RouteRequest, window: Window, departure: int) -> int:
         """Return the earliest timely arrival of a bundle that leaves on `window`, or NEVER."""

@@ -17,6 +17,9 @@ _MAX_ROUTE_AGE: Final = 15 * MINUTE
 # a new search.
 _MAX_CACHED_DEPTH: Final = 12
 _MIN_PRUNE_COUNT: Final = 64
+# A late bundle meets queues that are a tenth longer, another bundle, and two repairs on each hop.
+_QUEUE_ERROR_DIVISOR: Final = 10
+_REPAIR_LATENCIES: Final = 4
 
 
 class Route:
@@ -39,6 +42,10 @@ class Route:
         self.arrival = arrival  # of the first bundle
         self.arrival_step = 0  # between consecutive bundles
         self.capacity = 0  # in bundles
+        self.queue_delay = 0  # on all hops
+        # The first hop whose window the bundle misses if airtime and repairs take longer, or -1.
+        self.fragile_hop = -1
+        self.fallback = (-1, NEVER)  # (hop, arrival after missing it); set by `DetourRule`
 
     def find_departure_limit(self, airtime: int) -> int:
         """Return from when a bundle with `airtime` on each hop misses one of the windows."""
@@ -213,15 +220,20 @@ class RouteCache:
         capacity = UNLIMITED
         step = 0
         has_unmarked_delay = False
-        for window in route.windows:
+        late_time = now
+        route.queue_delay, route.fragile_hop = 0, -1
+        for hop, window in enumerate(route.windows):
             if time < window.start:
                 time = window.start
             ready_time = self.model.find_ready_time(window, now, priority, size)
+            late_time = max(late_time, time)
             if ready_time > time:
                 if ready_time > time + _MIN_QUEUE_DELAY:
                     self._mark_limiting([window])
                 else:
                     has_unmarked_delay = True
+                route.queue_delay += ready_time - time
+                late_time = max(late_time, ready_time + (ready_time - time) // _QUEUE_ERROR_DIVISOR)
                 time = ready_time
             if time >= window.end or (window.end - time) / window.byte_time + window.tail < size:
                 if has_unmarked_delay:
@@ -233,6 +245,12 @@ class RouteCache:
                 if airtime > step:
                     step = airtime
                 time += airtime
+                late_time += 2 * airtime + _REPAIR_LATENCIES * window.latency
+                if (
+                    route.fragile_hop < 0
+                    and late_time - window.end > window.tail * window.byte_time
+                ):
+                    route.fragile_hop = hop
                 # Later bundles follow at the pace of the slowest hop so far.
                 capacity = min(
                     capacity,
@@ -240,6 +258,7 @@ class RouteCache:
                     self.model.get_residual_volume(window, priority) // size,
                 )
             time += window.latency
+            late_time += window.latency
         route.arrival = time
         route.arrival_step = step
         route.capacity = capacity if capacity > 0 else 1

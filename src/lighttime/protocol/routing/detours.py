@@ -6,6 +6,7 @@ from lighttime.plan.constants import HOUR, MINUTE, NEVER
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.holds import DAMPING_DEPTH
 from lighttime.protocol.routing.interface import (
+    BASIS_FRAGILE,
     BASIS_NEIGHBOR_FULL,
     BASIS_NEIGHBOR_SILENT,
     BASIS_VISITED,
@@ -84,7 +85,7 @@ class SabrDetourRule(DetourRule):
 
 
 class BalancedDetourRule(DetourRule):
-    """Avoids nodes that a bundle has visited, and full or silent neighbors until they recover."""
+    """Avoids visited nodes, full or silent neighbors, and contacts that must not be missed."""
 
     def __init__(
         self, search: RouteSearch, policies: PolicyRestrictions, context: RouterContext
@@ -111,7 +112,25 @@ class BalancedDetourRule(DetourRule):
             return Restriction(BASIS_NEIGHBOR_SILENT, key, state.unavailable_until)
         if state.is_full(request):
             return Restriction(BASIS_NEIGHBOR_FULL, get_node_key(next_hop), estimate_hold_end(now))
+        if route.fragile_hop >= 0 and not self._has_fallback(request, route):
+            return Restriction(BASIS_FRAGILE, route.windows[route.fragile_hop].index)
         return None
+
+    def _has_fallback(self, request: RouteRequest, route: Route) -> bool:
+        """Return whether a bundle that misses the fragile hop of `route` still arrives in time."""
+        hop = route.fragile_hop
+        if route.fallback[0] != hop:
+            arrival, _ = self._search.find_route(
+                route.windows[hop - 1].receiver if hop else self._node,
+                request.destination,
+                route.windows[hop].end,
+                request.size,
+                request.charge,
+                ready_times=self._policies.get_restrictions(request),
+                hop_cost=route.hop_cost,
+            )
+            route.fallback = hop, arrival
+        return route.fallback[1] <= min(request.expiry, self._plan_end)
 
     def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
         if detour.detour_basis == BASIS_NEIGHBOR_FULL and len(detour.windows) > len(route.windows):
@@ -119,6 +138,8 @@ class BalancedDetourRule(DetourRule):
             deadline = min(request.expiry, self._plan_end)
             if 2 * (max(detour.arrival, estimate_hold_end(now)) - now) < deadline - now:
                 return False
+        if detour.detour_basis == BASIS_FRAGILE and not route.detour_basis:
+            return True  # later nodes avoid that window too
         if detour.is_loop_free is None:
             detour.is_loop_free = self._is_loop_free(request, detour)
         return detour.is_loop_free

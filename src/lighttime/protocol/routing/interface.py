@@ -19,6 +19,7 @@ BASIS_SPARE: Final = 6
 BASIS_VISITED: Final = 7
 BASIS_NEIGHBOR_FULL: Final = 8
 BASIS_NEIGHBOR_SILENT: Final = 9
+BASIS_FRAGILE: Final = 10
 BASIS_DESCRIPTIONS: Final = (
     "the router gave no reason",
     "it had the earliest projected arrival",
@@ -30,6 +31,7 @@ BASIS_DESCRIPTIONS: Final = (
     "a better route led back through a node that the bundle had visited",
     "the next hop of a better route had no free storage",
     "the next hop of a better route was silent or had an announced outage",
+    "a better route could miss a contact, after which none would have been timely",
 )
 
 

@@ -4,7 +4,12 @@ from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.routing.allocation import Allocator, BookedDecision, CheapestAllocator
+from lighttime.protocol.routing.allocation import (
+    CONNECTION_MARGIN,
+    Allocator,
+    BookedDecision,
+    CheapestAllocator,
+)
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.graph import TYPE_BIT
 from lighttime.protocol.routing.interface import BASIS_QUOTA, Decision, NeighborState, RouteRequest
@@ -135,6 +140,7 @@ class QuotaAllocator(Allocator):
             volume = int((window.end - departure) / window.byte_time)
             if volume <= 0 or volume + window.tail < request.size:
                 continue
+            queue_delay = departure - max(now, window.start)
             departure = max(departure, quota.release_time)
             arrival = self._cheapest.find_onward_arrival(request, window, departure)
             if arrival < NEVER:
@@ -142,5 +148,7 @@ class QuotaAllocator(Allocator):
                 count = -(-quota.residual[level] // request.size)
                 count = min(count, max(1, volume // request.size), request.count)
                 arrival = max(arrival, quota.arrival)
-                return QuotaDecision(self._cache.model, quota, now, count, level, arrival)
+                decision = QuotaDecision(self._cache.model, quota, now, count, level, arrival)
+                decision.flush_deadline = window.end - queue_delay - CONNECTION_MARGIN
+                return decision
         return None
