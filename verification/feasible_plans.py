@@ -31,6 +31,7 @@ SHAPES = ("mesh", "mesh", "ring", "mule", "short-passes")
 MIN_DELIVERING_SHARE = 0.995
 # A reservation also covers processing at both ends of the hop.
 PROCESSING_TIME = 2
+TIMER_MARGIN = 4
 HEADER_SIZE = 100
 SEGMENT_SIZE = 1400
 MAX_FAILURE_PROBABILITY = 1e-4
@@ -113,7 +114,7 @@ def find_reservations(link: Link, time: float, size: int, can_split: bool) -> li
     remaining = 2 * 8 * (size + HEADER_SIZE) / link.rate
     missing_segment_count = math.ceil(size / SEGMENT_SIZE) * link.loss
     while missing_segment_count > MAX_FAILURE_PROBABILITY:
-        remaining += 2 * link.delay + PROCESSING_TIME
+        remaining += 2 * link.delay + PROCESSING_TIME + TIMER_MARGIN
         missing_segment_count *= link.loss
     reservations: list[Interval] = []
     for start, end in link.unreserved:

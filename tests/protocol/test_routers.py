@@ -176,10 +176,10 @@ def test_balanced_avoids_silent_and_full_neighbors_until_they_recover():
     state.unavailable_until = 100 * SECOND
     assert harness.route_bundles().next_hop == SLOW
     state.unavailable_until = 0
-    state.full_destinations.add(SINK)
+    state.full_classes.add(-1)
     assert harness.route_bundles().next_hop == SLOW
-    assert harness.route_bundles(priority=EXPEDITED).next_hop == FAST
-    state.full_destinations.clear()
+    assert harness.route_bundles(traffic_class=1).next_hop == FAST
+    state.full_classes.clear()
     assert harness.route_bundles().next_hop == FAST
 
 

@@ -12,6 +12,8 @@ from lighttime.plan.model import FloatArray, IntArray, Plan
 MIN_STORED_BUNDLES: Final = 8
 MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
 _MIN_BUNDLES_PER_PASS: Final = 8
+# Bundles up to this multiple of a route's fragment size are not fragmented for the route.
+MAX_UNFRAGMENTED_FACTOR: Final = 4
 
 
 def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
@@ -55,7 +57,8 @@ class _RouteLimits:
             return limit
         if source not in self._widest_paths:
             self._widest_paths[source] = self._find_widest_paths(source)
-        return min(limit, self._widest_paths[source].item(destination) or UNLIMITED)
+        widest = self._widest_paths[source].item(destination)
+        return min(limit, widest) if 0 < MAX_UNFRAGMENTED_FACTOR * widest < size else limit
 
     @cached_property
     def _link_limits(self) -> IntArray:
@@ -100,7 +103,9 @@ def choose_fragment_size(
     bundle beside the submission, or a node could store some, but not `MIN_STORED_BUNDLES`. Such
     nodes could not resolve a deadlock. It also suits the passes and stores of the route.
     """
-    route_limit = _get_route_limits(plan).find_limit(source, destination, size)
+    route_limit = _get_route_limits(plan).find_limit(
+        source, destination, min(size, max_bundle_size)
+    )
     capacity = min(plan.nodes[source].storage_bytes, plan.nodes[destination].storage_bytes)
     if route_limit < min(size, max_bundle_size) and _fits_extra_fragment(
         size, route_limit, capacity

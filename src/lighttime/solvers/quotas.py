@@ -35,7 +35,7 @@ _MAX_TOTAL_ARC_COUNT: Final = 200_000
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_GRID_COUNT: Final = 150
 # A fluid is a poor model of fewer submissions.
-_MIN_SUBMISSION_COUNT: Final = 100
+_MIN_SUBMISSIONS_PER_FLOW: Final = 10
 _MIN_CONTENTION: Final = 0.02
 _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
@@ -48,7 +48,8 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     offered = sum(map(count_offered_bytes, commodities))
     if not 0 < offered <= MAX_VOLUME or not 0 < windows.shape[1] <= _MAX_WINDOW_COUNT:
         return {}
-    if sum(flow.count_submissions(plan.end) for flow in plan.flows) < _MIN_SUBMISSION_COUNT:
+    submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    if submission_count < _MIN_SUBMISSIONS_PER_FLOW * len(plan.flows):
         return {}
     if estimate_contention(plan, [*chain(*commodities)], search) < _MIN_CONTENTION:
         return {}

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
-from lighttime.plan.fragments import measure_links
+from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
@@ -151,17 +151,18 @@ def _sample_routes(
 def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntArray]) -> list[Flow]:
     """Return the plan's flows, each with the `max_fragment_size` that suits its routes."""
     _, link_limits = measure_links(plan)
-    least_limit = link_limits[link_limits > 0].min(initial=UNLIMITED)
-    flows = [
-        flow
-        for flow in _list_active_flows(plan)
-        if min(flow.max_size, settings.max_bundle_size) > least_limit
-    ]
+    least_limit = int(link_limits[link_limits > 0].min(initial=UNLIMITED))
+
+    def is_too_large(flow: Flow, limit: int) -> bool:
+        return min(flow.max_size, settings.max_bundle_size) > MAX_UNFRAGMENTED_FACTOR * limit
+
+    flows = [flow for flow in _list_active_flows(plan) if is_too_large(flow, least_limit)]
     search = RouteSearch(tables, settings.processing_delay)
-    limits = {
-        flow.name: int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
-        for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows)
-    }
+    limits = {}
+    for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows):
+        limit = int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
+        if is_too_large(flow, limit):
+            limits[flow.name] = limit
     return [
         structs.replace(flow, max_fragment_size=limits.get(flow.name, UNLIMITED))
         for flow in plan.flows

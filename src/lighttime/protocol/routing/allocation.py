@@ -2,7 +2,8 @@
 
 from typing import Final
 
-from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, MILLISECOND, NEVER, SECOND
+from lighttime.protocol.routing.busy_periods import BusyPeriods
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.detours import BalancedDetourRule
 from lighttime.protocol.routing.graph import IS_TRANSIT, MIN_HOP_COST
@@ -23,6 +24,8 @@ from lighttime.protocol.routing.volume import Window
 _MIN_SLACK_HOPS: Final = 2
 # Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
 CONNECTION_MARGIN: Final = 30 * SECOND
+# Shorter transmissions at later hops are booked only as volume.
+_MIN_BUSY_TIME: Final = 50 * MILLISECOND
 
 
 class BookedDecision(Decision):
@@ -44,8 +47,35 @@ class RouteDecision(BookedDecision):
         self._cache = cache
         self._route = route
         self._level = level
+        self._busy_hops: list[tuple[Window, int]] = []  # with their departures
+
+    def book_volume(self, now: int, size: int) -> None:
+        route = self._route
+        self._cache.model.book_volume(route.windows, now, self._level, size)
+        for hop in range(1, len(route.windows)):
+            window, departure = route.windows[hop], route.departures[hop]
+            airtime = int(size * window.byte_time)
+            if airtime >= _MIN_BUSY_TIME:
+                self._busy_hops.append((window, departure))
+                for level in range(self._level + 1):
+                    if level not in window.busy_periods:
+                        window.busy_periods[level] = BusyPeriods()
+                    window.busy_periods[level].add_airtime(now, departure, airtime)
+
+    def limit_block_size(self, expiry: int) -> None:
+        """Keep the rest of a block from using more than half of the route's slack."""
+        route, first = self._route, self._route.windows[0]
+        slack = expiry - route.arrival
+        if len(route.windows) > 1:
+            departure_limit = route.find_departure_limit(route.arrival_step, 1)
+            slack = min(slack, departure_limit - route.departures[0] - first.latency)
+        if slack < 2 * CONNECTION_MARGIN:
+            self.max_block_size = max(1, int(slack / (2 * first.byte_time)))
 
     def refund_volume(self, size: int) -> None:
+        for window, departure in self._busy_hops:
+            for level in range(self._level + 1):
+                window.busy_periods[level].remove_airtime(departure, int(size * window.byte_time))
         self._cache.refund_volume(self._route, self._level, size)
 
 
@@ -107,12 +137,13 @@ class CheapestAllocator(Allocator):
         if hold is not None:
             return hold
         count = route.count_timely_bundles(request)
-        cache.model.book_volume(route.windows, now, level, count * request.size)
+        decision = RouteDecision(cache, route, count, level)
+        decision.book_volume(now, count * request.size)
+        decision.limit_block_size(request.expiry)
         self.record_expiry(request)
         self.cache.model.detect_overbooking(
             route.windows[0], request.priority, count * request.size
         )
-        decision = RouteDecision(cache, route, count, level)
         decision.basis = route.detour_basis or self._get_basis(cache, request, route)
         return decision
 

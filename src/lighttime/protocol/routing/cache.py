@@ -43,14 +43,16 @@ class Route:
         self.arrival_step = 0  # between consecutive bundles
         self.capacity = 0  # in bundles
         self.queue_delay = 0  # on all hops
+        self.departures = [0] * len(windows)  # of the first bundle
         # The first hop whose window the bundle misses if airtime and repairs take longer, or -1.
         self.fragile_hop = -1
         self.fallback = (-1, NEVER)  # (hop, arrival after missing it); set by `DetourRule`
 
-    def find_departure_limit(self, airtime: int) -> int:
-        """Return from when a bundle with `airtime` on each hop misses one of the windows."""
+    def find_departure_limit(self, airtime: int, first_hop: int = 0) -> int:
+        """Return from when a bundle at `first_hop`, with `airtime` per hop, misses a window."""
         time: int = NEVER
-        for window in reversed(self.windows):
+        for hop in range(len(self.windows) - 1, first_hop - 1, -1):
+            window = self.windows[hop]
             time = min(time - window.latency, window.end) - airtime
         return time
 
@@ -92,6 +94,8 @@ class RouteCache:
         self._routes: dict[tuple[int, int, int, int, int, int], Route] = {}
         self._prune_count = _MIN_PRUNE_COUNT
         self._limiting: list[Window] = []
+        # By window, the departures that busy periods imposed on the routes of the current search.
+        self._busy_times: dict[int, int] = {}
 
     def find_route(
         self,
@@ -177,7 +181,8 @@ class RouteCache:
         known_count = 0
         while True:
             for window in self._limiting[known_count:]:
-                ready_times[window.index] = model.find_ready_time(window, now, priority, size)
+                ready_time = model.find_ready_time(window, now, priority, size)
+                ready_times[window.index] = max(ready_time, ready_times.get(window.index, 0))
             known_count = len(self._limiting)
             arrival, indexes = self.search.find_route(
                 self._node,
@@ -195,9 +200,15 @@ class RouteCache:
             route.search_deadline = deadline
             route.restrictions = restrictions
             route.search_time = now
+            self._busy_times.clear()
             if indexes:
                 self._project_route(route, now, priority, size)
-            if known_count == len(self._limiting):
+            is_final = known_count == len(self._limiting)
+            if route.arrival > arrival + _MIN_QUEUE_DELAY:
+                for index, ready_time in self._busy_times.items():
+                    if ready_time > ready_times.get(index, 0):
+                        ready_times[index], is_final = ready_time, False
+            if is_final:
                 break
         if not indexes:
             route.expiry = now + _NO_ROUTE_LIFETIME
@@ -226,12 +237,17 @@ class RouteCache:
             if time < window.start:
                 time = window.start
             ready_time = self.model.find_ready_time(window, now, priority, size)
+            if ready_time > time + _MIN_QUEUE_DELAY:
+                self._mark_limiting([window])
+            elif ready_time > time:
+                has_unmarked_delay = True
+            airtime = int(size * window.byte_time)
+            if window.busy_periods and priority in window.busy_periods:
+                idle_time = window.busy_periods[priority].find_finish(time, airtime) - airtime
+                if idle_time > max(time, ready_time):
+                    ready_time = self._busy_times[window.index] = idle_time
             late_time = max(late_time, time)
             if ready_time > time:
-                if ready_time > time + _MIN_QUEUE_DELAY:
-                    self._mark_limiting([window])
-                else:
-                    has_unmarked_delay = True
                 route.queue_delay += ready_time - time
                 late_time = max(late_time, ready_time + (ready_time - time) // _QUEUE_ERROR_DIVISOR)
                 time = ready_time
@@ -241,7 +257,7 @@ class RouteCache:
                 route.arrival = NEVER
                 return
             if size:
-                airtime = int(size * window.byte_time)
+                route.departures[hop] = time
                 if airtime > step:
                     step = airtime
                 time += airtime

@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 from mypy_extensions import mypyc_attr
 
-from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 
@@ -117,15 +117,12 @@ class NeighborState:
         # Contacts to the neighbor are presumed unusable before this time: it stopped answering,
         # or an outage was announced.
         self.unavailable_until = 0
-        # Destinations for which the neighbor has no storage for bulk or normal bundles. The agent
-        # holds bundles that are routed to it regardless, until it advertises room.
-        self.full_destinations: set[int] = set()
+        # Storage classes that are full at the neighbor. The agent holds bundles that are routed to
+        # it regardless, until it advertises credit.
         self.full_classes: set[int] = set()
 
     def is_full(self, request: RouteRequest) -> bool:
-        if request.traffic_class in self.full_classes:
-            return True
-        return request.destination in self.full_destinations and request.priority < EXPEDITED
+        return request.traffic_class in self.full_classes
 
 
 class RouterContext(NamedTuple):

@@ -5,6 +5,7 @@ from typing import Final
 
 from lighttime.plan.constants import BULK, CONTROL, NEVER
 from lighttime.protocol.routing import graph
+from lighttime.protocol.routing.busy_periods import BusyPeriods
 from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.routing.search import RouteSearch
 
@@ -36,6 +37,7 @@ class Window:
         # When the bookings are sent, by priority. Kept only for parallel links, because a
         # neighbor's backlog does not say which of them will carry it.
         self.drain_times = [self.start] * 4
+        self.busy_periods: dict[int, BusyPeriods] = {}  # by priority, as a later hop
         self.is_limiting = False  # its bookings or backlog have delayed or excluded a route
 
 
