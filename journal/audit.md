@@ -98,3 +98,52 @@ The first file checksum was each column's sum, compared after parsing. Flipping 
 a small ledger ended the reading process inside Polars, with a Rust backtrace, before any sum was
 compared. The sums were also optional and blind to reordering. A hash of the file's bytes, checked
 before parsing, replaced them.
+
+## Memory that follows live data
+
+The audit loaded each ledger whole, and joined each hop in one piece. Two nodes and 800,000 small
+bundles took 3.65 GB, and a ground node of a 1,000-node week has tens of millions of records.
+
+| Option | Verdict |
+|---|---|
+| A Numba state machine per node | Not built: it adds its compilation to an uncached first run, and the cross-node joins still need a shuffle. |
+| Partition every record by key, then check | Not built: each record is compressed and written once more, and priority needs a third join, of waits with bursts. |
+| Sections that end at a `COMMIT`, with carried state (chosen) | Each check keeps its vectorized form. |
+
+At a commit every earlier record is durable, so the state is small: live copies, receipts without a
+signal, open waits, each link's last burst, and the ranges of delivered sequence numbers and used
+custody identifiers, which coalesce. A section has at least twice as many records as it inherits
+rows, or a backlog of a million copies would be sorted again for every 200,000 records. The tests
+run every ledger edit a second time with a section per commit.
+
+Transfers used to be partitioned by hop. They are now partitioned by submission, in segments of
+2,048 sequence numbers, which bounds a partition and puts a bundle's whole path in one place. That
+gave `mean_hops` and `revisited_bundles` for one more sort, and showed a fault in the airtime
+categories: a relay that has already passed a bundle on stores its retransmission anew, which
+counted as repair instead of spurious.
+
+One wrong guess: that each node's receipts reach the second stage in order. A receipt whose signal
+never comes is carried to the end, so a later duplicate looked like the original. They are now
+sorted by time.
+
+Polars cannot append row groups, so PyArrow writes the ledgers. For 4.24 million records, CPU time:
+
+| Writer and encoding | Time | Size |
+|---|---|---|
+| Polars, zstd 1, with the conversion from rows | 4.26 s | 84 MB |
+| PyArrow, plain, zstd | 1.61 s | 82 MB |
+| PyArrow, delta, uncompressed | 0.83 s | 94 MB |
+| PyArrow, byte stream split, zstd | 0.97 s | 66 MB |
+| PyArrow, delta, zstd (chosen: the smallest) | 1.46 s | 61 MB |
+
+`pyarrow.array` and `to_numpy` import pandas if it is installed, 0.5 s in every worker, so the code
+passes buffers. The local stage now reads the stores on each host, beside the export.
+
+## A label hid a broken promise
+
+The priority check skipped bundles that the node called "held". A 900 kB expedited bundle was held
+for a full relay until it expired, while small bulk bundles took the space that the relay freed, and
+the audit passed. The check no longer reads the reason. That alone would still trust a node that
+names no hop, so for such a wait the audit searches the plan. Treating the wait as one for every
+neighbor was rejected: a bundle with no route would fail correct runs. The search fails the first
+release's ledger of that scenario.

@@ -1,0 +1,42 @@
+# Journal
+
+One file per design decision, with its options, figures, failures and wrong guesses. An entry
+describes the code as it was then; the [manual](../README.md#documentation) describes it as it is.
+Rejected designs are in `experiments/`.
+
+| Entry | Subject |
+|---|---|
+| [audit](audit.md) | One audit for 1,000 records and for 85 million |
+| [balanced-routing](balanced-routing.md) | Balanced routing and the capacity bound |
+| [baseline](baseline.md) | The baseline |
+| [benchmark-generators](benchmark-generators.md) | Benchmark generators |
+| [client-api](client-api.md) | Client API |
+| [compilation](compilation.md) | Compiling the core |
+| [custody-model-check](custody-model-check.md) | Model checking the custody rules |
+| [fault-simulation](fault-simulation.md) | Fault simulation |
+| [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
+| [history-check](history-check.md) | History check |
+| [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
+| [lazy-recovery](lazy-recovery.md) | Lazy recovery |
+| [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
+| [mirroring](mirroring.md) | Mirroring |
+| [path-schedules](path-schedules.md) | Path bound and schedules |
+| [placement](placement.md) | Placing nodes on hosts |
+| [reports](reports.md) | Reports and failure diagnosis |
+| [route-search](route-search.md) | Route search and cache |
+| [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
+| [scale-out](scale-out.md) | Scaling out |
+| [scenario-loading](scenario-loading.md) | Loading scenarios |
+| [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
+| [status](status.md) | Detecting a stall from one sample |
+| [storage-deadlock](storage-deadlock.md) | Storage deadlocks |
+| [store-log](store-log.md) | The commit log |
+| [store-payloads](store-payloads.md) | Payload I/O |
+| [supervision](supervision.md) | Supervising node processes |
+| [synchronization](synchronization.md) | Time synchronization |
+| [test-stability](test-stability.md) | Intermittent test failures |
+| [transport](transport.md) | Transport |
+| [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
+| [tuner](tuner.md) | The tuner's search |
+| [wide-workloads](wide-workloads.md) | Wide workloads and paced delays |
+| [zero-copy](zero-copy.md) | The payload path |
