@@ -5,11 +5,15 @@ import time
 from collections.abc import Callable
 from typing import Final
 
+from msgspec import structs
+
 from lighttime.plan.settings import Settings
+from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.remedies.contingencies import list_losses, rank_contingencies
-from lighttime.tuner.remedies.diagnosis import diagnose_misses, prove_impossible
+from lighttime.tuner.remedies.diagnosis import diagnose_misses
+from lighttime.tuner.remedies.sizes import prove_impossible
 from lighttime.tuner.result import DEFAULT_BUDGET_SECONDS, TuningOptions, TuningResult
 from lighttime.tuner.search.budget import (
     TimeBudget,
@@ -19,7 +23,7 @@ from lighttime.tuner.search.budget import (
 )
 from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
-from lighttime.tuner.search.limits import Limit, MeasuredLimits
+from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
 from lighttime.tuner.search.stages import MeasuredChange, Outcomes, SettingsSearch, sort_worst_first
 from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validator
 from lighttime.tuner.trials.runner import TrialRunner
@@ -62,7 +66,11 @@ class TuningSession:
     def run_stages(self) -> None:
         result, budget = self._result, self._budget
         short_deadline = time.monotonic() + IMPOSSIBLE_PLAN_SECONDS
-        proof = prove_impossible(self._runner.model.corrected_plan, self._start)
+        plan = self._runner.model.corrected_plan
+        restorations = self._search.fixed_keys.filter_changes(
+            restore_stated_limits(plan, self._start)
+        )
+        proof = prove_impossible(plan, change_settings(self._start, restorations))
         self._fit_samples()
         samples = self._sampler.draw_search_samples(SEARCH_SAMPLE_COUNT)
         if proof:
@@ -70,7 +78,8 @@ class TuningSession:
             if self._options.budget_seconds <= DEFAULT_BUDGET_SECONDS:
                 min_deadline = time.monotonic() + 4 * budget.trial_seconds
                 budget.deadline = min(budget.deadline, max(short_deadline, min_deadline))
-            self._diagnose_misses(samples[:1], proof)
+            first_period = self._sampler.list_periods()[0]  # an earlier end of traffic keeps it
+            self._diagnose_misses([structs.replace(samples[0], period=first_period)], proof)
             budget.reserved_seconds = reserved_seconds
         if result.diagnosis and budget.remaining_seconds < 8 * budget.trial_seconds:
             result.notes.append("To reduce the shortfall by settings, pass a --budget above 10m.")

@@ -6,11 +6,11 @@ import multiprocessing
 import signal
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from multiprocessing import forkserver, resource_tracker
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeVar
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import MAX_TIMEOUT, ReplayLimits, TrialResult
@@ -27,6 +27,8 @@ MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials toget
 WORKER_BASE_MEMORY: Final = 400_000_000
 WORKER_MEMORY_PER_CONTACT: Final = 2000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
+_T = TypeVar("_T")
+_R = TypeVar("_R")
 
 
 class Observer:
@@ -71,6 +73,14 @@ class TrialRunner:
 
     def get_result(self, trial: Trial) -> TrialResult:
         return self._log.results.get(self._log.compute_key(trial), TrialResult())
+
+    def map_function(
+        self, function: Callable[[_T], _R], items: Iterable[_T], deadline: float
+    ) -> list[_R | None]:
+        """Apply `function` in parallel. A result is None unless it is ready at `deadline`."""
+        futures = [self._executor.submit(function, item) for item in items]
+        wait(futures, min(deadline - time.monotonic(), MAX_TIMEOUT))
+        return [future.result() if future.done() else None for future in futures]
 
     def start_trials(self, trials: Sequence[Trial], deadline: float, timeout: float) -> None:
         """Start one of `trials` on each free worker, for a later `run_trials` to collect."""

@@ -100,7 +100,7 @@ class Sampler:
             return [Sample(self.seed & MAX_SEED)]
         keys = (f"{self.seed} {purpose} {index}".encode() for index in range(count))
         seeds = [xxhash.xxh3_64_intdigest(key) & MAX_SEED for key in keys]
-        periods = self._list_periods()
+        periods = self.list_periods()
         return [Sample(seed, period=periods[seed % len(periods)]) for seed in seeds]
 
     def draw_search_samples(self, count: int) -> list[Sample]:
@@ -112,7 +112,7 @@ class Sampler:
             known.insert(0, replace_fields(first, is_recorded=True))
         return known + self.draw_samples("search", max(1, count - len(known)))
 
-    def _list_periods(self) -> list[tuple[int, int] | None]:
+    def list_periods(self) -> list[tuple[int, int] | None]:
         """Return the periods that have submissions."""
         if self.period_count == 1:
             return [None]

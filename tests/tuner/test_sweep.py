@@ -1,0 +1,66 @@
+import polars as pl
+import pytest
+
+import lighttime
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.commands import capture_command
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.tuning import InlineExecutor, make_relay_scenario
+
+
+def sweep_inline(scenario, directory, **options):
+    options = lighttime.SweepOptions(**{"executor": InlineExecutor(), "job_count": 2} | options)
+    return lighttime.sweep_scenario(scenario, directory, options)
+
+
+def test_margin_is_found_to_five_percent(tmp_path):
+    # The contact carries 2.5 MB, of which headers take about 1%; 1 MB is offered.
+    flow = make_flow("a", "b", count=50, size=20_000)
+    scenario = make_scenario(both_ways("a", "b", 100, 120), [flow])
+    (margin,) = sweep_inline(scenario, tmp_path, seed_count=1, finds_margin=True).margins
+    assert 2.35 < margin.load < 2.5
+    assert margin.load < margin.failing_load < 1.05 * margin.load
+
+
+def test_rows_equal_single_runs_and_a_larger_sweep_reuses_them(tmp_path):
+    scenario = make_relay_scenario(0.02, seed=5)
+    grid = {"variations": {"flows.*.lifetime": ["900 s", "2 h"]}, "loads": [1.5]}
+    assert sweep_inline(scenario, tmp_path / "sweep", seed_count=1, **grid).replay_count == 2
+    assert sweep_inline(scenario, tmp_path / "sweep", seed_count=2, **grid).replay_count == 2
+    frame = pl.read_parquet(tmp_path / "sweep" / "sweep.parquet")
+    assert frame.select("seed", "is_on_time").rows() == [(5, 0), (6, 0), (5, 1), (6, 1)]
+    options = {"overrides": {"flows.*.lifetime": "900 s"}, "in_process": True}
+    run = lighttime.run_scenario(scenario, tmp_path / "run", seed=6, load=1.5, **options)
+    assert frame["delivered_bytes"][1] == run.summary.bytes.delivered
+
+
+def test_dask_workers_give_the_local_results(tmp_path):
+    from distributed import Client
+
+    scenario = make_relay_scenario(0.02)
+    options = {"host": "127.0.0.1", "scheduler_port": 0, "dashboard_address": "127.0.0.1:0"}
+    with Client(n_workers=1, threads_per_worker=2, local_directory=tmp_path, **options) as client:
+        result = sweep_inline(
+            scenario, tmp_path / "a", seed_count=3, executor=client.get_executor()
+        )
+    assert result.frame.height == 3
+    assert result.frame.equals(sweep_inline(scenario, tmp_path / "b", seed_count=3).frame)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_status", "message"),
+    [
+        (["--seeds", "1", "--jobs", "1", "--vary", "routing.algorithm=cgr, sabr"], 0, "sabr"),
+        (["--vary", "timers.policy"], 2, "expected KEY=V1,V2"),
+        (["--vary", "timers.margin=1s,soon"], 2, "--vary timers.margin=soon"),
+        (["--load", "1,x"], 2, "expected factors"),
+        (["--load", "0"], 2, "positive factor"),
+        (["--seeds", "1000000000"], 2, "the limit is 100,000"),
+    ],
+)
+def test_command(tmp_path, capsys, options, expected_status, message):
+    write_files(tmp_path, format_scenario(make_relay_scenario()))
+    status, output = capture_command(capsys, "sweep", tmp_path, "--out", tmp_path / "out", *options)
+    assert status == expected_status, output
+    assert message in output
+    assert (tmp_path / "out" / "sweep.html").exists() == (status == 0)
