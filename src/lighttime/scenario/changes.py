@@ -96,10 +96,15 @@ def _change_contacts(plan: Plan, table: ContactTable, change: Change) -> Contact
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except its assignments."""
     plan, actual, faults = scenario.plan, scenario.actual, scenario.faults
+    revisions = scenario.revisions
     if change.pass_extension or change.rate_increase:
+        revisions = [
+            msgspec.structs.replace(item, contacts=_change_contacts(plan, item.contacts, change))
+            for item in revisions
+        ]
         actual = actual and _change_contacts(plan, actual, change)
         plan = replace(plan, contacts=_change_contacts(plan, plan.contacts, change))
     if change.outage:
         faults = [*faults, LinkFault([*change.links], *change.outage, True, change.is_announced)]
     plan = resolve_plan(plan, Settings(), change.traffic_end, change.load)
-    return replace(scenario, plan=plan, actual=actual, faults=faults)
+    return replace(scenario, plan=plan, actual=actual, faults=faults, revisions=revisions)

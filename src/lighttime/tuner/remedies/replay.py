@@ -33,6 +33,7 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
         crashes=run_config.crashes,
         settings=run_config.settings,
         seed=run_config.seed,
+        revisions=run_config.revisions,
     )
 
 

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
-from functools import reduce
+from functools import partial, reduce
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.model import Plan

@@ -6,12 +6,12 @@ from statistics import geometric_mean
 from typing import Final
 
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
-from lighttime.plan.constants import PRIORITY_NAMES
+from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.units import describe_duration, describe_size
 
 MIN_DELIVERY_GAIN: Final = 0.02
 MIN_LATENCY_GAIN: Final = 0.05
-MIN_AIRTIME_CHANGE: Final = 0.005  # of all airtime
+MIN_AIRTIME_CHANGE: Final = 0.005  # of all airtime, and at least a second
 MIN_STORAGE_GAIN: Final = 0.25
 MAX_PRIORITY_SLOWDOWN: Final = 0.02
 MAX_CLASS_SLOWDOWN: Final = 0.1
@@ -75,7 +75,7 @@ class Comparison:
     @property
     def _waste_increase(self) -> float:
         airtime = sum(sum(outcome.airtime) for outcome in self.before) / len(self.before)
-        return self.compute_increase("wasted_airtime") / max(1, airtime)
+        return self.compute_increase("wasted_airtime") / max(SECOND / MIN_AIRTIME_CHANGE, airtime)
 
     @property
     def _storage_increase(self) -> float:
