@@ -121,3 +121,12 @@ def test_init_records_the_plan_options(run_command):
     run_command("init plan.txt --format dtnsim --delay 7s --out new")
     run_command("convert new plan.csv")
     assert "1,2,0.000,99.000,64000,7.000" in Path("plan.csv").read_text()
+
+
+@pytest.mark.parametrize(("lifetime", "warning_count"), [(150, 1), (900, 0)])
+def test_check_counts_the_airtime_of_every_hop(run_command, lifetime, warning_count):
+    rows = "".join(f"{hop},0,90000,80,1\n" for hop in ("a,b", "b,a", "b,c", "c,b"))
+    Path("contacts.csv").write_text(f"from,to,start,end,rate_bps,delay\n{rows}")
+    flow = f'{{source = "a", destination = "c", size = 900, count = 1, lifetime = {lifetime}}}'
+    Path("scenario.toml").write_text(f'files.planned_contacts = "contacts.csv"\nflows = [{flow}]')
+    assert run_command("check .").count("has a route, but does not arrive") == warning_count

@@ -47,6 +47,7 @@ EQUIVALENT_PLANS = {
     "megabits.json": json.dumps({"contacts": [{**HDTN_CONTACT, "rate": 0.256, "flowId": 1}]}),
     "unit_columns.csv": "tx,rx,aos,los,time unit,rate,owlt,Units,band,rate unit\n"
     "1,2,1,10,min,256,240000,ms,X,kbps\n",
+    "unit_row.csv": "tx,rx,aos,los,rate,owlt\n,-,min,min,[kbit/s],ms\n1,2,1,10,256,240\u00a0000\n",
     "stk.csv": "From,To,Start,Stop,rate_bps,owlt\nSatellite/1/Sensor/x,Facility/2,60,600,256e3,240",
     "interface.ccp": "a contact +60 600 1 dev:2_1_hi 256kbit 0.0 240000 0\n",
     "dtnsim.txt": "a contact +060 +600 1 2 32000 0\na range +0 +600 1 2 240.0 0\n",

@@ -83,12 +83,12 @@ def test_class_with_two_priorities_shares_its_settings(load_list):
 
 
 def test_names_and_deadlines_follow_their_rows_into_a_saved_run(load_list, tmp_path):
-    rows = 'späť,9,a,b,1,2030-01-01T00:01:00\n"x, y",2,a,b,1,5\nlate,600,a,b,1,5\n'
+    rows = 'späť²,9,a,b,1,2030-01-01T00:01:00\n"x, y",2,a,b,1,5\nlate,600,a,b,1,5\n'
     scenario = load_list(f"name,time,source,destination,size,deadline\n{rows}")
     assert "submissions.csv:4: submissions after the plan's end" in scenario.warnings[0]
     save_run_config(build_run_config(scenario), tmp_path / "input")
     (flow,) = load_run_config(tmp_path / "input").plan.flows
-    assert [flow.get_submission_name(row) for row in (0, 1)] == ["x, y", "späť"]
+    assert [flow.get_submission_name(row) for row in (0, 1)] == ["x, y", "späť²"]
     assert (flow.get_deadlines(np.arange(2)) // SECOND).tolist() == [5, 51]
 
 

@@ -11,7 +11,7 @@ from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import format_duration, parse_duration
 from lighttime.scenario.description import describe_plan
 from lighttime.scenario.loader import load_scenario
-from lighttime.scenario.reachability import check_flows
+from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import build_run_config
 
 HEADER = "from,to,start,end,rate_bps,delay\n"
@@ -81,7 +81,7 @@ def test_plan_of_another_week_is_refused(load_text):
 def test_source_with_no_return_route_causes_a_warning(load_text):
     nodes = 'nodes = [{name = "a", storage = "5 kB"}, {name = "b"}]\n'
     scenario = load_text(f"{nodes}{FLOW}count = 50\ninterval = 10\nlifetime = 100")
-    warning = check_flows(scenario, scenario.plan, scenario.settings)[0]
+    warning = find_flow_warnings(scenario.plan, scenario.settings)["a-b"][0]
     assert "no route leads back to a" in warning
     assert warning.endswith("that takes 10 kB, and its storage is 5 kB")
 
@@ -90,7 +90,7 @@ def test_submission_larger_than_the_destination_causes_a_warning(load_text):
     scenario = load_text(
         f'nodes = [{{name = "a"}}, {{name = "b", storage = 999}}]\n{FLOW}count = 1'
     )
-    warning = check_flows(scenario, scenario.plan, scenario.settings)[0]
+    warning = find_flow_warnings(scenario.plan, scenario.settings)["a-b"][0]
     assert warning.endswith("undeliverable: 744 B and its header exceed the 999 B of storage on b")
 
 
@@ -143,11 +143,11 @@ def test_antenna_conflict_names_its_period(load_text, antennas, rows, expected):
 def test_route_through_a_node_without_transit_causes_a_warning(load_text):
     nodes = 'nodes = [{name = "a"}, {name = "b"}, {name = "r", transit = false}]\n'
     scenario = load_text(f"{nodes}{FLOW}count = 1", "a,r,0,60,8000,1\nr,b,0,60,8000,1")
-    (warning,) = check_flows(scenario, scenario.plan, scenario.settings)
+    (warning,) = find_flow_warnings(scenario.plan, scenario.settings)["a-b"]
     assert warning.endswith("b is unreachable from a through nodes that allow `transit`")
 
 
 def test_unattainable_deadline_causes_a_warning(load_text):
     scenario = load_text(f'{FLOW}count = 3\ninterval = "2 h"\ndeadline = "2 h"')
-    warning = check_flows(scenario, scenario.plan, scenario.settings)[0]
+    warning = find_flow_warnings(scenario.plan, scenario.settings)["a-b"][0]
     assert "the deadline of 2 h is shorter than any route for 1 of 3" in warning

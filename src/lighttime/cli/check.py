@@ -1,5 +1,6 @@
 """`lighttime check`."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -12,6 +13,22 @@ from lighttime.plan.units import describe_size, parse_duration
 if TYPE_CHECKING:
     from lighttime.plan.model import Plan
     from lighttime.plan.settings import Settings
+
+
+def _check_flows(plan: "Plan", settings: "Settings", can_replay: bool) -> dict[str, list[str]]:
+    """Return the warnings about each flow, by name."""
+    from lighttime.emulator.smoke_test import find_undelivered_flows
+    from lighttime.scenario.reachability import find_flow_warnings
+
+    warnings = find_flow_warnings(plan, settings)
+    flows = [flow for flow in plan.flows if can_replay and not warnings[flow.name]]
+    for flow in find_undelivered_flows(replace(plan, flows=flows), settings):
+        warnings[flow.name].append(
+            f"its first submission ({describe_size(flow.size)}) has a route, but does not arrive "
+            "in a replay without faults or later traffic; compare its lifetime, the contacts and "
+            "the stores with its airtime and size, headers and repairs included"
+        )
+    return warnings
 
 
 def _print_capacity(plan: "Plan", settings: "Settings") -> list[str]:
@@ -67,7 +84,7 @@ def check_command(
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.loader import inspect_scenario
-    from lighttime.scenario.reachability import check_flows
+    from lighttime.scenario.reachability import locate_flow_warnings
     from lighttime.scenario.resolve import resolve_plan
 
     traffic_end = None if duration is None else parse_duration(duration)
@@ -79,7 +96,7 @@ def check_command(
         problems += error.problems
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
-    warnings += check_flows(scenario, plan, settings)
+    warnings += locate_flow_warnings(scenario, _check_flows(plan, settings, not problems))
     if not problems:
         typer.echo(f"{scenario.name}: {describe_plan(plan)}")
         warnings += _print_capacity(plan, settings) + _print_resources(plan, payload)

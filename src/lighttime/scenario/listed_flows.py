@@ -26,17 +26,13 @@ def _parse_labels(
     table: CsvTable, meaning: str, parse_label: Callable[[str], ValueT]
 ) -> tuple[list[ValueT], IntArray]:
     """Return the distinct results of `parse_label` for a column, and each row's index in them."""
-    labels, (label_indexes,) = table.encode_labels(meaning)
     value_indexes: dict[ValueT, int] = {}
-    errors = {}
-    mapping = np.full(len(labels), -1)
-    for index, label in enumerate(labels):
-        try:
-            mapping[index] = value_indexes.setdefault(parse_label(label), len(value_indexes))
-        except InputError as error:
-            errors[label] = str(error)
-    indexes = mapping[label_indexes]
-    table.reject_cells(meaning, indexes < 0, errors.__getitem__)
+
+    def get_index(label: str) -> int:
+        return value_indexes.setdefault(parse_label(label), len(value_indexes))
+
+    cells = table.cells[meaning]
+    indexes = table.map_cells(meaning, np.ones(len(cells), dtype=np.bool_), cells, get_index)
     return list(value_indexes), indexes
 
 

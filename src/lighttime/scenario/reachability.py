@@ -146,12 +146,8 @@ class _SourceChecker:
         return warnings
 
 
-def describe_flow(scenario: Scenario, flow: Flow) -> str:
-    return f"{scenario.flow_locations.get(flow.name, scenario.name)}: flow {flow.name!r}"
-
-
-def check_flows(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
-    """Return warnings about `plan`, which is `scenario.plan` resolved with `settings`."""
+def find_flow_warnings(plan: Plan, settings: Settings) -> dict[str, list[str]]:
+    """Return the warnings about each flow, by name. `plan` is resolved with `settings`."""
     arrivals = FlowArrivals(plan, settings)
     groups: dict[object, list[Flow]] = {}
     for flow in plan.flows:
@@ -170,13 +166,17 @@ def check_flows(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]
         nodes = {end.node for flow in plan.flows for end in (flow.source, flow.destination)}
         if len(nodes) <= arrivals.unrestricted.cache_size:
             list(executor.map(arrivals.unrestricted.list_last_departures, nodes))
-    warnings = {
+    return {
         flow.name: checker.check_flow(flow)
         for checker, flows in zip(checkers, groups.values(), strict=True)
         for flow in flows
     }
+
+
+def locate_flow_warnings(scenario: Scenario, warnings: dict[str, list[str]]) -> list[str]:
+    """Prefix each of `warnings` with its flow's file, line and name."""
     return [
-        f"{describe_flow(scenario, flow)}: {warning}"
-        for flow in plan.flows
+        f"{scenario.flow_locations.get(flow.name, scenario.name)}: flow {flow.name!r}: {warning}"
+        for flow in scenario.plan.flows
         for warning in warnings[flow.name]
     ]

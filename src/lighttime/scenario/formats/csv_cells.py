@@ -66,6 +66,9 @@ def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str
     frame = pl.scan_csv(
         content, separator=header.separator, infer_schema=False, truncate_ragged_lines=True
     ).with_row_index("line", header.line + 1)
+    if not text.isascii():
+        verbatim = {str(item.position) for item in header.columns.values() if item.kind == "text"}
+        frame = frame.with_columns(pl.col(set(names) - verbatim).str.normalize("NFKC"))
     line = pl.col("line").cast(pl.Int64)
     if '"' in text:  # a quoted cell may span lines
         line_breaks = pl.sum_horizontal(pl.col(names).str.count_matches("\n", literal=True))

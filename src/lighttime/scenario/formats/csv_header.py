@@ -5,8 +5,9 @@ import csv
 import io
 import itertools
 import re
+import unicodedata
 from dataclasses import dataclass
-from typing import Final, Literal, NamedTuple
+from typing import Final, Literal, NamedTuple, get_args
 
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
@@ -169,14 +170,34 @@ def _split_line(line: str, separator: str) -> list[str]:
     return [cell.strip() for cell in cells]
 
 
+def _is_unit_row(cells: list[str]) -> bool:
+    units = [unit for cell in cells if (unit := cell.strip("()[]-"))]
+    return bool(units) and all(
+        _UNSCALED_UNIT.fullmatch(unit) or any(get_scale(kind, unit) for kind in get_args(Kind))
+        for unit in units
+    )
+
+
 def find_header(
     path: str, text: str, fields: dict[str, Field], min_title_count: int
 ) -> Header | None:
     """Return the first row that has `min_title_count` of `fields`, dates apart, or None."""
-    lines = list(itertools.islice(io.StringIO(text[:100_000]), _MAX_HEADER_LINE))
+    lines = list(
+        itertools.islice(
+            io.StringIO(unicodedata.normalize("NFKC", text[:100_000])), _MAX_HEADER_LINE
+        )
+    )
     for (line_number, line), separator in itertools.product(enumerate(lines, 1), ",;\t|"):
         titles = _split_line(re.sub(r"\s#\s.*", "", line.removeprefix("#")), separator)
         if len(dict(_parse_titles(titles, fields)).keys() - DATE_FIELDS.keys()) >= min_title_count:
+            units = _split_line("".join(lines[line_number : line_number + 1]), separator)
+            if _is_unit_row(units):
+                pairs = itertools.zip_longest(titles, units, fillvalue="")
+                titles = [
+                    title if f"({unit})" in title or not unit else f"{title} {unit}"
+                    for title, unit in pairs
+                ]
+                line_number += 1
             rows = (_split_line(row, separator) for row in lines[line_number:] if row[0] != "#")
             first_rows = [titles, *itertools.islice(filter(any, rows), 1)]
             return build_header(path, line_number, separator, first_rows, fields)

@@ -1,7 +1,6 @@
 """Contact CSV files: the CCSDS layout, and tables saved from spreadsheets."""
 
 import re
-import unicodedata
 from dataclasses import replace
 from typing import Final
 
@@ -117,7 +116,6 @@ def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[s
 
 
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
-    text = unicodedata.normalize("NFKC", text)
     header = _find_contact_header(path, text)
     columns = header.columns
     has_range = "range" in columns and "delay" not in columns

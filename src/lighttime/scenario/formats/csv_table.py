@@ -21,7 +21,7 @@ from lighttime.scenario.formats.csv_numbers import GROUP_SPACE, NumberFormat
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
 
 PROBABILITY_SCALE: Final = 10**15  # probabilities are parsed as fixed-point integers
-_MAX_INVALID_VALUES: Final = 10_000  # of one column; its later values are not parsed
+_MAX_INVALID_VALUES: Final = 10_000  # of one column; its later values count as invalid too
 _MINUTES_AND_SECONDS: Final = r":([0-5][0-9]):([0-5][0-9](?:[.,][0-9]+)?)($|[^:.,0-9])"
 
 
@@ -173,13 +173,23 @@ class CsvTable:
     ) -> IntArray:
         """Return `parse_cell` of the cells that `mask` selects, and 0 for those it refuses."""
         cells, remainders = _split_hours(self.cells[meaning].filter(mask).cast(pl.String))
-        parsed, invalid_cells = {}, []
+        return self.map_cells(meaning, mask, cells, parse_cell) + remainders
+
+    def map_cells(
+        self,
+        meaning: str,
+        mask: NDArray[np.bool_],
+        cells: pl.Series,
+        parse_cell: Callable[[str], int],
+    ) -> IntArray:
+        """Parse each distinct value of `cells`, which stand for those that `mask` selects."""
+        parsed, invalid_count = {}, 0
         for cell in cells.unique(maintain_order=True):
             try:
                 parsed[cell] = parse_cell(cell)
             except InputError:
-                invalid_cells.append(cell)
-                if len(invalid_cells) == _MAX_INVALID_VALUES:
+                invalid_count += 1
+                if invalid_count == _MAX_INVALID_VALUES:
                     break
 
         def describe_error(cell: str) -> str:
@@ -190,12 +200,11 @@ class CsvTable:
             return f"{cell!r} is invalid"
 
         values = cells.replace_strict(parsed, default=None, return_dtype=pl.Int64)
-        if invalid_cells:
+        if invalid_count:
             is_invalid = mask.copy()
-            is_invalid[mask] = cells.is_in(invalid_cells)
+            is_invalid[mask] = values.is_null()
             self.reject_cells(meaning, is_invalid, describe_error)
-            self.is_valid[mask] &= values.is_not_null().to_numpy()
-        return np.asarray(values.fill_null(0).to_numpy() + remainders)
+        return values.fill_null(0).to_numpy()
 
     def encode_labels(self, *meanings: str) -> tuple[list[str], list[IntArray]]:
         """Return the sorted distinct values of the columns, and each column as indexes."""

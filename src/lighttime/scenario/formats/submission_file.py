@@ -1,6 +1,5 @@
 """Lists of single submissions, as CSV or Parquet."""
 
-import unicodedata
 from pathlib import Path
 from typing import Final
 
@@ -48,7 +47,7 @@ def _convert_parquet(path: Path) -> str:
 
 def read_submission_table(path: Path) -> CsvTable:
     is_parquet = path.suffix.lower() in (".parquet", ".pq")
-    text = unicodedata.normalize("NFKC", _convert_parquet(path) if is_parquet else read_text(path))
+    text = _convert_parquet(path) if is_parquet else read_text(path)
     header = find_header(str(path), text, _FIELDS, min_title_count=3)
     if header is None:
         raise InputError(f"{path}:1: no header row such as {','.join(SUBMISSION_TITLES)}")
