@@ -1,7 +1,9 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
-PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
+# The build needs the installed version of Numba, or the kernels that it compiles are ignored.
+CONSTRAINTS := PIP_CONSTRAINT=constraints.txt PIP_BUILD_CONSTRAINT=constraints.txt
+PIP_INSTALL := $(CONSTRAINTS) $(BIN)/pip install --quiet --disable-pip-version-check
 # Tests and linters read the source tree, so they need no rebuild after an edit.
 FROM_SOURCE := PYTHONPATH=$(CURDIR)/src
 # Two workers per core, because the tests of paced runs mostly wait.

@@ -1,4 +1,4 @@
-"""Compiles the hot modules with mypyc if a C compiler is present.
+"""Compiles the Numba kernels and, if a C compiler is present, the hot modules with mypyc.
 
 The compiled modules give the same results about twice as fast (journal/compilation.md). Editable
 installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
@@ -6,12 +6,15 @@ installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
 
 import os
 import shutil
+import subprocess
 import sys
 import sysconfig
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from setuptools import setup
+from setuptools.command.build import build
 from setuptools.command.build_ext import build_ext
 
 PACKAGE = Path("src/lighttime")
@@ -48,7 +51,16 @@ COMPILED_PATTERNS = [
     ),
 ]
 # mypyc cannot compile msgspec structures or Numba functions.
-INTERPRETED_MARKERS = ("msgspec.Struct", "numba")
+INTERPRETED_PATTERNS = [
+    "*kernel*.py",
+    "*messages.py",
+    "*records.py",
+    "protocol/bp/block.py",
+    "protocol/bp/header.py",
+    "protocol/bp/metadata.py",
+    "protocol/custody/record_index.py",
+    "protocol/routing/primitives.py",
+]
 
 
 def list_compiled_modules() -> list[str]:
@@ -56,8 +68,7 @@ def list_compiled_modules() -> list[str]:
         str(path)
         for pattern in COMPILED_PATTERNS
         for path in PACKAGE.glob(pattern)
-        if path.name != "__init__.py"
-        and not any(marker in path.read_text() for marker in INTERPRETED_MARKERS)
+        if path.name != "__init__.py" and not any(map(path.match, INTERPRETED_PATTERNS))
     )
 
 
@@ -81,8 +92,28 @@ class ParallelBuild(build_ext):
         super().build_extensions()
 
 
+class BuildWithKernels(build):
+    """Adds Numba's cache files. Under another processor or Numba version, they are ignored."""
+
+    def run(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            ignore = shutil.ignore_patterns("__pycache__")
+            shutil.copytree(PACKAGE, Path(directory, PACKAGE.name), ignore=ignore)
+            command = [sys.executable, "-m", "lighttime.precompile"]
+            environment = os.environ | {"NUMBA_CACHE_DIR": ""}
+            with subprocess.Popen(command, cwd=directory, env=environment) as process:
+                super().run()
+            if process.returncode:
+                raise subprocess.CalledProcessError(process.returncode, command)
+            for path in Path(directory).rglob("*.nb[ic]"):
+                target = Path(self.build_lib, path.relative_to(directory))
+                target.parent.mkdir(exist_ok=True)
+                shutil.copyfile(path, target)
+
+
+is_compiled = "bdist_wheel" in sys.argv and os.environ.get("LIGHTTIME_COMPILE") != "0"
 extensions = []
-if "bdist_wheel" in sys.argv and os.environ.get("LIGHTTIME_COMPILE") != "0" and can_compile():
+if is_compiled and can_compile():
     from mypyc.build import mypycify
 
     extensions = mypycify(
@@ -93,4 +124,5 @@ if "bdist_wheel" in sys.argv and os.environ.get("LIGHTTIME_COMPILE") != "0" and 
         group_name="lighttime_compiled",
     )
 
-setup(ext_modules=extensions, cmdclass={"build_ext": ParallelBuild})
+commands = {"build": BuildWithKernels, "build_ext": ParallelBuild} if is_compiled else {}
+setup(ext_modules=extensions, cmdclass=commands)
