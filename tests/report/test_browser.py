@@ -10,15 +10,17 @@ from playwright.sync_api import sync_playwright
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.report.comparison_page import build_comparison_page
-from lighttime.analysis.report.page import write_page
+from lighttime.analysis.report.page import Section, write_page
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.text_table import TextTable
+from lighttime.plan.units import describe_size
 from tests.support.cluster import TIMEOUT_S
-from tests.support.finished_runs import create_run, make_lost_contact_run_config
+from tests.support.finished_runs import add_epoch, create_run, make_lost_contact_run_config
 
 MARKUP_NODES = ("<!--<script>", "<b>%{x}&amp;</b>", "<a href='#x'>a</a>")
 MARKUP_NAME = '</script></title><img src=x onerror="window.injected=1">\'$(id) {{7*7}}'
 MARKUP_DIRECTORY = "<i>run&lt;"
-GET_TIME_RANGES = "timeCharts.map(chart => chart.layout.xaxis.range)"
+GET_TIME_RANGES = "timeCharts.map(getTimeRange)"
 
 
 @pytest.fixture(scope="module")
@@ -62,13 +64,43 @@ def test_report_draws_its_charts_and_zooms_them_together(browser, failing_run, t
         tab.mouse.down()
         tab.mouse.move(box["x"] + box["width"] / 2, y, steps=3)
         tab.mouse.up()
-        origin_ticks = tab.locator("#section-1 .xtick").get_by_text("0 min", exact=True)
+        origin_ticks = tab.locator("#section-2 .xtick").get_by_text("0 min", exact=True)
         origin_ticks.first.wait_for(state="detached")
         expected = pytest.approx([full_range[1] / 4, full_range[1] / 2], rel=0.02)
         assert tab.evaluate(GET_TIME_RANGES) == [expected] * 3
         tab.locator("[data-title='Reset axes']").first.click()
         origin_ticks.nth(2).wait_for()
         assert tab.evaluate(GET_TIME_RANGES) == [full_range] * 3
+
+
+def test_slider_cursor_and_tables_respond(browser, tmp_path):
+    page = build_run_page(create_run(tmp_path / "run", add_epoch(make_lost_contact_run_config())))
+    rows = [(f"row{index}", describe_size(index**3)) for index in range(1000)]
+    table = TextTable("Long", ("name", "size"), rows)
+    page = replace(page, sections=[*page.sections, Section("Extra", [table])])
+    with open_report(browser, page, tmp_path, timezone_id="Asia/Tokyo") as tab:
+        network = tab.locator(".network")
+        network.locator("[type=range]").fill("0")
+        assert network.locator("output").inner_text().startswith("2030-01-01T00:00:00Z to")
+        assert "relay->earth" not in network.locator("aside").inner_text()
+        network.locator("[type=range]").fill("-1")
+        network.locator("[type=search]").fill("EARTH")
+        assert "relay->earth" in network.locator("aside").inner_text()
+        assert "rover" not in network.locator("aside").inner_text()
+
+        plot_area = tab.locator("figure:has-text('Storage against') .nsewdrag")
+        plot_area.hover()
+        box = plot_area.bounding_box()
+        positions = [cursor.bounding_box()["x"] for cursor in tab.locator(".time-cursor").all()]
+        assert positions == [pytest.approx(box["x"] + box["width"] / 2, abs=2)] * 3
+        assert tab.evaluate(GET_TIME_RANGES)[0][0] == 0
+
+        figure = tab.locator("figure:has(h3:text-is('Long'))")
+        figure.get_by_role("button", name="size").click()
+        assert figure.locator("td").first.inner_text() == "row999"
+        figure.locator("input").fill("row777")
+        assert figure.locator("td").all_inner_texts() == ["row777", "469 MB"]
+        assert figure.locator("output").inner_text() == "1 of 1,000 rows"
 
 
 @pytest.mark.parametrize("is_comparison", [False, True])

@@ -3,7 +3,10 @@ from random import Random
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
+from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.causes import list_findings
+from lighttime.analysis.plan_deviations import list_deviations, list_run_warnings
+from lighttime.analysis.report.run_page import build_run_page
 from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.scenario.generators import failures
@@ -19,7 +22,8 @@ LATE_LINK = both_ways("a", "b", 1000, 3000)
 def assert_leading_cause(run, title, text):
     finding = list_findings(run, 3)[0]
     assert finding.advice.title == title
-    assert text in " ".join(finding.advice.evidence + finding.advice.remedies)
+    candidates = [change.description for change in list_candidate_changes(run)]
+    assert text in " ".join(finding.advice.evidence + finding.advice.remedies + candidates)
     if finding.example:
         assert explain_bundle(run, finding.example).cause == finding.advice
 
@@ -27,7 +31,7 @@ def assert_leading_cause(run, title, text):
 @pytest.mark.parametrize(
     ("name", "scale", "title", "text"),
     [
-        ("timer-storm", 0.002, "Timer storm on station->orbiter", "round_trip to at least 46 min"),
+        ("timer-storm", 0.002, "Timer storm on station->orbiter", "round_trip=46 min"),
         ("short-contact", 0.005, "Short contact on orbiter->station", "orbiter->relay, which also"),
     ],
 )
@@ -63,7 +67,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ),
         (
             "Lifetime shorter than any route from a to b",
-            "flow0:0 needs at least 17 min",
+            "route takes 16.7 min",
             LATE_LINK,
             {"lifetime": 100},
             {},
@@ -71,7 +75,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ("No planned route from a to b", "after T+0:55:00", LINK, {"start": 3300}, {"end": 4000}),
         (
             "Source storage full at a",
-            "nodes.a.storage above 20 kB",
+            "nodes.a.storage=40 kB",
             LATE_LINK,
             {"count": 50},
             {"storage": {"a": 20_000}},
@@ -85,7 +89,7 @@ def test_built_in_failure_is_the_leading_cause(tmp_path, name, scale, title, tex
         ),
         (
             "Insufficient contact capacity from a",
-            "Add contact time from a",
+            "a->b was overloaded",
             both_ways("a", "b", 0, 9000, 8000),
             {"count": 100, "size": 50_000, "lifetime": 1000},
             {"settings": ["routing.algorithm=sabr"]},
@@ -166,7 +170,7 @@ def test_late_repair_is_attributed_to_segment_loss(tmp_path, first_contact_end):
     _, reverse = both_ways("a", "b", 0, 3000, 1e6, 300)
     flow = make_flow("a", "b", count=3, size=100_000, lifetime=890)
     run = create_run(tmp_path, make_run_config([first, second, reverse], [flow]))
-    assert_leading_cause(run, "Segment loss on a->b", "which took 10 min")
+    assert_leading_cause(run, "Segment loss on a->b", "which took 10.1 min")
 
 
 @pytest.mark.parametrize("size", [1000, 3_000_000])
@@ -227,3 +231,69 @@ def test_lost_contact_to_a_relay_that_was_full_earlier_is_the_cause(tmp_path):
     assert_leading_cause(
         create_run(tmp_path, run_config), "Lost contact on a->relay", "did not take"
     )
+
+
+@pytest.mark.parametrize("algorithm", ["cgr", "sabr", "balanced"])
+@pytest.mark.parametrize("faults", [[], [make_fault("a", "b", 198, 200)]])
+def test_overload_is_not_a_short_contact(tmp_path, algorithm, faults):
+    contacts = [
+        row for start in (100, 900, 1700) for row in both_ways("a", "b", start, start + 100, 1e5)
+    ]
+    flows = [make_flow("a", "b", count=150, size=70_000, interval=10, lifetime=1000)]
+    settings = [f"routing.algorithm={algorithm}"]
+    run_config = make_run_config(
+        contacts, flows, faults=faults, settings=settings, payload_mode="virtual"
+    )
+    titles = [
+        finding.advice.title for finding in list_findings(create_run(tmp_path, run_config), 9)
+    ]
+    assert titles and all(title.startswith("Insufficient contact capacity") for title in titles)
+
+
+def test_downtime_that_strands_a_repair_is_the_cause(tmp_path):
+    contacts = [*both_ways("a", "b", 0, 100, 1e6, 300, 0.2), *both_ways("a", "b", 2000, 3000)]
+    flows = [make_flow("a", "b", size=100_000, lifetime=5000)]
+    run_config = make_run_config(contacts, flows, crashes=[("a", 1000, 2500)], end=6000)
+    assert_leading_cause(create_run(tmp_path, run_config), "a was down", "from T+0:16:40")
+
+
+def test_storm_before_a_relay_is_reported(tmp_path):
+    contacts = [*both_ways("a", "relay", 0, 4000, 1e6, 300), *both_ways("relay", "b", 0, 5000)]
+    flows = [make_flow("a", "b", count=20, size=50_000, interval=50)]
+    settings = ["timers.policy=fixed", "timers.round_trip=60s", "custody_signal_delay=10s"]
+    run = create_run(
+        tmp_path, make_run_config(contacts, flows, settings=settings, payload_mode="virtual")
+    )
+    assert_leading_cause(run, "Timer storm on a->relay", "takes up to 10 min")
+
+
+def test_moved_contact_is_a_cause_and_a_warning(tmp_path):
+    later = both_ways("a", "b", 5000, 5100)
+    run_config = make_run_config(
+        [*both_ways("a", "b", 100, 200), *later],
+        [make_flow("a", "b", lifetime=1000)],
+        actual=[*both_ways("a", "b", 600, 700), *both_ways("a", "b", 4990, 5100)],
+    )
+    run = create_run(tmp_path, run_config)
+    assert_leading_cause(run, "Moved contact on a->b", "to T+0:11:40 lies outside the plan")
+    (deviation,) = list_deviations(run_config)
+    assert "2 actual contacts carried nothing" in deviation.detail
+
+
+def test_light_time_far_from_the_plan_is_a_warning(tmp_path):
+    def create_config(delay):
+        faults = [make_fault("a", "b", delay=delay)]
+        return make_run_config(
+            both_ways("a", "b", 0, 9000, 1e6, 300), [make_flow("a", "b")], faults=faults
+        )
+
+    assert list_run_warnings(create_config(303)) == []
+    (warning,) = list_run_warnings(create_config(1350))
+    (callout,) = build_run_page(create_run(tmp_path, create_config(1350))).callouts[-1:]
+    for text in (warning, callout.evidence[0]):
+        assert "light time is 22.5 min, and the plan says 5 min" in text
+
+
+def test_only_an_unpaced_run_without_traffic_is_a_warning():
+    assert "offers no traffic" in list_run_warnings(make_run_config(LINK))[0]
+    assert list_run_warnings(make_run_config(LINK, speed=60)) == []

@@ -111,7 +111,7 @@ def test_client_bundle_ids_are_explained(tmp_path):
         assert explain_bundle(run, unread.bundle_id).outcome == "held"
         page = build_run_page(run)
     assert page.callouts[0].title == "Not handed to the application at earth"
-    assert page.sections[0].blocks[0].data[0]["y"][-1] == len(b"unread" + b"read")
+    assert page.sections[1].blocks[0].data[0]["y"][-1] == len(b"unread" + b"read")
 
 
 def test_command_lists_by_outcome_and_prints_json(failing_run, capsys):
@@ -119,14 +119,14 @@ def test_command_lists_by_outcome_and_prints_json(failing_run, capsys):
     status, output = capture_command(capsys, *command, "--expired")
     assert (status, output.splitlines()[1].split()[0]) == (0, "images:5")
     assert capture_command(capsys, *command, "--held") == (0, "No bundle has that outcome.\n")
-    _, output = capture_command(capsys, *command, "images:5", "--json")
+    _, output = capture_command(capsys, *command, "images:5", "--json", "--budget=0")
     assert json.loads(output)["outcome"] == "expired"
 
 
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
-        (["images"], "expected FLOW:SEQUENCE"),
+        (["images:"], "expected FLOW:SEQUENCE"),
         (["images:" + "9" * 30], "expected FLOW:SEQUENCE"),
         (["imagse:1"], "unknown flow 'imagse'"),
         (["images:10"], "offered 10, and sequence numbers start at 0"),
@@ -142,7 +142,7 @@ def test_bad_arguments_are_input_errors(failing_run, capsys, arguments, message)
 def test_terminal_output_escapes_control_characters(tmp_path, capsys):
     flow = "[bold]a:1\x1b[2J"
     create_run(tmp_path, make_lost_contact_run_config(flow=flow))
-    for arguments in ([], [f"{flow}:7"]):
+    for arguments in ([], [flow], [f"{flow}:7", "--budget=0"]):
         _, output = capture_command(capsys, "explain", tmp_path, *arguments)
         assert "[bold]a:1\\x1b[2J" in output
         assert "\x1b" not in output

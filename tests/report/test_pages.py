@@ -9,6 +9,7 @@ from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.report.timeline import measure_utilization
 from lighttime.analysis.tables import Table
+from lighttime.plan.units import parse_size
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -61,7 +62,33 @@ def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
     assert timeline.layout["yaxis"]["ticktext"][0] == "node59-&gt;hub"
     assert "48 of 120 links" in timeline.caption
     assert get_block(page, "Flows").rows[0][0] == "flow59"
-    assert "50 of 60 rows" in get_block(page, "Flows").caption
+    assert [len(get_block(page, title).rows) for title in ("Flows", "Links", "Nodes")] == [
+        60,
+        120,
+        61,
+    ]
+    assert page.verdict.endswith("Undelivered: 100% of flow59 (1 of 1 bundle).")
+    network = get_block(page, "Traffic").network
+    assert len(set(zip(network["x"], network["y"], strict=True))) == 61
+    assert network["names"][network["x"].index(1)] == "hub"
+
+
+@pytest.mark.parametrize(("size", "label"), [(600, "Busiest link"), (120_000, "Bottleneck")])
+def test_utilization_covers_the_period_with_traffic(tmp_path, size, label):
+    flows, settings = [make_flow("a", "b", count=200, size=size)], ["ltp.aggregation_time=0s"]
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 90_000), flows, settings=settings, payload_mode="virtual"
+    )
+    page = build_run_page(create_run(tmp_path, run_config))
+    percent = float(get_block(page, "Links").rows[0][-1].rstrip("%"))
+    assert percent == pytest.approx(100 * 8 * (size + 100) / 1e6, rel=0.2)
+    assert f"{label}: a->b" in get_block(page, "Offered").caption
+
+
+def test_outage_table_has_the_lost_volume_and_the_wasted_bytes(failing_run):
+    (row,) = get_block(build_run_page(failing_run), "Outages").rows
+    assert row[:6] == ("relay->earth", "lost", "T+0:25:00", "T+0:26:40", "1.67 min", "12.5 MB")
+    assert parse_size(row[6]) >= 250_000
 
 
 def test_run_without_traffic_is_reported_and_compared(tmp_path, passing_run, capsys):
@@ -70,7 +97,8 @@ def test_run_without_traffic_is_reported_and_compared(tmp_path, passing_run, cap
     assert status == 0 and "No traffic was offered" in output
     arguments = ("compare", tmp_path, passing_run.directory, "--out", tmp_path / "both.html")
     status, output = capture_command(capsys, *arguments)
-    assert status == 0 and "timers.margin 7 s 2 s" in " ".join(output.split())
+    assert status == 0 and output.startswith("passing is better in delivered volume")
+    assert "hops.a-&gt;b.margin" in (tmp_path / "both.html").read_text()
 
 
 def test_failed_audit_leads_the_report(tmp_path, failing_run, capsys):
@@ -90,7 +118,7 @@ def test_failed_audit_leads_the_report(tmp_path, failing_run, capsys):
 
 def test_report_replaces_only_an_earlier_report(tmp_path, failing_run, capsys):
     path = tmp_path / "notes.html"
-    command = ("report", failing_run.directory, "--out", path)
+    command = ("report", failing_run.directory, "--out", path, "--budget=0")
     assert [capture_command(capsys, *command)[0] for _ in range(2)] == [0, 0]
     path.write_text("<!DOCTYPE html>\nnotes")
     assert capture_command(capsys, *command)[0] == 2
@@ -103,18 +131,3 @@ def test_directory_without_a_finished_run_is_an_input_error(tmp_path, passing_ru
             status, output = capture_command(capsys, *command, tmp_path)
             assert status == 2 and message in output
         (tmp_path / "input").mkdir(exist_ok=True)
-
-
-def test_comparison_has_a_column_per_run(failing_run, passing_run, capsys):
-    status, output = capture_command(
-        capsys, "compare", failing_run.directory, passing_run.directory
-    )
-    assert status == 0
-    assert {" ".join(line.split()) for line in output.splitlines()} >= {
-        "run failing passing",
-        "delivered 250 kB 500 kB",
-        "expired 250 kB 0 B",
-        "images 5 of 10 10 of 10",
-        "Every bundle was delivered in passing. Bundles are undelivered in failing.",
-    }
-    assert capture_command(capsys, "compare", failing_run.directory)[0] == 2

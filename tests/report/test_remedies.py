@@ -1,10 +1,9 @@
-"""A cause is no coincidence, and the change that its advice names does help."""
-
-import re
+"""A cause is no coincidence, and the candidate change for it does help."""
 
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
+from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.losses import select_gap_reports
 from lighttime.analysis.explain.shortfalls import ShortfallKind, find_shortfall
@@ -33,11 +32,9 @@ def count_undelivered(run):
     return run.summary.bundles.offered - run.summary.bundles.delivered
 
 
-def extract_assignments(advice, key):
-    """Return the `--set` values of the remedy that names `key`."""
-    (remedy,) = [remedy for remedy in advice.remedies if key in remedy]
-    keys, value = re.match(r"\w+ (.+?) to (.+?)[:,]", remedy).groups()
-    return [key if "=" in key else f"{key}={value}" for key in keys.split(" and ")]
+def find_assignments(run, key):
+    """Return the `--set` values of the last candidate change that sets `key`."""
+    return [[*item.assignments] for item in list_candidate_changes(run) if key in str(item)][-1]
 
 
 @pytest.mark.parametrize(
@@ -66,7 +63,7 @@ def test_relay_that_fills_later_is_not_the_cause(run_network, title, direction_c
 def test_refusal_that_the_sender_never_learns_of_is_an_overflow(run_network, block_size, event):
     contacts = both_ways("a", "relay", 300, 400)[:1]
     contacts += [*both_ways("c", "relay", 0, 3000), *both_ways("relay", "b", 500, 3000)]
-    flows = [make_flow("a", "b", count=10, size=10_000, lifetime=2000)]
+    flows = [make_flow("a", "b", count=40, size=10_000, lifetime=2000)]
     flows.append(make_flow("c", "b", count=100, size=10_000))
     run = run_network(
         contacts,
@@ -75,7 +72,7 @@ def test_refusal_that_the_sender_never_learns_of_is_an_overflow(run_network, blo
         settings=["routing.algorithm=cgr", f"ltp.block_size={block_size}"],
         faults=[make_fault("a", "relay", 390, 400)],
     )
-    explanation = explain_bundle(run, "flow0:3")
+    explanation = explain_bundle(run, "flow0:23")
     assert explanation.cause.title == "Relay overflow at relay"
     assert event in explanation.format_text()
 
@@ -88,7 +85,7 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
     advice = get_leading_advice(run)
     assert advice.title == "Relay overflow at relay"
     assert "relay->a" not in str(advice)
-    assert "storage of the sources" not in str(advice)
+    assert "nodes.a.storage" not in str(list_candidate_changes(run))
 
 
 @pytest.mark.parametrize("key", ["block_size", "custody_timeout"])
@@ -97,26 +94,25 @@ def test_remedies_for_loss_on_a_one_way_link_help(run_network, key):
         both_ways("a", "b", start, start + 50, 1e6, 1, 0.02)[0] for start in (200, 400, 600)
     ]
     flows = [make_flow("a", "b", count=1000, size=500, interval=0.1, lifetime=800)]
-    settings = ["ltp.block_size=20kB"]
+    settings = ["ltp.block_size=20kB", "custody.partial_blocks=false"]
     before = run_network(contacts, flows, end=1000, settings=settings)
     (finding,) = list_findings(before, 3)
     assert "No planned route leads from b back to a" in finding.advice.evidence[1]
-    assert "lifetime" not in str(finding.advice.remedies)
     assert "the link lost segments" in explain_bundle(before, finding.example).format_text()
-    settings += extract_assignments(finding.advice, key)
+    settings += find_assignments(before, key)
     after = run_network(contacts, flows, end=1000, settings=settings)
     assert 3 * count_undelivered(after) < count_undelivered(before)
 
 
 def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
-    def run_with_lifetime(lifetime):
-        flows = [make_flow("a", "b", count=100, interval=20, lifetime=lifetime)]
-        return run_network(both_ways("a", "b", 0, 3000)[:1], flows, storage={"a": 50_000})
-
-    advice = get_leading_advice(run_with_lifetime(2000))
-    assert advice.title == "Source storage full at a"
-    assert advice.remedies[-1] == "Or lower flows.flow0.lifetime."
-    assert count_undelivered(run_with_lifetime(200)) == 0
+    contacts = both_ways("a", "b", 0, 3000)[:1]
+    flows = [make_flow("a", "b", count=100, interval=20, lifetime=2000)]
+    before = run_network(contacts, flows, storage={"a": 50_000})
+    assert get_leading_advice(before).title == "Source storage full at a"
+    settings = find_assignments(before, "lifetime")
+    assert settings == ["flows.flow0.lifetime=4 min 10 s"]
+    after = run_network(contacts, flows, storage={"a": 50_000}, settings=settings)
+    assert count_undelivered(after) == 0
 
 
 def test_relay_filled_by_blocks_in_repair_needs_smaller_blocks(run_network):
@@ -127,15 +123,14 @@ def test_relay_filled_by_blocks_in_repair_needs_smaller_blocks(run_network):
     advice = get_leading_advice(before)
     assert advice.title == "Relay overflow at relay"
     assert "in blocks that lost segments" in advice.evidence[-1]
-    settings = extract_assignments(advice, "max_bundle_size")
+    settings = find_assignments(before, "max_bundle_size")
     after = run_network(contacts, flows, storage=storage, settings=settings)
     assert 3 * count_undelivered(after) < count_undelivered(before)
 
 
-def test_suggested_lifetime_is_rounded_up(run_network):
+def test_some_candidate_lifetime_suffices_however_late_the_route(run_network):
     contacts, flows = both_ways("a", "b", 36_170, 37_000), [make_flow("a", "b", lifetime=100)]
-    remedy = get_leading_advice(run_network(contacts, flows)).remedies[0]
-    settings = ["flows.flow0.lifetime=" + re.search(r"at least (.+)\.", remedy)[1]]
+    settings = find_assignments(run_network(contacts, flows), "lifetime")
     assert count_undelivered(run_network(contacts, flows, settings=settings)) == 0
 
 

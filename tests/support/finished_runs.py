@@ -1,5 +1,7 @@
 """Run directories of small in-process replays, for tests of reports and explanations."""
 
+from dataclasses import replace
+
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.emulator.in_process import run_in_process
@@ -11,6 +13,10 @@ def create_run(directory, run_config):
     write_run_directory(directory, run_config, run_in_process(run_config))
     assert audit_run(directory).has_passed
     return FinishedRun(directory)
+
+
+def add_epoch(run_config):
+    return replace(run_config, plan=replace(run_config.plan, has_epoch=True))
 
 
 def make_lost_contact_run_config(names=("rover", "relay", "earth"), flow="images", lifetime=2000):

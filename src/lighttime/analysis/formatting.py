@@ -1,10 +1,9 @@
 """Display formats that reports, explanations and comparisons share."""
 
-from datetime import UTC, datetime, timedelta
-
-from lighttime.plan.constants import DTN_EPOCH, SECOND
+from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration
+from lighttime.scenario.formats.times import format_timestamp
 
 
 def format_plan_time(time: int) -> str:
@@ -13,13 +12,15 @@ def format_plan_time(time: int) -> str:
     return f"T+{minutes // 60}:{minutes % 60:02d}:{seconds:02d}"
 
 
-def format_interval(start: int, end: int) -> str:
-    return f"from {format_plan_time(start)} to {format_plan_time(end)}"
+def format_time(plan: Plan, time: int) -> str:
+    """Return "2030-01-01T03:30:00Z" if `plan` has an epoch, and else "T+3:30:00"."""
+    if not plan.has_epoch:
+        return format_plan_time(time)
+    return format_timestamp((plan.start_unix_time + int(time)) // SECOND * SECOND)
 
 
-def format_utc(plan: Plan, time: int) -> str:
-    offset = timedelta(milliseconds=plan.epoch_ms, seconds=time / SECOND)
-    return f"{datetime.fromtimestamp(DTN_EPOCH // SECOND, UTC) + offset:%Y-%m-%d %H:%M:%S} UTC"
+def format_interval(plan: Plan, start: int, end: int) -> str:
+    return f"from {format_time(plan, start)} to {format_time(plan, end)}"
 
 
 def format_seconds(seconds: float) -> str:

@@ -5,6 +5,12 @@ from typing import Annotated
 
 import typer
 
+from lighttime.cli.remedies import (
+    DEFAULT_BUDGET,
+    BudgetOption,
+    parse_budget,
+    replay_changes,
+)
 from lighttime.plan.errors import InputError
 
 
@@ -15,14 +21,19 @@ def compare_command(
     output: Annotated[
         Path | None, typer.Option("--out", help="Also write the comparison to this HTML file.")
     ] = None,
+    budget: BudgetOption = DEFAULT_BUDGET,
 ) -> None:
-    """Show the results and the differing settings of several runs side by side."""
+    """Show which run is better, in what, and how the inputs of the runs differ."""
     from lighttime.analysis.compare import Comparison
     from lighttime.analysis.finished_run import FinishedRun
 
     if len(run_directories) < 2:
         raise InputError("compare needs at least two run directories")
+    seconds = parse_budget(budget)
     comparison = Comparison([FinishedRun(directory) for directory in run_directories])
+    if changes := comparison.list_changes():
+        run = comparison.replayed_run
+        comparison.replays = replay_changes(run, changes, seconds, tries_defaults=False)
     print(comparison.format_text())
     if output:
         from lighttime.analysis.report.comparison_page import build_comparison_page

@@ -6,6 +6,12 @@ from typing import Annotated
 import typer
 
 from lighttime.cli.options import RunArgument
+from lighttime.cli.remedies import (
+    DEFAULT_BUDGET,
+    BudgetOption,
+    find_remedies,
+    parse_budget,
+)
 
 
 def report_command(
@@ -13,17 +19,37 @@ def report_command(
     output: Annotated[
         Path | None, typer.Option("--out", help="The file to write. [default: RUN/report.html]")
     ] = None,
+    table_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--submissions",
+            metavar="FILE",
+            help="Write a .csv or .parquet row per submission; the page then needs --out.",
+        ),
+    ] = None,
+    budget: BudgetOption = DEFAULT_BUDGET,
 ) -> None:
     """Write a run's report as one HTML file that works offline."""
     from lighttime.analysis.finished_run import FinishedRun
     from lighttime.analysis.report.page import write_page
-    from lighttime.analysis.report.run_page import build_run_page
+    from lighttime.analysis.report.run_page import REMEDY_TITLE, build_run_page
     from lighttime.analysis.text_table import escape_controls
 
-    page = build_run_page(FinishedRun(run_directory))
+    seconds, run = parse_budget(budget), FinishedRun(run_directory)
+    if table_path:
+        from lighttime.analysis.submission_table import write_submissions
+
+        write_submissions(run, table_path)
+        typer.echo(f"Wrote {typer.format_filename(table_path)}")
+        if output is None:
+            return
+    page = build_run_page(run, find_remedies(run, seconds))
     path = output or run_directory / "report.html"
     write_page(page, path)
     print(page.verdict)
     for callout in page.callouts:
         print(escape_controls(f"  {callout.title}: {callout.impact}"))
+        if callout.title == REMEDY_TITLE or callout.level == "warning":
+            for line in callout.evidence:
+                print(escape_controls(f"    {line}"))
     typer.echo(f"Wrote {typer.format_filename(path)}")

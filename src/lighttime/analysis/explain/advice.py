@@ -1,6 +1,6 @@
-"""The description of one failure, and the names that it uses for a bundle and its lifetime."""
+"""The description of one failure, and the name that it uses for a bundle."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.diagnosis import UndeliveredBundle
@@ -11,14 +11,8 @@ from lighttime.plan.model import Plan
 class Advice:
     title: str
     evidence: list[str]
-    remedies: list[str]
+    remedies: list[str] = field(default_factory=list)  # only those that no replay can test
 
 
 def format_bundle(plan: Plan, bundle: UndeliveredBundle) -> str:
     return f"{format_stream(plan, bundle.stream)}:{bundle.sequence}"
-
-
-def format_lifetime_key(plan: Plan, bundle: UndeliveredBundle) -> str:
-    if bundle.stream < len(plan.flows):
-        return f"flows.{plan.flows[bundle.stream].name}.lifetime"
-    return "the --lifetime of `lighttime send`"

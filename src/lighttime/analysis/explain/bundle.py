@@ -1,8 +1,9 @@
 """The explanation of one submission: its events, its outcome and the cause of a failure."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final
 
+from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.advice import Advice
 from lighttime.analysis.explain.advisor import Advisor
 from lighttime.analysis.explain.diagnosis import FailureClassifier, UndeliveredBundle
@@ -15,8 +16,8 @@ from lighttime.analysis.explain.trace import (
     trace_bundle,
 )
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_plan_time
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
+from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.ledger import schema
 from lighttime.plan.constants import PRIORITY_NAMES
@@ -31,6 +32,7 @@ class ExplainedEvent:
     time_ns: int
     node: str
     text: str
+    time: str  # `time_ns` for display
 
 
 @dataclass(frozen=True)
@@ -40,13 +42,15 @@ class Explanation:
     outcome: str  # a field of `summary.Outcomes`
     conclusion: str
     cause: Advice | None  # None if the submission was delivered
+    projected_arrival_ns: int | None = None  # only in a run that has not ended
 
     def format_text(self) -> str:
-        rows = [(format_plan_time(event.time_ns), event.node, event.text) for event in self.events]
+        rows = [(event.time, event.node, event.text) for event in self.events]
         lines = [self.conclusion]
         if self.cause:
             lines += ["", f"Cause: {self.cause.title}"]
             lines += [f"  {line}" for line in self.cause.evidence]
+        if self.cause and self.cause.remedies:
             lines += ["What to change:", *(f"  {line}" for line in self.cause.remedies)]
         table = TextTable("Events", ("time", "node", "event"), rows).format_text()
         return "\n".join(
@@ -54,7 +58,7 @@ class Explanation:
         )
 
 
-def _find_outcome(records: list[Record], offer: Record) -> tuple[Outcome, Record]:
+def find_outcome(records: list[Record], offer: Record) -> tuple[Outcome, Record]:
     """Return the outcome and the record that shows it."""
     records = sorted(records, key=lambda record: (record["time"], record["node"]))
     if offer["kind"] == schema.REFUSE:
@@ -101,43 +105,94 @@ def _choose_fragment(offsets: list[int], decisive_offset: int, requested: int | 
     return requested
 
 
+def find_offer(run: RecordedRun, records: list[Record], sequence: int) -> Record | None:
+    """Return the ACCEPT or REFUSE record, with the values of the submission `sequence` alone."""
+    if not (offers := filter_records(records, schema.ACCEPT, schema.REFUSE)):
+        return None
+    offer = {"lifetime": 0} | offers[0]
+    created = offer["created"] + (sequence - offer["first"]) * offer["interval"]
+    return offer | {"first": sequence, "count": 1, "created": created}
+
+
+def _describe_offer(run: RecordedRun, offer: Record) -> str:
+    stream, sequence = offer["stream"], offer["first"]
+    text = f"{format_stream(run.plan, stream)}:{sequence}"
+    if stream < len(run.plan.flows) and (
+        name := run.plan.flows[stream].get_submission_name(sequence)
+    ):
+        text += f" ({name})"
+    text += (
+        f": {describe_size(offer['size'])}, {PRIORITY_NAMES[offer['priority']]}, from "
+        f"{run.get_name(offer['node'])} to {run.get_name(offer['destination'])}"
+    )
+    if offer["lifetime"] and offer["created"] + offer["lifetime"] < run.plan.end:
+        text += f", lifetime {describe_duration(offer['lifetime'])}"
+    return text
+
+
+def describe_outcome(
+    run: RecordedRun, records: list[Record], offer: Record, outcome: Outcome, last: Record
+) -> tuple[str, int]:
+    """Describe a result of `find_outcome`; also return the offset of its fragment, or -1."""
+    if outcome == Outcome.DELIVERED:
+        nodes, offset = _find_path(records, last)
+        path = " -> ".join(map(run.get_name, nodes))
+        text = f"Delivered after {describe_duration(last['time'] - offer['created'])}: {path}."
+        if last["missing_size"]:
+            text += f" {describe_size(last['missing_size'])} of best-effort data is missing."
+        return text, offset
+    is_expired = outcome in (Outcome.EXPIRED, Outcome.REPORT_PENDING)
+    verb = "Expired" if is_expired else outcome.name.capitalize()
+    text = f"{verb} at {run.get_name(last['node'])}: {describe_state(last)}."
+    if is_expired:
+        verb = "reached" if outcome == Outcome.EXPIRED else "has not reached"
+        text += f" The expiry report {verb} {run.get_name(offer['report_to'])}."
+    return text, last.get("offset", -1)
+
+
+def build_explanation(
+    run: RecordedRun,
+    result: Explanation,
+    records: list[Record],
+    offer: Record,
+    decisive_offset: int,
+    fragment: int | None,
+) -> Explanation:
+    """Return `result` with the submission's description and events."""
+    description = _describe_offer(run, offer)
+    offsets = sorted({record["offset"] for record in records if "offset" in record})
+    if number := _choose_fragment(offsets, decisive_offset, fragment):
+        records = filter_fragment(records, offsets[number - 1])
+        description += f"; fragment {number} of {len(offsets)} (--fragment 0 lists all)"
+    decision = "refused" if offer["kind"] == schema.REFUSE else "accepted"
+    events = [Event(offer["created"], offer["node"], 0, f"submitted and {decision}")]
+    events += list_events(run, records, offsets, offer["destination"])
+    named = [
+        ExplainedEvent(
+            event.time, run.get_name(event.node), event.text, run.format_time(event.time)
+        )
+        for event in events
+    ]
+    return replace(result, description=description, events=named)
+
+
 def explain_bundle(run: FinishedRun, bundle_id: str, fragment: int | None = None) -> Explanation:
     """`fragment` counts from 1, and 0 selects all. The default is the one that set the outcome."""
     stream, sequence = parse_bundle_id(run, bundle_id)
     records = trace_bundle(run, stream, sequence)
-    if not (offers := filter_records(records, schema.ACCEPT, schema.REFUSE)):
-        flow = next(flow for flow in run.summary.flows if flow.stream == stream)
+    if (offer := find_offer(run, records, sequence)) is None:
+        flow = run.flow_summaries.get(stream)
         raise InputError(
-            f"the run has no bundle {bundle_id!r}: {flow.name!r} offered "
-            f"{flow.bundles.offered:,}, and sequence numbers start at 0"
+            f"the run has no bundle {bundle_id!r}: {format_stream(run.plan, stream)!r} offered "
+            f"{flow.bundles.offered if flow else 0:,}, and sequence numbers start at 0"
         )
-    offer = offers[0]
-    created = offer["created"] + (sequence - offer["first"]) * offer["interval"]
-    size, destination, lifetime = offer["size"], offer["destination"], offer.get("lifetime", 0)
-    description = (
-        f"{bundle_id}: {describe_size(size)}, {PRIORITY_NAMES[offer['priority']]}, from "
-        f"{run.get_name(offer['node'])} to {run.get_name(destination)}"
-    )
-    if lifetime and created + lifetime < run.plan.end:
-        description += f", lifetime {describe_duration(lifetime)}"
-    outcome, last = _find_outcome(records, offer)
-
+    outcome, last = find_outcome(records, offer)
+    conclusion, offset = describe_outcome(run, records, offer, outcome, last)
     advice = None
-    if outcome == Outcome.DELIVERED:
-        nodes, offset = _find_path(records, last)
-        path = " -> ".join(map(run.get_name, nodes))
-        conclusion = f"Delivered after {describe_duration(last['time'] - created)}: {path}."
-        if last["missing_size"]:
-            conclusion += f" {describe_size(last['missing_size'])} of best-effort data is missing."
-    else:
-        is_expired = outcome in (Outcome.EXPIRED, Outcome.REPORT_PENDING)
-        verb = "Expired" if is_expired else outcome.name.capitalize()
-        conclusion = f"{verb} at {run.get_name(last['node'])}: {describe_state(last)}."
-        if is_expired:
-            verb = "reached" if outcome == Outcome.EXPIRED else "did not reach"
-            conclusion += f" The expiry report {verb} {run.get_name(offer['report_to'])}."
+    if outcome != Outcome.DELIVERED:
+        fields = (offer["size"], offer["created"], offer["lifetime"], offer["destination"])
         ending = (outcome, Cause(last["state"]), last["node"], last["peer"])
-        bundle = UndeliveredBundle(stream, sequence, size, created, lifetime, destination, *ending)
+        bundle = UndeliveredBundle(stream, sequence, *fields, *ending)
         classifier = FailureClassifier(run)
         advice = Advisor(classifier).describe_failure(classifier.diagnose_bundle(bundle), bundle)
         missing = classifier.locate_missing_fragment(bundle)
@@ -147,13 +202,5 @@ def explain_bundle(run: FinishedRun, bundle_id: str, fragment: int | None = None
                 f" The newest copy of missing data was at {run.get_name(missing.node)}: "
                 f"{describe_state({'state': missing.cause})}."
             )
-
-    offsets = sorted({record["offset"] for record in records if "offset" in record})
-    if number := _choose_fragment(offsets, offset, fragment):
-        records = filter_fragment(records, offsets[number - 1])
-        description += f"; fragment {number} of {len(offsets)} (--fragment 0 lists all)"
-    decision = "refused" if outcome == Outcome.REFUSED else "accepted"
-    events = [Event(created, offer["node"], 0, f"submitted and {decision}")]
-    events += list_events(run, records, offsets)
-    named = [ExplainedEvent(event.time, run.get_name(event.node), event.text) for event in events]
-    return Explanation(description, named, outcome.name.lower(), conclusion, advice)
+    result = Explanation(bundle_id, [], outcome.name.lower(), conclusion, advice)
+    return build_explanation(run, result, records, offer, offset, fragment)

@@ -1,10 +1,11 @@
 """Ranks the causes of a run's undelivered bytes and wasted airtime."""
 
-from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import chain
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -16,20 +17,36 @@ from lighttime.analysis.explain.diagnosis import (
     FailureClassifier,
     UndeliveredBundle,
 )
-from lighttime.analysis.explain.shortfalls import ShortfallKind
+from lighttime.analysis.explain.storage_advice import describe_full_relay
 from lighttime.analysis.explain.undelivered import GROUP_COLUMNS, find_undelivered
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
-from lighttime.analysis.tables import Table, combine_columns, rank_values, sum_groups
+from lighttime.analysis.tables import Table, combine_columns, rank_values
 from lighttime.ledger import schema
+from lighttime.plan.model import FloatArray
 from lighttime.plan.units import describe_size, format_count
 
-# Submissions with equal `GROUP_COLUMNS` form a group. The largest groups are divided into strata,
-# and the diagnosis of a stratum's middle submission counts for all of the stratum.
+# Submissions with equal `GROUP_COLUMNS` form a group, and the least severe groups are merged by
+# outcome, cause and priority. Groups are divided into strata, and the diagnosis of a stratum's
+# middle submission counts for all of the stratum.
 _MAX_GROUP_COUNT: Final = 200
 _MAX_SAMPLE_COUNT: Final = 1000
+_BUNDLE_COLUMNS: Final = (
+    *GROUP_COLUMNS,
+    "first",
+    "size",
+    "created",
+    "interval",
+    "lifetime",
+    "destination",
+)
 
-_Sample = tuple[Diagnosis, UndeliveredBundle, int]  # with the bytes of its stratum
+
+class Sample(NamedTuple):
+    diagnosis: Diagnosis
+    bundle: UndeliveredBundle
+    counts: Counter[int]  # the submissions of its stratum, by stream
+    size: int  # their bytes
 
 
 @dataclass(frozen=True)
@@ -38,19 +55,25 @@ class Finding:
     advice: Advice
     sizes: Counter[Outcome] = field(default_factory=Counter)  # undelivered bytes
     example: str = ""  # a bundle id
+    counts: Counter[int] = field(default_factory=Counter)  # undelivered submissions by stream
 
 
-def _sample_group(ranges: Table, max_count: int) -> Iterator[tuple[UndeliveredBundle, int]]:
-    """Yield the middle submission and the total bytes of each stratum of `ranges`."""
+def _sample_group(classifier: FailureClassifier, ranges: Table, max_count: int) -> Iterator[Sample]:
+    """Diagnose the middle submission of each stratum of `ranges`."""
     offsets = np.append(0, ranges.count.cumsum())
     edges = np.unique(np.linspace(0, offsets[-1], max_count + 1).round().astype(np.int64))
     cumulative_sizes = np.append(0, (ranges.count * ranges.size).cumsum())
     sizes = np.diff(np.interp(edges, offsets, cumulative_sizes).round())
-    for position, size in zip((edges[:-1] + edges[1:]) // 2, sizes, strict=True):
+    for start, end, size in zip(edges, edges[1:], sizes, strict=False):
+        rows = np.arange(offsets.searchsorted(start, "right") - 1, offsets.searchsorted(end))
+        overlaps = offsets[rows + 1].clip(max=end) - offsets[rows].clip(start)
+        counts: Counter[int] = Counter()
+        for stream, count in zip(ranges.stream[rows].tolist(), overlaps.tolist(), strict=True):
+            counts[stream] += count
+        position = (start + end) // 2
         row = offsets.searchsorted(position, "right") - 1
         index = int(position - offsets[row])
-        values = {name: int(getattr(ranges, name)[row]) for name in ranges.column_names}
-        del values["count"]
+        values = {name: int(getattr(ranges, name)[row]) for name in _BUNDLE_COLUMNS}
         bundle = UndeliveredBundle(
             sequence=values.pop("first") + index,
             created=values.pop("created") + index * values.pop("interval"),
@@ -58,27 +81,65 @@ def _sample_group(ranges: Table, max_count: int) -> Iterator[tuple[UndeliveredBu
             cause=Cause(values.pop("cause")),
             **values,
         )
-        yield bundle, int(size)
+        yield Sample(classifier.diagnose_bundle(bundle), bundle, counts, int(size))
 
 
-def _sample_undelivered(run: FinishedRun) -> Iterator[tuple[UndeliveredBundle, int]]:
-    ranges = find_undelivered(run)
-    groups, rows = rank_values(combine_columns(ranges.get_columns(GROUP_COLUMNS)))
-    sizes = sum_groups(groups, ranges.count * ranges.size.clip(1), len(rows))
-    for group in (-sizes).argsort(kind="stable")[:_MAX_GROUP_COUNT]:
-        max_count = 1 + int(sizes[group] / sizes.sum() * _MAX_SAMPLE_COUNT)
-        yield from _sample_group(ranges[groups == group], max_count)
+def _compute_severities(run: FinishedRun, ranges: Table) -> FloatArray:
+    """Return each range's share of all bytes plus its share of all flows, so small flows matter."""
+    streams, ranks = np.unique(ranges.stream, return_inverse=True)
+    counts = np.array([run.flow_summaries[stream].bundles.offered for stream in streams])
+    flow_shares = ranges.count / counts[ranks] / len(run.summary.flows)
+    return np.asarray(ranges.count * ranges.size / max(1, run.summary.bytes.offered) + flow_shares)
 
 
-def _sum_sizes(samples: Iterable[_Sample]) -> Counter[Outcome]:
+def _sample_undelivered(classifier: FailureClassifier) -> Iterator[tuple[Sample, float]]:
+    """Yield each sample with the severity of its stratum."""
+    ranges = find_undelivered(classifier.run)
+    severities = _compute_severities(classifier.run, ranges)
+    groups, _ = rank_values(combine_columns(ranges.get_columns(GROUP_COLUMNS)))
+    ranks = (-np.bincount(groups, severities)).argsort(kind="stable").argsort()
+    columns = ranges.get_columns(("outcome", "cause", "priority"))
+    groups, _ = rank_values(combine_columns([ranks.clip(max=_MAX_GROUP_COUNT)[groups], *columns]))
+    weights = np.bincount(groups, severities)
+    for group, weight in enumerate(weights):
+        members = ranges[groups == group]
+        max_count = 1 + int(weight / weights.sum() * _MAX_SAMPLE_COUNT)
+        bundle_weight = weight / members.count.sum()
+        for sample in _sample_group(classifier, members, max_count):
+            yield sample, bundle_weight * sample.counts.total()
+
+
+@lru_cache(maxsize=1)
+def diagnose_run(run: FinishedRun) -> tuple[FailureClassifier, list[list[Sample]]]:
+    """Return samples of the undelivered submissions, grouped by cause, most severe first."""
+    classifier = FailureClassifier(run)
+    groups: dict[Hashable, list[Sample]] = defaultdict(list)
+    severities: dict[Hashable, float] = defaultdict(float)
+    for sample, severity in _sample_undelivered(classifier):
+        diagnosis = sample.diagnosis
+        kind = diagnosis.shortfall.kind if diagnosis.shortfall else None
+        key = (diagnosis.failure, diagnosis.node, diagnosis.peer, kind)
+        groups[key].append(sample)
+        severities[key] += severity
+    return classifier, [groups[key] for key in sorted(groups, key=lambda key: -severities[key])]
+
+
+def _count_bundles(samples: Iterable[Sample]) -> Counter[int]:
+    counts: Counter[int] = Counter()
+    for sample in samples:
+        counts.update(sample.counts)
+    return counts
+
+
+def _sum_sizes(samples: Iterable[Sample]) -> Counter[Outcome]:
     sizes: Counter[Outcome] = Counter()
-    for _, bundle, size in samples:
+    for _, bundle, _, size in samples:
         is_pending = bundle.outcome == Outcome.REPORT_PENDING
         sizes[Outcome.EXPIRED if is_pending else bundle.outcome] += size
     return sizes
 
 
-def _merge_minor_causes(run: FinishedRun, groups: list[list[_Sample]]) -> Finding:
+def _merge_minor_causes(run: FinishedRun, groups: list[list[Sample]]) -> Finding:
     """Total `groups` by kind of failure; the diagnosis and the example are the first group's."""
     kinds = [group[0][0].failure for group in groups]
     sizes: Counter[Failure] = Counter()
@@ -89,34 +150,33 @@ def _merge_minor_causes(run: FinishedRun, groups: list[list[_Sample]]) -> Findin
         for kind, size in sizes.most_common()
     ]
     advice = Advice(format_count(len(groups), "smaller cause"), evidence, [])
-    diagnosis, bundle, _ = groups[0][0]
-    return Finding(diagnosis, advice, _sum_sizes(chain(*groups)), format_bundle(run.plan, bundle))
+    return _create_finding(run, advice, groups[0][0], [*chain(*groups)])
+
+
+def _create_finding(
+    run: FinishedRun, advice: Advice, example: Sample, samples: list[Sample]
+) -> Finding:
+    bundle_id = format_bundle(run.plan, example.bundle)
+    return Finding(
+        example.diagnosis, advice, _sum_sizes(samples), bundle_id, _count_bundles(samples)
+    )
 
 
 def list_findings(run: FinishedRun, max_count: int) -> list[Finding]:
-    """Return the `max_count` largest causes, the rest as one, then failures that cost no bundle."""
+    """Return the `max_count` worst causes, the rest as one, then failures that cost no bundle."""
     if not run.summary.has_passed:  # the records are not reliable enough to name a cause
         return []
-    classifier = FailureClassifier(run)
+    classifier, ranked = diagnose_run(run)
     advisor = Advisor(classifier)
-    samples: dict[tuple[Failure, int, int, ShortfallKind | None], list[_Sample]] = {}
-    for bundle, size in _sample_undelivered(run):
-        diagnosis = classifier.diagnose_bundle(bundle)
-        kind = diagnosis.shortfall.kind if diagnosis.shortfall else None
-        key = (diagnosis.failure, diagnosis.node, diagnosis.peer, kind)
-        samples.setdefault(key, []).append((diagnosis, bundle, size))
-    ranked = sorted(samples.values(), key=lambda group: -sum(size for *_, size in group))
     findings = []
     for group in ranked[:max_count]:
-        diagnosis, bundle, _ = group[len(group) // 2]
-        advice = advisor.describe_failure(diagnosis, bundle)
-        findings.append(
-            Finding(diagnosis, advice, _sum_sizes(group), format_bundle(run.plan, bundle))
-        )
+        example = group[len(group) // 2]
+        advice = advisor.describe_failure(example.diagnosis, example.bundle)
+        findings.append(_create_finding(run, advice, example, group))
     if ranked[max_count:]:
         findings.append(_merge_minor_causes(run, ranked[max_count:]))
 
-    failures = {failure for failure, *_ in samples}
+    failures = {group[0].diagnosis.failure for group in ranked}
     if classifier.storms and Failure.TIMER_STORM not in failures:
         findings.append(Finding(Diagnosis(Failure.TIMER_STORM, -1), advisor.describe_storms()))
     full_relays = (
@@ -126,6 +186,6 @@ def list_findings(run: FinishedRun, max_count: int) -> list[Finding]:
         and (run.read_records(schema.FORWARD, node).depth > 1).any()
     )
     if Failure.RELAY_OVERFLOW not in failures and (relay := next(full_relays, None)) is not None:
-        advice = advisor.describe_overflow(relay)
+        advice = describe_full_relay(classifier, relay)
         findings.append(Finding(Diagnosis(Failure.RELAY_OVERFLOW, relay), advice))
     return findings

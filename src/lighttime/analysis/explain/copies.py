@@ -23,7 +23,7 @@ class FinalCopy(NamedTuple):
     state: int
 
 
-class SubmissionIndex:
+class RecordSelector:
     """Selects the records of single submissions, with a cache by stream."""
 
     def __init__(self, run: FinishedRun) -> None:
@@ -42,11 +42,11 @@ class SubmissionIndex:
         return records[(index >= 0) & (index < records.count)]
 
     def list_missing_fragments(
-        self, stream: int, sequence: int, destination: int, deadline: int
+        self, stream: int, sequence: int, destination: int, expiry: int
     ) -> list[FinalCopy]:
-        """Return the newest copy of each fragment that `destination` lacked at `deadline`."""
+        """Return the newest copy of each fragment that `destination` lacked at `expiry`."""
         copies = [
-            copy for copy in self._list_final_copies(stream, sequence) if copy.store_time < deadline
+            copy for copy in self._list_final_copies(stream, sequence) if copy.store_time < expiry
         ]
         arrived_offsets = {copy.offset for copy in copies if copy.node == destination}
         newest = {copy.offset: copy for copy in sorted(copies)}

@@ -9,8 +9,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.analysis.explain.copies import SubmissionIndex
+from lighttime.analysis.explain.copies import RecordSelector
 from lighttime.analysis.explain.losses import has_lost_segments, is_block_refused
+from lighttime.analysis.explain.overload import compute_explanatory_volume, measure_hop_load
+from lighttime.analysis.explain.route_choice import create_arrival_finder
 from lighttime.analysis.explain.shortfalls import Shortfall, find_shortfall
 from lighttime.analysis.explain.timers import TimerStorm, find_timer_storms
 from lighttime.analysis.explain.trace import get_source
@@ -21,10 +23,11 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER, SECOND
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
 from lighttime.scenario.intervals import select_rows
-from lighttime.scenario.reachability import ArrivalFinder, FlowArrivals
+from lighttime.solvers.arrivals import ArrivalFinder, FlowArrivals
 
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
+_BITS_PER_BYTE: Final = 8
 _LATE_FRACTION: Final = 0.75  # of the lifetime at one node, which leaves no time for a later fault
 _BACK_PRESSURE_REASONS: Final = (schema.QUEUED_NEIGHBOR_FULL, schema.HELD_NEIGHBOR_FULL)
 
@@ -43,6 +46,7 @@ class Failure(Enum):
     UNCONFIRMED = "Unconfirmed transfer"
     ROUTING_LOOP = "Routing loop"
     NOT_RECEIVED = "Not handed to the application"
+    CORRUPT = "Corrupt payload"
     STOPPED = "Run stopped"
     UNACCOUNTED = "Unaccounted for"
 
@@ -73,7 +77,7 @@ class UndeliveredBundle:
     offset: int = -1  # of the fragment that `node`, `peer` and `cause` describe; -1 for any
 
     @property
-    def deadline(self) -> int:
+    def expiry(self) -> int:
         return self.created + self.lifetime
 
 
@@ -102,7 +106,7 @@ class Visit(NamedTuple):
 class FailureClassifier:
     def __init__(self, run: FinishedRun) -> None:
         self.run = run
-        self._index = SubmissionIndex(run)
+        self._index = RecordSelector(run)
         self._detours: dict[int, ArrivalFinder] = {}  # the latest one, by the node that it avoids
         self._largest_charges = find_largest_charges(
             run.plan, run.run_config.settings.max_bundle_size
@@ -128,9 +132,7 @@ class FailureClassifier:
 
     def find_arrival(self, bundle: UndeliveredBundle, node: int, time: int) -> int:
         """Return the earliest delivery from `node` on the contacts that its policies permit."""
-        flows, arrivals = self.run.plan.flows, self._arrivals
-        is_flow = bundle.stream < len(flows)
-        finder = arrivals.get_finder(flows[bundle.stream]) if is_flow else arrivals.unrestricted
+        finder = create_arrival_finder(self._arrivals, self.run, bundle.stream)
         return finder.find_arrival(node, bundle.destination, time)
 
     def find_planned_arrival(self, bundle: UndeliveredBundle) -> int:
@@ -150,17 +152,38 @@ class FailureClassifier:
             detour_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
             self._detours = {bundle.node: ArrivalFinder(detour_plan, self.run.run_config.settings)}
         arrivals = self._detours[bundle.node]
-        deadline = min(bundle.deadline, plan.end)
+        expiry = min(bundle.expiry, plan.end)
         return start + SECOND * bisect.bisect_right(
-            range(start, deadline, SECOND),
-            deadline,
+            range(start, expiry, SECOND),
+            expiry,
             key=lambda time: arrivals.find_arrival(node, bundle.destination, time),
         )
+
+    def find_idle_hop(
+        self, bundle: UndeliveredBundle, failed_peer: int, start: int
+    ) -> tuple[float, int]:
+        """Return the most unused bytes, and the peer, of another hop that arrives in time."""
+        run, node = self.run, bundle.node
+        actual = run.run_config.actual
+        bursts = run.read_records(schema.TRANSMIT, node)
+        candidates = [(0.0, -1)]
+        for link in run.plan.get_outbound_links(node):
+            peer = int(run.plan.link_destination[link])
+            if peer == failed_peer:
+                continue
+            rows = slice(*actual.offsets[link : link + 2])
+            end = self.find_latest_departure(bundle, peer, start)
+            end -= actual.delay[rows].max(initial=0)
+            durations = np.minimum(actual.end[rows], end) - np.maximum(actual.start[rows], start)
+            capacity = (durations.clip(0) / SECOND) @ actual.rate[rows] / _BITS_PER_BYTE
+            is_used = (bursts.link == link) & (bursts.end > start) & (bursts.start < end)
+            candidates.append((capacity - bursts.size[is_used].sum(), peer))
+        return max(candidates)
 
     def locate_missing_fragment(self, bundle: UndeliveredBundle) -> UndeliveredBundle:
         """Narrow `bundle` to the last missing fragment on the hop that has most of them."""
         copies = self._index.list_missing_fragments(
-            bundle.stream, bundle.sequence, bundle.destination, bundle.deadline
+            bundle.stream, bundle.sequence, bundle.destination, bundle.expiry
         )
         if not copies:
             return bundle
@@ -171,8 +194,20 @@ class FailureClassifier:
         )
 
     def diagnose_bundle(self, bundle: UndeliveredBundle) -> Diagnosis:
-        bundle = self.locate_missing_fragment(bundle)
-        run, node = self.run, bundle.node
+        run = self.run
+        if not run.summary.has_passed and len(self._select_records(bundle, schema.CORRUPT)):
+            return Diagnosis(Failure.CORRUPT, bundle.node)
+        is_in_transit = bundle.outcome == Outcome.HELD and run.end_time < run.plan.end
+        if not is_in_transit or bundle.cause in _DIRECT_FAILURES:
+            bundle = self.locate_missing_fragment(bundle)
+        if bundle.cause == Cause.AT_DESTINATION:
+            stores = self._select_records(bundle, schema.STORE)
+            if len(late := stores[(stores.time >= bundle.expiry) & (stores.peer >= 0)]):
+                sender, offset = int(late.peer[0]), int(late.offset[0])  # it expired in flight
+                bundle = replace(
+                    bundle, cause=Cause.QUEUED, node=sender, peer=bundle.node, offset=offset
+                )
+        node = bundle.node
         if bundle.cause in _DIRECT_FAILURES:
             return Diagnosis(_DIRECT_FAILURES[bundle.cause], node, start=bundle.created)
         if bundle.stream >= len(run.plan.flows) and bundle.outcome == Outcome.HELD:
@@ -184,7 +219,7 @@ class FailureClassifier:
         source = get_source(run.plan, bundle.stream)
         if arrival > run.plan.end:
             return Diagnosis(Failure.UNREACHABLE, source, bundle.destination)
-        end = min(bundle.deadline, run.end_time)
+        end = min(bundle.expiry, run.end_time)
         if bundle.outcome == Outcome.REFUSED:
             peers = self._find_next_hops(node, bundle.stream)
             if not any(self.has_return_route(node, peer) for peer in peers):
@@ -196,9 +231,9 @@ class FailureClassifier:
             )
         if bundle.size + BUNDLE_STORAGE_OVERHEAD > run.plan.nodes[bundle.destination].storage_bytes:
             return Diagnosis(Failure.RELAY_OVERFLOW, bundle.destination)
-        if arrival > bundle.deadline:
+        if arrival > bundle.expiry:
             return Diagnosis(Failure.SHORT_LIFETIME, source, bundle.destination)
-        if bundle.outcome == Outcome.HELD and run.end_time < run.plan.end:
+        if is_in_transit:
             return Diagnosis(Failure.STOPPED, -1)
         return self._diagnose_path(bundle, end)
 
@@ -212,6 +247,8 @@ class FailureClassifier:
             return Diagnosis(Failure.ROUTING_LOOP, node)
         if self.find_arrival(bundle, node, visit.start) > end:
             visit = longest
+        if downtime := self._find_stranding_downtime(bundle, visit, end):
+            return downtime
         is_unconfirmed = bundle.cause == Cause.UNCONFIRMED
         bundle = replace(bundle, node=visit.node)
         if visit is not visits[0]:  # was most of its time spent after the first transmission?
@@ -237,12 +274,47 @@ class FailureClassifier:
             or self._find_crash([visit.node], visit.start, visit.end)
             or Diagnosis(fallback, visit.node, visit.peer, visit.start, visit.end)
         )
+        if diagnosis.failure == Failure.SHORT_CONTACT and self._is_overloaded(bundle, diagnosis):
+            diagnosis = Diagnosis(
+                Failure.NO_CAPACITY, visit.node, diagnosis.peer, visit.start, visit.end
+            )
+            has_link_failed = False
         if diagnosis.failure in _CAPACITY_FAILURES and not has_link_failed:
             return self._find_shortfall(bundle, [visit, longest]) or diagnosis
         was_late = longest.end - longest.start > _LATE_FRACTION * (end - bundle.created)
         if has_link_failed and was_late and longest != visit:
             return self._find_shortfall(bundle, [longest]) or diagnosis
         return diagnosis
+
+    def _find_stranding_downtime(
+        self, bundle: UndeliveredBundle, visit: Visit, end: int
+    ) -> Diagnosis | None:
+        """Return a downtime of either end of the hop that took the bundle's last timely route."""
+        for crash in self.run.run_config.crashes:
+            start, restart = max(crash.time, visit.start), crash.time + crash.downtime
+            if crash.node not in (visit.node, visit.peer) or start >= min(restart, visit.end):
+                continue
+            arrivals = [self.find_arrival(bundle, visit.node, time) for time in (start, restart)]
+            if arrivals[0] <= end < arrivals[1]:
+                return Diagnosis(Failure.NODE_DOWN, crash.node, start=crash.time)
+        return None
+
+    def _is_overloaded(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
+        """Return whether other bundles filled the hop, and no outage or idle path explains it."""
+        start, end = bundle.created, bundle.expiry
+        load = measure_hop_load(self.run, (diagnosis.node, diagnosis.peer), start, end)
+        contact = measure_hop_load(
+            self.run,
+            (diagnosis.node, diagnosis.peer),
+            max(start, diagnosis.start),
+            min(end, diagnosis.end),
+        )
+        fragment_size = min(bundle.size, self.run.run_config.settings.max_bundle_size)
+        if not contact.is_saturated or load.planned < fragment_size:
+            return False
+        volume = compute_explanatory_volume(self.run, diagnosis.node, bundle.stream, start, end)
+        volume -= load.planned - load.actual
+        return volume > 0 and self.find_idle_hop(bundle, diagnosis.peer, start)[0] < volume
 
     def _find_shortfall(self, bundle: UndeliveredBundle, visits: list[Visit]) -> Diagnosis | None:
         """Return the first shortfall of the next hops during one of `visits`."""
@@ -254,7 +326,7 @@ class FailureClassifier:
 
     def list_visits(self, bundle: UndeliveredBundle) -> list[Visit]:
         """Follow the previous hops of `bundle` from its last custodian back to its source."""
-        node, peer, end = bundle.node, bundle.peer, min(bundle.deadline, self.run.end_time)
+        node, peer, end = bundle.node, bundle.peer, min(bundle.expiry, self.run.end_time)
         visits = []
         limit = NEVER
         while node >= 0:
@@ -295,11 +367,11 @@ class FailureClassifier:
             )
         )
 
-    def _has_skipped_contact(self, bundle: UndeliveredBundle, deadline: int) -> bool:
+    def _has_skipped_contact(self, bundle: UndeliveredBundle, expiry: int) -> bool:
         """Return whether routing deferred `bundle` past a contact, as it does for a full relay."""
         run = self.run
         decisions = self._select_records(bundle, schema.QUEUE)
-        times = [*decisions.time.tolist(), deadline]
+        times = [*decisions.time.tolist(), expiry]
         return any(
             run.passes.end[row] <= times[index + 1]
             for index in np.flatnonzero(decisions.reason == schema.HELD_DEFERRED)
@@ -319,8 +391,12 @@ class FailureClassifier:
         run = self.run
 
         def is_full(node: int) -> bool:
-            level = self.compute_full_level(node)
-            return run.summary.nodes[node].peak_storage_bytes >= level and bool(
+            level, peak = self.compute_full_level(node), run.summary.nodes[node].peak_storage_bytes
+            # One storage class can be full well below the node's budget.
+            decisions = self._index.select_stream(schema.QUEUE, path[-1], bundle.stream)
+            if ((decisions.reason == schema.HELD_NEIGHBOR_FULL) & (decisions.peer == node)).any():
+                level = min(level, peak // 2)
+            return peak >= level and bool(
                 run.find_peak_storage(node, np.array([start, end]))[0] >= level
             )
 
@@ -340,7 +416,7 @@ class FailureClassifier:
         return None
 
     def _find_hop_failure(
-        self, bundle: UndeliveredBundle, deadline: int, awaits_repair: bool
+        self, bundle: UndeliveredBundle, expiry: int, awaits_repair: bool
     ) -> Diagnosis | None:
         """Return the first failure of a next hop that routing chose for `bundle`.
 
@@ -349,7 +425,7 @@ class FailureClassifier:
         run, node = self.run, bundle.node
         decisions = self._select_records(bundle, schema.QUEUE)
         forward_times = self._select_records(bundle, schema.FORWARD).time.tolist()
-        times = [*decisions.time.tolist(), deadline]
+        times = [*decisions.time.tolist(), expiry]
         for peer, start, end in zip(decisions.peer.tolist(), times, times[1:], strict=False):
             if peer < 0:
                 continue

@@ -6,10 +6,10 @@ from typing import Final, NamedTuple
 import polars as pl
 
 from lighttime.analysis.explain.losses import has_link_dropped_segments, is_block_refused
+from lighttime.analysis.explain.route_choice import RouteComparison
 from lighttime.analysis.explain.trace import Record, filter_records, select_records
-from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_plan_time
 from lighttime.analysis.metrics.outcomes import Cause
+from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER, SECOND
@@ -49,7 +49,7 @@ _TEMPLATES: Final = {
     schema.DECLINE: "refused custody from {peer}: storage full",
     schema.EXPIRE: "expired ({state}); expiry report created",
     schema.DELIVER: "delivered to the application",
-    schema.CORRUPT: "the payload failed verification",
+    schema.CORRUPT: "the payload failed verification and could not be repaired",
     schema.RECOVER: "recovered from the store after a restart",
     schema.HELD: "still stored when the run ended ({state})",
 }
@@ -71,7 +71,7 @@ def _create_event(record: Record, text: str) -> Event:
     return Event(record.get("start", record["time"]), record["node"], record["row"], text)
 
 
-def _describe_wait(run: FinishedRun, forward: Record, queue_time: int) -> str:
+def _describe_wait(run: RecordedRun, forward: Record, queue_time: int) -> str:
     """Split the time in the queue into time with and without a planned contact."""
     end = forward["time"]
     passes = run.passes
@@ -85,14 +85,16 @@ def _describe_wait(run: FinishedRun, forward: Record, queue_time: int) -> str:
     return f", after waiting {' and '.join(parts)}" if parts else ""
 
 
-def _describe_copy_record(run: FinishedRun, record: Record, queue_time: int) -> str:
+def _describe_copy_record(run: RecordedRun, record: Record, queue_time: int) -> str:
     """Return the text of a record of the submission itself, or "" if it adds nothing."""
     kind = record["kind"]
     peer = run.get_name(record["peer"]) if record.get("peer", -1) >= 0 else ""
     if kind == schema.QUEUE:
+        if peer and record["reason"] == schema.HELD_NEIGHBOR_FULL:
+            return f"held: {peer} has no storage for it"
         text = _ROUTING_REASONS[record["reason"]] + (f" to {peer}" if peer else "")
         if 0 < record["projected_arrival"] < NEVER:
-            text += f", projected delivery {format_plan_time(record['projected_arrival'])}"
+            text += f", projected delivery {run.format_time(record['projected_arrival'])}"
         return text
     if kind == schema.FORWARD:
         attempt = f" (attempt {record['attempt'] + 1})" if record["attempt"] else ""
@@ -108,14 +110,14 @@ def _describe_copy_record(run: FinishedRun, record: Record, queue_time: int) -> 
     return _TEMPLATES.get(kind, "").format(peer=peer, state=state)
 
 
-def _describe_transmissions(run: FinishedRun, bursts: list[Record]) -> str:
+def _describe_transmissions(run: RecordedRun, bursts: list[Record]) -> str:
     size = sum(burst["data_size"] for burst in bursts)
     text = f"{_TRANSMISSION_NAMES[bursts[0]['use']]} ({describe_size(size)})"
     hop = (bursts[0]["node"], run.plan.link_destination[bursts[0]["link"]])
     outages = run.outages
     for burst in bursts:
         for row in run.find_contacts(outages, hop, burst["start"], burst["end"]):
-            start, end = map(format_plan_time, (outages.start[row], outages.end[row]))
+            start, end = map(run.format_time, (outages.start[row], outages.end[row]))
             return f"{text} into an unannounced outage, {start} to {end}"
     if bursts[0]["use"] in (schema.USE_FIRST, schema.USE_CUSTODY_RESEND):
         if is_block_refused(run, *hop, bursts[0]["session"]):
@@ -145,7 +147,7 @@ def _is_export_record(record: Record) -> bool:
     )
 
 
-def _list_session_events(run: FinishedRun, node: int, sessions: list[int]) -> list[Event]:
+def _list_session_events(run: RecordedRun, node: int, sessions: list[int]) -> list[Event]:
     records = select_records(run, node, _SESSION_KINDS, pl.col("session").is_in(sessions))
     records = sorted(filter(_is_export_record, records), key=lambda record: record["session"])
     events = []
@@ -160,7 +162,7 @@ def _list_session_events(run: FinishedRun, node: int, sessions: list[int]) -> li
     return events
 
 
-def _list_crash_events(run: FinishedRun, node: int, records: list[Record]) -> list[Event]:
+def _list_crash_events(run: RecordedRun, node: int, records: list[Record]) -> list[Event]:
     return [
         Event(crash.time, node, NEVER, f"crashed; down for {describe_duration(crash.downtime)}")
         for crash in run.run_config.crashes
@@ -168,7 +170,29 @@ def _list_crash_events(run: FinishedRun, node: int, records: list[Record]) -> li
     ]
 
 
-def list_events(run: FinishedRun, records: list[Record], offsets: list[int]) -> list[Event]:
+def _list_route_events(
+    run: RecordedRun, node: int, records: list[Record], destination: int
+) -> list[Event]:
+    """Return the reason for each routing decision, once for fragments that share it."""
+    decisions = {
+        (record["time"], record["peer"]): record
+        for record in filter_records(records, schema.QUEUE)
+        if record["peer"] >= 0 and record["reason"] != schema.HELD_NEIGHBOR_FULL
+    }
+    if not decisions:
+        return []
+    stores = filter_records(records, schema.STORE)
+    previous_hop = stores[0]["peer"] if stores else -1
+    comparison = RouteComparison(run, node, records[0]["stream"], destination)
+    return [
+        _create_event(decision, f"  why: {comparison.describe_choice(decision, previous_hop)}")
+        for decision in decisions.values()
+    ]
+
+
+def list_events(
+    run: RecordedRun, records: list[Record], offsets: list[int], destination: int
+) -> list[Event]:
     """Return the events of the trace `records` by time; `offsets` are those of all fragments."""
     events = []
     for node, group in groupby(records, lambda record: record["node"]):
@@ -185,4 +209,5 @@ def list_events(run: FinishedRun, records: list[Record], offsets: list[int]) -> 
         if forwards := filter_records(node_records, schema.FORWARD):
             events += _list_session_events(run, node, [record["session"] for record in forwards])
         events += _list_crash_events(run, node, node_records)
-    return sorted(events)
+        events += _list_route_events(run, node, node_records, destination)
+    return sorted(events, key=lambda event: event[:3])

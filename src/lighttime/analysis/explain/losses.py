@@ -2,19 +2,19 @@
 
 import numpy as np
 
-from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.model import IntArray
 
 
-def get_max_loss_rate(run: FinishedRun, node: int, peer: int) -> float:
+def get_max_loss_rate(run: RecordedRun, node: int, peer: int) -> float:
     actual = run.run_config.actual
     rows = (slice(*actual.offsets[link : link + 2]) for link in run.plan.find_links(node, peer))
     return max((float(actual.loss[row].max(initial=0)) for row in rows), default=0.0)
 
 
-def select_gap_reports(run: FinishedRun, node: int, peer: int) -> Table:
+def select_gap_reports(run: RecordedRun, node: int, peer: int) -> Table:
     """Return the LTP reports from `peer` to `node` that show missing data.
 
     A lossless hop has none: its gaps come from outages, or from reordering on parallel links.
@@ -24,21 +24,21 @@ def select_gap_reports(run: FinishedRun, node: int, peer: int) -> Table:
     return reports[(reports.peer == peer) & (reports.missing_size > 0) & is_lossy]
 
 
-def is_block_refused(run: FinishedRun, node: int, peer: int, session: int) -> bool:
+def is_block_refused(run: RecordedRun, node: int, peer: int, session: int) -> bool:
     """Return whether `peer` had no storage for the block `session` of `node`."""
     cancels = run.read_records(schema.CANCEL, peer)
     is_refusal = (cancels.reason == schema.CANCELLED_NO_ROOM) & (cancels.is_sender == 0)
     return bool((is_refusal & (cancels.peer == node) & (cancels.session == session)).any())
 
 
-def has_lost_segments(run: FinishedRun, node: int, peer: int, sessions: IntArray) -> bool:
+def has_lost_segments(run: RecordedRun, node: int, peer: int, sessions: IntArray) -> bool:
     """Return whether one of the `sessions` of `node` lost segments on the hop to `peer`."""
     return bool(np.isin(select_gap_reports(run, node, peer).session, sessions).any()) or any(
         has_link_dropped_segments(run, node, peer, session) for session in sessions.tolist()
     )
 
 
-def has_link_dropped_segments(run: FinishedRun, node: int, peer: int, session: int) -> bool:
+def has_link_dropped_segments(run: RecordedRun, node: int, peer: int, session: int) -> bool:
     """Return whether the whole block was transmitted, and a lossy contact dropped part of it."""
     forwards = run.read_records(schema.FORWARD, node)
     forwards = forwards[(forwards.session == session) & (forwards.peer == peer)]

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_interval, format_percent
+from lighttime.analysis.formatting import format_percent
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, FloatArray
@@ -39,7 +39,7 @@ def _clip_durations(table: ContactTable, rows: list[int], start: int, end: int) 
     return np.asarray(durations / SECOND)
 
 
-def _compute_volumes(
+def compute_volumes(
     run: FinishedRun, hop: tuple[int, int], start: int, end: int
 ) -> tuple[float, float, float]:
     """Return the bits of the planned contacts, and of the actual ones at planned and own rates."""
@@ -54,10 +54,12 @@ def _compute_volumes(
     )
 
 
-def _count_sent_bits(run: FinishedRun, node: int, peer: int, start: int, end: int) -> int:
+def count_sent_bits(run: FinishedRun, node: int, peer: int, start: int, end: int) -> int:
     bursts = run.read_records(schema.TRANSMIT, node)
     bursts = bursts[(bursts.end > start) & (bursts.start < end)]
-    return _BITS_PER_BYTE * int(bursts.size[run.plan.link_destination[bursts.link] == peer].sum())
+    bursts = bursts[run.plan.link_destination[bursts.link] == peer]
+    overlaps = bursts.end.clip(max=end) - bursts.start.clip(start)
+    return round(_BITS_PER_BYTE * float(bursts.size @ (overlaps / (bursts.end - bursts.start))))
 
 
 def find_shortfall(
@@ -71,7 +73,7 @@ def find_shortfall(
         losses[kind][Shortfall(fraction, kind, hop, start, end)] = bits
 
     for peer in sorted(peers):
-        planned, nominal, actual = _compute_volumes(run, (node, peer), start, end)
+        planned, nominal, actual = compute_volumes(run, (node, peer), start, end)
         if not planned:
             continue
         total += planned
@@ -80,10 +82,10 @@ def find_shortfall(
             (ShortfallKind.REDUCED_RATE, nominal - actual),
         ):
             add_loss(kind, (node, peer), bits / planned, bits)
-        planned, nominal, _ = _compute_volumes(run, (peer, node), start, end)
+        planned, nominal, _ = compute_volumes(run, (peer, node), start, end)
         if nominal < planned:  # it costs volume only if the sender waited for answers
             fraction = 1 - nominal / planned
-            idle = actual - _count_sent_bits(run, node, peer, start, end)
+            idle = actual - count_sent_bits(run, node, peer, start, end)
             bits = min(idle, fraction * actual)
             add_loss(ShortfallKind.RETURN_OUTAGES, (peer, node), fraction, bits)
     largest = max(losses.values(), key=lambda loss: sum(loss.values()))
@@ -99,21 +101,15 @@ def format_shortfall_title(run: FinishedRun, shortfall: Shortfall) -> str:
     return f"{shortfall.kind.value} on {run.format_hop(*shortfall.hop)}{suffix}"
 
 
-def describe_shortfall(run: FinishedRun, shortfall: Shortfall) -> tuple[str, str]:
-    """Return the evidence of `shortfall` and its remedy."""
-    hop, interval = run.format_hop(*shortfall.hop), format_interval(shortfall.start, shortfall.end)
+def describe_shortfall(run: FinishedRun, shortfall: Shortfall) -> str:
+    hop = run.format_hop(*shortfall.hop)
+    interval = run.format_interval(shortfall.start, shortfall.end)
     volume = f"{format_percent(shortfall.fraction, 1)} of the volume planned on {hop} {interval}"
-    sender, receiver = map(run.get_name, shortfall.hop)
     match shortfall.kind:
         case ShortfallKind.OUTAGES:
-            return f"Outages removed {volume}.", f"Add contact time from {sender} {interval}."
+            return f"Outages removed {volume}."
         case ShortfallKind.REDUCED_RATE:
-            return (
-                f"A rate below the planned one removed {volume}.",
-                f"Correct the planned rate of {hop}, and add contact time to make up for it.",
-            )
+            return f"A rate below the planned one removed {volume}."
         case ShortfallKind.RETURN_OUTAGES:
-            return (
-                f"Outages removed {volume}, so {receiver} waited for reports and custody signals.",
-                f"Add contact time on {hop} {interval}.",
-            )
+            name = run.get_name(shortfall.hop[1])
+            return f"Outages removed {volume}, so {name} waited for reports and custody signals."

@@ -1,16 +1,15 @@
-"""The evidence of what filled a relay or a source, and what to change."""
+"""The evidence of what filled a relay or a source."""
 
 from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.explain.advice import Advice, format_lifetime_key
+from lighttime.analysis.explain.advice import Advice
 from lighttime.analysis.explain.diagnosis import FailureClassifier, UndeliveredBundle
-from lighttime.analysis.explain.loss_advice import suggest_smaller_blocks
 from lighttime.analysis.explain.losses import select_gap_reports
 from lighttime.analysis.explain.shortfalls import describe_shortfall, find_shortfall
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent, format_plan_time
+from lighttime.analysis.formatting import format_percent
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_duration, describe_size
@@ -20,7 +19,7 @@ _MIN_ROUTED_FRACTION: Final = 0.1  # of the bytes routed to the node's busiest n
 _MIN_REPAIR_FRACTION: Final = 0.25  # of the storage budget
 
 
-def _list_main_next_hops(run: FinishedRun, node: int) -> list[int]:
+def list_main_next_hops(run: FinishedRun, node: int) -> list[int]:
     """Return the peers to which `node` routed a significant part of its bytes, busiest first."""
     decisions = run.read_records(schema.QUEUE, node)
     decisions = decisions[decisions.peer >= 0]
@@ -55,8 +54,8 @@ def _describe_repair_backlog(run: FinishedRun, node: int, peer: int) -> str | No
         return None
     return (
         f"{format_percent(sizes[-1], int(forwards.count @ forwards.length))} of the data on "
-        f"{run.format_hop(node, peer)} was in blocks that lost segments. Each repair kept a whole "
-        f"block in storage for another round trip of {describe_duration(round_trip)} (median), "
+        f"{run.format_hop(node, peer)} was in blocks that lost segments. Each repair kept its "
+        f"bundles in storage for another round trip of {describe_duration(round_trip)} (median), "
         "plus any wait for a contact."
     )
 
@@ -69,7 +68,7 @@ def describe_full_relay(classifier: FailureClassifier, node: int) -> Advice:
     storage = run.read_storage(node)
     full_times = storage.time[storage.usage >= classifier.compute_full_level(node)]
     full_time = int(full_times.min(initial=run.end_time))
-    since = f" from {format_plan_time(full_time)}" if len(full_times) else ""
+    since = f" from {run.format_time(full_time)}" if len(full_times) else ""
     evidence = [
         f"{name} held up to {peak} of its {budget} and limited new custody{since}, so the "
         "backlog moved upstream."
@@ -80,25 +79,15 @@ def describe_full_relay(classifier: FailureClassifier, node: int) -> Advice:
             f"{describe_size(reserve)} of the budget is reserved for expedited bundles and "
             "against deadlock. The reserves grow with the largest submission."
         )
-    alternative = ", or the storage of the sources" if run.summary.bundles.refused else ""
-    remedies = [f"Raise nodes.{name}.storage above {budget}{alternative}."]
-    peers = _list_main_next_hops(run, node)
+    peers = list_main_next_hops(run, node)
     if (row := _find_largest_outage(run, node, peers, full_time)) is not None:
-        link = run.format_link(run.outages.link[row])
-        evidence.append(f"{link} {run.describe_outage(row)}.")
-        remedies.append(f"Add a contact from {name} that covers the outage of {link}.")
+        evidence.append(f"{run.format_link(run.outages.link[row])} {run.describe_outage(row)}.")
     elif shortfall := find_shortfall(run, node, peers, 0, full_time):
-        description, remedy = describe_shortfall(run, shortfall)
-        evidence.append(description)
-        remedies.append(remedy)
+        evidence.append(describe_shortfall(run, shortfall))
     else:
-        for peer in peers:
-            if backlog := _describe_repair_backlog(run, node, peer):
-                evidence.append(backlog)
-                remedies += suggest_smaller_blocks(run, node, peer)
-                break
-        remedies.append(f"Add contact capacity from {name} before {format_plan_time(full_time)}.")
-    return Advice(f"Relay overflow at {name}", evidence, remedies)
+        backlogs = (_describe_repair_backlog(run, node, peer) for peer in peers)
+        evidence += [*filter(None, backlogs)][:1]
+    return Advice(f"Relay overflow at {name}", evidence)
 
 
 def describe_full_destination(run: FinishedRun, bundle: UndeliveredBundle) -> Advice:
@@ -107,7 +96,6 @@ def describe_full_destination(run: FinishedRun, bundle: UndeliveredBundle) -> Ad
     return Advice(
         f"Destination storage full at {node.name}",
         [f"{node.name} had no storage for submissions of {size}, so they stayed upstream."],
-        [f"Raise nodes.{node.name}.storage from {describe_size(node.storage_bytes)}."],
     )
 
 
@@ -117,12 +105,11 @@ def describe_full_source(classifier: FailureClassifier, bundle: UndeliveredBundl
     links = [run.summary.links[link] for link in run.plan.get_outbound_links(node)]
     evidence = [
         f"{name} refused submissions that did not fit its {budget}, for example at "
-        f"{format_plan_time(bundle.created)}.",
+        f"{run.format_time(bundle.created)}.",
         f"It sent {describe_size(sum(link.sent_bytes for link in links))} on contacts "
         f"that can carry {describe_size(sum(link.capacity_bytes for link in links))}.",
     ]
-    remedies = [f"Raise nodes.{name}.storage above {budget}."]
-    peers = _list_main_next_hops(run, node)
+    peers = list_main_next_hops(run, node)
     if bundle.size >= run.plan.nodes[node].storage_bytes:
         evidence[1] = f"That submission alone has {describe_size(bundle.size)}."
     elif peers and not classifier.has_return_route(node, peers[0]):
@@ -130,9 +117,6 @@ def describe_full_source(classifier: FailureClassifier, bundle: UndeliveredBundl
             f"No planned route leads from {run.get_name(peers[0])} back to {name}. With no "
             f"custody signal, {name} keeps each bundle until it expires, even after its delivery."
         )
-        remedies.append(f"Or lower {format_lifetime_key(run.plan, bundle)}.")
-    else:
-        if shortfall := find_shortfall(run, node, peers, 0, bundle.created):
-            evidence.append(describe_shortfall(run, shortfall)[0])
-        remedies.append(f"Or add contacts from {name}, or set retry = true on its flows.")
-    return Advice(f"Source storage full at {name}", evidence, remedies)
+    elif shortfall := find_shortfall(run, node, peers, 0, bundle.created):
+        evidence.append(describe_shortfall(run, shortfall))
+    return Advice(f"Source storage full at {name}", evidence)

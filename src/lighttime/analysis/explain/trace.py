@@ -4,9 +4,11 @@ import re
 from collections.abc import Iterable, Sequence
 from typing import Final
 
+import numpy as np
 import polars as pl
 
-from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.audit.streams import format_stream
+from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.ledger import schema
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
@@ -25,21 +27,57 @@ def get_source(plan: Plan, stream: int) -> int:
     return (stream >> schema.STREAM_NODE_BITS) % (1 << schema.STREAM_NODE_BITS)
 
 
-def parse_bundle_id(run: FinishedRun, text: str) -> tuple[int, int]:
-    """Return the stream and the sequence number that `text` names."""
-    if not (match := _BUNDLE_ID.fullmatch(text.rstrip())):
+def find_streams(plan: Plan, name: str) -> list[int]:
+    """Return the streams of the flow, class of flows or "client/SOURCE/DESTINATION" `name`."""
+    streams = [
+        index for index, flow in enumerate(plan.flows) if name in (flow.name, flow.class_name)
+    ]
+    indexes = {node.name: index for index, node in enumerate(plan.nodes)}
+    return streams or [
+        schema.CLIENT_STREAM << schema.STREAM_KIND_SHIFT
+        | index << schema.STREAM_NODE_BITS
+        | indexes[name.removeprefix(prefix)]
+        for source, index in indexes.items()
+        if name.startswith(prefix := f"client/{source}/") and name.removeprefix(prefix) in indexes
+    ]
+
+
+def _find_named_submissions(plan: Plan, name: str) -> list[tuple[int, int]]:
+    """Return the stream and the sequence number of each listed submission that has `name`."""
+    matches = []
+    encoded = name.encode(errors="replace")
+    for stream, flow in enumerate(plan.flows):
+        listed = flow.submissions
+        if name and listed and listed.name_bounds is not None and listed.name_text is not None:
+            starts, ends = listed.name_bounds.T
+            rows = np.flatnonzero(ends - starts == len(encoded))
+            for offset, byte in enumerate(encoded):
+                rows = rows[listed.name_text[starts[rows] + offset] == byte]
+            matches += [(stream, row) for row in rows.tolist()]
+    return matches
+
+
+def parse_bundle_id(run: RecordedRun, text: str) -> tuple[int, int]:
+    """Return the stream and the sequence number of a bundle id, or of a submission's name."""
+    plan = run.plan
+    match = _BUNDLE_ID.fullmatch(text.rstrip())
+    bundles = [(stream, int(match[2])) for stream in find_streams(plan, match[1])] if match else []
+    bundles = bundles or _find_named_submissions(plan, text)
+    if len(bundles) > 1:
+        ids = [f"{format_stream(plan, stream)}:{sequence}" for stream, sequence in bundles[:5]]
+        raise InputError(f"{text!r} names {len(bundles):,} bundles, such as {', '.join(ids)}")
+    if not bundles:
+        names = [name for flow in plan.flows for name in (flow.name, flow.class_name)]
         raise InputError(
-            f"{text!r} is not a bundle id: expected FLOW:SEQUENCE or "
-            "client/SOURCE/DESTINATION:SEQUENCE"
+            describe_unknown_name("flow", match[1] if match else text, dict.fromkeys(names)),
+            "expected FLOW:SEQUENCE, client/SOURCE/DESTINATION:SEQUENCE, a flow, or the name of a "
+            "listed submission",
         )
-    streams = {flow.name: flow.stream for flow in run.summary.flows}
-    if match[1] not in streams:
-        raise InputError(describe_unknown_name("flow", match[1], streams))
-    return streams[match[1]], int(match[2])
+    return bundles[0]
 
 
 def select_records(
-    run: FinishedRun, node: int, kinds: Iterable[int], condition: pl.Expr
+    run: RecordedRun, node: int, kinds: Iterable[int], condition: pl.Expr
 ) -> list[Record]:
     """Return the records at `node` of `kinds` that satisfy `condition`, in execution order."""
     frames = {kind: run.ledger.scan_records(kind, [node]).filter(condition) for kind in kinds}
@@ -68,7 +106,7 @@ def filter_fragment(records: Sequence[Record], offset: int) -> list[Record]:
     ]
 
 
-def trace_bundle(run: FinishedRun, stream: int, sequence: int) -> list[Record]:
+def trace_bundle(run: RecordedRun, stream: int, sequence: int) -> list[Record]:
     """Follow a submission from its source. Each node's records stay in execution order."""
     first = pl.col("first")
     is_covered = (pl.col("stream") == stream) & (first <= sequence)

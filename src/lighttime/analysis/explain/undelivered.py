@@ -14,7 +14,6 @@ from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import FlowTable, format_stream
 from lighttime.analysis.audit.submissions import check_submissions
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_plan_time
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
 from lighttime.analysis.tables import Table, sort_table
@@ -29,8 +28,8 @@ _INCARNATION_KINDS: Final = (schema.RESTART, schema.END)
 GROUP_COLUMNS: Final = ("stream", "outcome", "cause", "node", "peer")
 _COLUMNS: Final = (
     *GROUP_COLUMNS, "first", "count", "size", "created", "interval", "lifetime", "destination",
+    "priority", "time",
 )  # fmt: skip
-_DELIVERY_COLUMNS: Final = (*_COLUMNS, "priority", "time")
 _THREAD_COUNT: Final = 4
 
 
@@ -40,7 +39,7 @@ def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
     `node` is the custodian, and `time` is that of the delivery, or -1.
     """
     if not streams:
-        return Table(**dict.fromkeys(_DELIVERY_COLUMNS, np.empty(0, np.int64)))
+        return Table(**dict.fromkeys(_COLUMNS, np.empty(0, np.int64)))
     kind, stream = pl.col("kind"), pl.col("f0")
     is_report = stream >= schema.REPORT_STREAM << schema.STREAM_KIND_SHIFT
     # Equality tests let the reader skip row groups by their statistics.
@@ -64,7 +63,7 @@ def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
     audit = OutcomeAudit(shard.flows, check_submissions(shard), shard.findings)
     ranges = audit.classify_submissions()
     ranges.set_columns(time=np.where(ranges.outcome == Outcome.DELIVERED.value, ranges.time, -1))
-    return sort_table(ranges, "stream", "first").select_columns(*_DELIVERY_COLUMNS)
+    return sort_table(ranges, "stream", "first").select_columns(*_COLUMNS)
 
 
 @lru_cache(maxsize=1)
@@ -90,9 +89,13 @@ def _merge_adjacent(ranges: Table) -> Table:
     )
 
 
-def tabulate_undelivered(run: FinishedRun, outcomes: list[Outcome], limit: int) -> TextTable:
+def tabulate_undelivered(
+    run: FinishedRun, outcomes: list[Outcome], limit: int, streams: list[int] | None = None
+) -> TextTable:
     """List the first `limit` ranges (0: all) that have one of `outcomes`, by submission time."""
     ranges = find_undelivered(run)
+    if streams is not None:
+        ranges = ranges[np.isin(ranges.stream, streams)]
     ranges = sort_table(_merge_adjacent(ranges[np.isin(ranges.outcome, outcomes)]), "created")
     values = np.array(ranges.get_columns(ranges.column_names)).T[: limit or None].tolist()
     rows = [
@@ -100,7 +103,7 @@ def tabulate_undelivered(run: FinishedRun, outcomes: list[Outcome], limit: int) 
             f"{format_stream(run.plan, stream)}:{first}",
             f"{count:,}",
             describe_size(total_size),
-            format_plan_time(created),
+            run.format_time(created),
             Outcome(outcome).name.lower(),
             run.get_name(node),
             run.get_name(peer) if peer >= 0 else NO_VALUE,

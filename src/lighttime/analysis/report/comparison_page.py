@@ -6,6 +6,7 @@ from lighttime.analysis.compare import Comparison
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.figures import SERIES_COLORS, TimeScale, build_bar_chart
+from lighttime.analysis.report.link_activity import compute_axis_end
 from lighttime.analysis.report.page import Callout, Chart, Level, Metric, Page, Section
 from lighttime.analysis.report.run_page import get_level, list_callouts
 from lighttime.analysis.report.summary_blocks import (
@@ -28,13 +29,13 @@ def _build_storage_chart(comparison: Comparison) -> Chart:
     )
 
 
-def _list_charts(comparison: Comparison) -> list[Chart]:
+def _list_charts(comparison: Comparison, scale: TimeScale) -> list[Chart]:
     labels, summaries, priorities = comparison.labels, comparison.summaries, comparison.priorities
     runs = dict(zip(labels, comparison.runs, strict=True))
     charts = [
+        build_delivery_comparison(runs, scale),
         build_outcome_chart(labels, [summary.bytes for summary in summaries]),
         build_airtime_chart(labels, [summary.airtime_s for summary in summaries]),
-        build_delivery_comparison(runs, TimeScale(max(run.end_time for run in runs.values()))),
         _build_storage_chart(comparison),
     ]
     for percentile in ("p50", "p99") if priorities else ():
@@ -49,7 +50,10 @@ def _list_charts(comparison: Comparison) -> list[Chart]:
 
 def build_comparison_page(comparison: Comparison) -> Page:
     metrics = []
-    callouts: list[Callout] = []
+    callouts = [
+        Callout("A result may not follow from its inputs", "", [caveat], level="warning")
+        for caveat in comparison.list_caveats()
+    ]
     for label, run in zip(comparison.labels, comparison.runs, strict=True):
         sizes = run.summary.bytes
         detail = f"delivered: {describe_size(sizes.delivered)} of {describe_size(sizes.offered)}"
@@ -59,15 +63,20 @@ def build_comparison_page(comparison: Comparison) -> Page:
             callouts.append(replace(callout, title=f"{label}: {callout.title}"))
     levels = {metric.level for metric in metrics}
     level: Level = levels.pop() if len(levels) == 1 else "warning"
+    scale = TimeScale(max(map(compute_axis_end, comparison.runs)))
+    differences, flows = comparison.tabulate_differences(), comparison.tabulate_flows()
     return Page(
         title=f"Comparison of {len(metrics)} runs",
         subtitle=", ".join(dict.fromkeys(summary.scenario for summary in comparison.summaries)),
-        verdict=comparison.format_verdict(),
+        verdict=f"{comparison.format_ranking()} {comparison.format_verdict()}",
         level=level if all(summary.has_passed for summary in comparison.summaries) else "error",
         metrics=metrics,
         callouts=callouts,
         sections=[
-            Section("Charts", _list_charts(comparison)),
-            Section("Details", comparison.list_tables()),
+            Section("Ranking", [comparison.tabulate_criteria()]),
+            Section("Inputs", [differences if differences.rows else "The inputs are equal."]),
+            Section("Charts", _list_charts(comparison, scale)),
+            Section("Details", [flows] * bool(flows.rows) + [comparison.tabulate_results()]),
         ],
+        time_axis=scale.build_time_axis([run.plan for run in comparison.runs]),
     )

@@ -8,8 +8,9 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lighttime.analysis.report.page import Chart, JsonObject
-from lighttime.plan.constants import HOUR, MINUTE, SECOND
+from lighttime.analysis.report.page import Chart, JsonObject, TimeAxis
+from lighttime.plan.constants import HOUR, MILLISECOND, MINUTE, SECOND
+from lighttime.plan.model import Plan
 
 BLUE: Final = "#2470b3"
 TEAL: Final = "#2aa198"
@@ -67,13 +68,22 @@ class TimeScale:
     def __init__(self, end: float) -> None:
         self.end = max(round(end), 1)
         units = ((HOUR, "h"), (MINUTE, "min"))
-        self._scale, self.unit = next((unit for unit in units if end >= 3 * unit[0]), (SECOND, "s"))
+        self.unit_duration, self.unit = next(
+            (unit for unit in units if end >= 3 * unit[0]), (SECOND, "s")
+        )
 
     def convert_times(self, times: ArrayLike) -> list[float]:
-        return round_values(np.asarray(times) / self._scale, 4)
+        return round_values(np.asarray(times) / self.unit_duration, 4)
+
+    def build_time_axis(self, plans: Sequence[Plan]) -> TimeAxis:
+        """Return an axis that shows UTC if all `plans` have the same epoch."""
+        epochs = {plan.start_unix_time // MILLISECOND if plan.has_epoch else None for plan in plans}
+        return TimeAxis(
+            self.unit_duration // MILLISECOND, epochs.pop() if len(epochs) == 1 else None
+        )
 
     def build_axis(self) -> JsonObject:
-        end = self.end / self._scale
+        end = self.end / self.unit_duration
         return {
             "range": [0, end],
             "minallowed": 0,

@@ -17,6 +17,7 @@ import msgspec
 
 from lighttime.analysis.text_table import TextTable
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import write_output
 
 Level = Literal["ok", "warning", "error", "neutral"]
 JsonObject = dict[str, Any]
@@ -38,6 +39,24 @@ class Chart:
 
 
 @dataclass(frozen=True)
+class NetworkView:
+    """The input of network.js."""
+
+    title: str
+    network: JsonObject
+    height: int
+    caption: str
+
+
+@dataclass(frozen=True)
+class TimeAxis:
+    """The unit of the times in a page's charts and network view, and the Unix time of time 0."""
+
+    unit_ms: int
+    epoch_ms: int | None
+
+
+@dataclass(frozen=True)
 class Listing:
     """Preformatted text, collapsed until its title is clicked."""
 
@@ -48,7 +67,7 @@ class Listing:
 @dataclass(frozen=True)
 class Section:
     title: str
-    blocks: Sequence[Chart | TextTable | Listing | str]
+    blocks: Sequence[Chart | NetworkView | TextTable | Listing | str]
 
 
 @dataclass(frozen=True)
@@ -70,6 +89,7 @@ class Callout:
     command: str = ""
     level: Level = "error"
     is_expanded: bool = True
+    remedy_heading: str = "What to change"
 
 
 @dataclass(frozen=True)
@@ -81,23 +101,24 @@ class Page:
     metrics: Sequence[Metric] = ()
     callouts: Sequence[Callout] = ()
     sections: Sequence[Section] = ()
+    time_axis: TimeAxis | None = None
 
 
-def _encode_chart(chart: Chart) -> str:
+def _encode_json(value: object) -> str:
     """Return JSON that cannot terminate its script element."""
-    return msgspec.json.encode(chart).decode().replace("<", "\\u003c")
+    return msgspec.json.encode(value).decode().replace("<", "\\u003c")
 
 
 def render_page(page: Page) -> str:
     resources = files("lighttime.analysis.report")
-    scripts = []
+    paths = [resources / name for name in ("tables.js", "charts.js", "network.js")]
     if any(isinstance(block, Chart) for section in page.sections for block in section.blocks):
-        paths = (files("plotly") / "package_data" / "plotly.min.js", resources / "page.js")
-        scripts = [path.read_text("utf-8") for path in paths]
+        paths.insert(0, files("plotly") / "package_data" / "plotly.min.js")
+    scripts = [path.read_text("utf-8") for path in paths]
     environment = jinja2.Environment(
         autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
     )
-    environment.filters["encode_chart"] = _encode_chart
+    environment.filters["encode_json"] = _encode_json
     template = environment.from_string((resources / "page.html.j2").read_text("utf-8"))
     return _PREAMBLE.decode() + template.render(
         page=page,
@@ -120,6 +141,6 @@ def write_page(page: Page, path: Path) -> None:
                         f"{path}: the file exists and is not a report; choose another path"
                     )
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(render_page(page).encode(errors="replace"))
+        write_output(path, render_page(page).encode(errors="replace"))
     except OSError as error:
         raise InputError(f"{path}: cannot write the report: {error.strerror}") from error

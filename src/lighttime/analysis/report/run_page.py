@@ -7,34 +7,42 @@ from typing import Final
 
 from lighttime.analysis.explain.causes import Finding, list_findings
 from lighttime.analysis.explain.diagnosis import Failure
+from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
+from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent, format_seconds, format_utc
+from lighttime.analysis.formatting import format_percent, format_seconds
+from lighttime.analysis.plan_deviations import list_deviations
 from lighttime.analysis.report import summary_blocks
 from lighttime.analysis.report.figures import TimeScale
+from lighttime.analysis.report.link_activity import (
+    LinkActivity,
+    compute_axis_end,
+    compute_busy_time,
+)
+from lighttime.analysis.report.network import build_network_view
+from lighttime.analysis.report.outages import tabulate_outages
 from lighttime.analysis.report.page import Callout, Level, Listing, Metric, Page, Section
 from lighttime.analysis.report.timeline import build_timeline
 from lighttime.analysis.report.volumes import build_delivery_chart, build_storage_chart
 from lighttime.analysis.summary import Airtime, Summary, format_verdict
-from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
-from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
+from lighttime.scenario.changes import RemedyReport
+from lighttime.solvers.capacity import CapacityBound, compute_capacity_bound, describe_bottleneck
 
+REMEDY_TITLE: Final = "What to change"
 _MAX_CAUSE_COUNT: Final = 8
 _MIN_EXPANDED_SHARE: Final = 0.2  # of the undelivered bytes; the first cause is always expanded
 _MAX_TIMELINE_LINK_COUNT: Final = 48
 _MAX_LINKS_PER_CAUSE: Final = 8
 _MAX_AIRTIME_LINK_COUNT: Final = 9
-_TIME_AXIS_FACTOR: Final = 1.5  # times the plan time of the last outcome
+_MAX_HEADLINE_FLOW_COUNT: Final = 2
+_MIN_BOTTLENECK_UTILIZATION: Final = 0.8
 _STORAGE_FAILURES: Final = (Failure.RELAY_OVERFLOW, Failure.SOURCE_FULL)
 
 
 def get_level(summary: Summary) -> Level:
     return "ok" if summary.has_passed and summary.is_fully_delivered else "error"
-
-
-def _compute_busy_time(airtime: Airtime) -> float:
-    return airtime.useful + airtime.repair + airtime.spurious + airtime.refused + airtime.control
 
 
 def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> list[int]:
@@ -44,15 +52,22 @@ def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> l
 
 def _build_callout(run: FinishedRun, finding: Finding) -> Callout:
     advice = finding.advice
+    callout = Callout(
+        advice.title,
+        "no undelivered bytes",
+        advice.evidence,
+        advice.remedies,
+        remedy_heading="Suggestion, not tested",
+    )
     if not finding.example:
-        impact = "no undelivered bytes"
-        return Callout(advice.title, impact, advice.evidence, advice.remedies, level="warning")
+        return replace(callout, level="warning")
     sizes = finding.sizes.most_common()
     impact = ", ".join(f"{describe_size(size)} {outcome.name.lower()}" for outcome, size in sizes)
     arguments = [str(run.directory), finding.example]
     separator = ["--"] * any(argument.startswith("-") for argument in arguments)
     command = shlex.join(["lighttime", "explain", *separator, *arguments])
-    return Callout(advice.title, impact, advice.evidence, advice.remedies, command)
+    worst_loss = list_flow_losses(run, finding.counts)[0].format_text()
+    return replace(callout, impact=f"{impact}; {worst_loss}", command=command)
 
 
 def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
@@ -69,6 +84,50 @@ def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
         replace(_build_callout(run, item), is_expanded=not index or item.sizes.total() >= min_size)
         for index, item in enumerate(findings)
     ]
+
+
+def _list_notices(run: FinishedRun, remedies: RemedyReport | None) -> list[Callout]:
+    """Return the plan's deviations, and the result of the replayed changes."""
+    callouts = [
+        Callout(item.title, "the plan needs a correction", [item.detail], level="warning")
+        for item in list_deviations(run.run_config)
+    ]
+    if remedies:
+        lines, best = describe_remedies(run, remedies), remedies.best
+        impact = f"tested by {format_count(len(remedies.attempts), 'replay')}"
+        impact = impact if remedies.attempts else "not tested"
+        options = format_options(best) if best else ""
+        level: Level = "ok" if best else "warning"
+        callouts.append(Callout(REMEDY_TITLE, impact, lines, (), options, level))
+    return callouts
+
+
+def _format_headline(run: FinishedRun) -> str:
+    losses = list_flow_losses(run, count_undelivered(run))[:_MAX_HEADLINE_FLOW_COUNT]
+    verdict = format_verdict(run.summary)
+    if not losses or not run.summary.has_passed:
+        return verdict
+    return f"{verdict} Undelivered: {'; '.join(loss.format_text() for loss in losses)}."
+
+
+def _describe_load(run: FinishedRun, activity: LinkActivity, bound: CapacityBound) -> str:
+    """Name a bottleneck only if it limits delivery or is nearly saturated."""
+    if bound.deliverable_bytes < bound.offered_bytes:
+        share = format_percent(bound.deliverable_bytes, bound.offered_bytes)
+        text = f"The planned contacts and budgets bound delivery at {share} of the flows' bytes."
+        if bound.load_factor == 1 and bound.bottlenecks:
+            return f"{text} Bottleneck: {describe_bottleneck(run.plan, bound)}."
+    else:
+        text = "The planned contacts and budgets have the capacity for all of the flows' bytes."
+    if not activity.busy_times.any():
+        return text
+    utilizations = activity.busy_times / activity.contact_times.clip(1)
+    link = int(utilizations.argmax())
+    label = "Bottleneck" if utilizations[link] >= _MIN_BOTTLENECK_UTILIZATION else "Busiest link"
+    return (
+        f"{text} {label}: {run.format_link(link)}, busy for "
+        f"{format_percent(utilizations[link], 1)} of its contact time while there was traffic."
+    )
 
 
 def _list_metrics(summary: Summary, failures: set[Failure]) -> list[Metric]:
@@ -97,7 +156,7 @@ def _list_metrics(summary: Summary, failures: set[Failure]) -> list[Metric]:
         ),
         Metric(
             "Spurious airtime",
-            format_percent(airtime.spurious, _compute_busy_time(airtime)),
+            format_percent(airtime.spurious, compute_busy_time(airtime)),
             "of all transmission time",
             "error" if Failure.TIMER_STORM in failures else "neutral",
         ),
@@ -110,7 +169,7 @@ def _list_metrics(summary: Summary, failures: set[Failure]) -> list[Metric]:
 
 def _select_timeline_links(run: FinishedRun, findings: list[Finding]) -> list[int]:
     """Return the links of the nodes in `findings` first, then the busiest, in the plan's order."""
-    ranked = _rank_links(run.summary, _compute_busy_time)
+    ranked = _rank_links(run.summary, compute_busy_time)
     named: list[int] = []
     for node, peer in ((item.diagnosis.node, item.diagnosis.peer) for item in findings):
         if node >= 0 and len(named) < _MAX_TIMELINE_LINK_COUNT // 2:
@@ -124,8 +183,8 @@ def _select_timeline_links(run: FinishedRun, findings: list[Finding]) -> list[in
 
 def _select_airtime_links(summary: Summary) -> list[int]:
     """Return the links that wasted and that used the most airtime, alternately."""
-    wasteful = _rank_links(summary, lambda airtime: _compute_busy_time(airtime) - airtime.useful)
-    busiest = _rank_links(summary, _compute_busy_time)
+    wasteful = _rank_links(summary, lambda airtime: compute_busy_time(airtime) - airtime.useful)
+    busiest = _rank_links(summary, compute_busy_time)
     ranked = dict.fromkeys(link for pair in zip(wasteful, busiest, strict=True) for link in pair)
     return list(ranked)[:_MAX_AIRTIME_LINK_COUNT]
 
@@ -136,7 +195,7 @@ def _format_subtitle(run: FinishedRun) -> str:
         f"run {run.directory.resolve().name}",
         format_count(len(summary.nodes), "node"),
         format_count(len(run.plan.contacts.start), "contact"),
-        f"{format_seconds(summary.end_time_s)} from T+0 = {format_utc(run.plan, 0)}",
+        f"{format_seconds(summary.end_time_s)} from {run.format_time(0)}",
         f"{run.run_config.settings.routing.algorithm} routing",
         f"{run.run_config.settings.timers.policy} timers",
         f"{summary.payload_mode} payloads",
@@ -145,19 +204,16 @@ def _format_subtitle(run: FinishedRun) -> str:
     return " \u00b7 ".join(parts)
 
 
-def build_run_page(run: FinishedRun) -> Page:
+def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Page:
     summary, plan = run.summary, run.plan
     findings = list_findings(run, _MAX_CAUSE_COUNT)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
     bound = compute_capacity_bound(plan, run.run_config.settings)
-    caption = (
-        f"The planned contacts and budgets bound delivery at "
-        f"{format_percent(bound.deliverable_bytes, bound.offered_bytes)} of the flows' bytes. "
-        f"Bottleneck: {describe_bottleneck(plan, bound)}."
-    )
-    # After a short `--duration`, most of the plan is idle.
-    scale = TimeScale(min(run.end_time, _TIME_AXIS_FACTOR * summary.plan_time_s * SECOND))
+    activity = LinkActivity(run)
+    caption = _describe_load(run, activity, bound)
+    scale = TimeScale(compute_axis_end(run))
+    network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
     time_charts = [
         build_delivery_chart(run, scale, bound.deliverable_bytes, caption if plan.flows else ""),
         build_storage_chart(run, summary_blocks.rank_nodes(summary), full_nodes, scale),
@@ -167,25 +223,34 @@ def build_run_page(run: FinishedRun) -> Page:
 
     links = _select_airtime_links(summary)
     labels = [f"all {len(summary.links):,} links", *map(run.format_link, links)]
-    airtimes = [summary.airtime_s, *(summary.links[link].airtime_s for link in links)]
-    charts = [summary_blocks.build_airtime_chart(labels, airtimes)]
+    airtimes = [activity.limit_idle_time(summary.airtime_s, slice(None))]
+    airtimes += [activity.limit_idle_time(summary.links[link].airtime_s, link) for link in links]
+    charts = [summary_blocks.build_airtime_chart(labels, airtimes, activity.describe_period())]
     if summary.latency:
         charts.append(summary_blocks.build_latency_chart(summary))
     tables = [
         summary_blocks.tabulate_custodians(summary),
         summary_blocks.tabulate_flows(summary),
-        summary_blocks.tabulate_links(summary),
+        summary_blocks.tabulate_links(summary, activity),
         summary_blocks.tabulate_nodes(summary),
+        tabulate_outages(run),
     ]
     settings = Listing("Settings of this run", format_settings(run.run_config.settings))
     return Page(
         title=summary.scenario,
         subtitle=_format_subtitle(run),
-        verdict=format_verdict(summary),
+        verdict=_format_headline(run),
         level=get_level(summary),
         metrics=_list_metrics(summary, {item.failure for item in diagnoses}),
-        callouts=list_callouts(run, findings),
+        callouts=list_callouts(run, findings) + _list_notices(run, remedies),
+        time_axis=scale.build_time_axis([plan]),
         sections=[
+            *(
+                [Section("Replayed changes", [tabulate_remedies(run, remedies)])]
+                if remedies
+                else []
+            ),
+            Section("Network", [network]),
             Section("Timeline", time_charts),
             Section("Airtime and latency", charts),
             Section("Audit", summary_blocks.tabulate_audit(summary)),

@@ -1,5 +1,6 @@
 """Charts and tables of the values in `summary.json`."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Final
 
@@ -17,13 +18,13 @@ from lighttime.analysis.report.figures import (
     TimeScale,
     build_bar_chart,
 )
+from lighttime.analysis.report.link_activity import LinkActivity
 from lighttime.analysis.report.page import Chart
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS, Airtime, Outcomes, Summary
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.units import describe_size
 
-MAX_ROW_COUNT: Final = 50
 _AIRTIME_COLORS: Final = (BLUE, TEAL, ORANGE, PURPLE, SLATE, GRAY)
 _OUTCOME_COLORS: Final = {
     "delivered": BLUE,
@@ -42,14 +43,17 @@ _PROMISE_TEXTS: Final = {
 }
 
 
-def build_airtime_chart(labels: Sequence[str], airtimes: Sequence[Airtime]) -> Chart:
+def build_airtime_chart(
+    labels: Sequence[str], airtimes: Sequence[Airtime], period: str = "in the whole run"
+) -> Chart:
     series = {
         name: [100 * getattr(item, name) / (sum(astuple(item)) or 1) or None for item in airtimes]
         for name in Airtime.__struct_fields__
     }
     caption = (
-        "Shares of contact time. Useful is first transmissions; repair, data that the receiver "
-        "lacked; spurious, data that it already had; refused, data that it had no storage for."
+        f"Shares of contact time {period}. Useful is first transmissions; repair, data that the "
+        "receiver lacked; spurious, data that it already had; refused, data that it had no "
+        "storage for."
     )
     return build_bar_chart(
         "Airtime by use",
@@ -114,15 +118,6 @@ def build_latency_chart(summary: Summary) -> Chart:
     return build_duration_chart("Latency by priority", labels, seconds, colors)
 
 
-def _limit_table(
-    title: str, headers: Sequence[str], rows: Sequence[Sequence[str]], order: str
-) -> TextTable:
-    caption = ""
-    if len(rows) > MAX_ROW_COUNT:
-        caption = f"Showing {MAX_ROW_COUNT} of {len(rows):,} rows, {order}; summary.json has all."
-    return TextTable(title, headers, rows[:MAX_ROW_COUNT], caption)
-
-
 def tabulate_custodians(summary: Summary) -> TextTable:
     rows = [
         (
@@ -137,14 +132,17 @@ def tabulate_custodians(summary: Summary) -> TextTable:
         for group in summary.undelivered
     ]
     headers = ("outcome", "bytes", "bundles", "at", "next hop", "last state", "example")
-    return _limit_table("Undelivered bytes by last custodian", headers, rows, "largest first")
+    return TextTable("Undelivered bytes by last custodian", headers, rows)
 
 
 def tabulate_flows(summary: Summary) -> TextTable:
     names = ["offered", *list_outcome_names([summary.bundles])]
     flows = sorted(
         summary.flows,
-        key=lambda flow: (flow.bytes.delivered - flow.bytes.offered, -flow.bytes.offered),
+        key=lambda flow: (
+            (flow.bundles.delivered - flow.bundles.offered) / (flow.bundles.offered or 1),
+            -flow.bytes.offered,
+        ),
     )
     rows = [
         (
@@ -152,26 +150,31 @@ def tabulate_flows(summary: Summary) -> TextTable:
             f"{flow.bundles.offered:,}",
             *(describe_size(getattr(flow.bytes, name)) for name in names),
             format_percent(flow.bundles.delivered, flow.bundles.offered),
+            f"{flow.late:,}" if flow.latency else NO_VALUE,
+            format_seconds(flow.latency.p50) if flow.latency else NO_VALUE,
+            format_seconds(flow.latency.p99) if flow.latency else NO_VALUE,
             NO_VALUE if flow.max_latency_s is None else format_seconds(flow.max_latency_s),
         )
         for flow in flows
     ]
-    headers = ("flow", "bundles", *names, "delivery ratio", "max latency")
-    return _limit_table("Flows", headers, rows, "by undelivered and then by offered bytes")
+    headers = ("flow", "bundles", *names, "delivery ratio", "late", "p50", "p99", "max latency")
+    failed_count = sum(flow.bundles.delivered < flow.bundles.offered for flow in flows)
+    return TextTable("Flows", headers, rows, highlighted_rows=range(failed_count))
 
 
-def tabulate_links(summary: Summary) -> TextTable:
+def tabulate_links(summary: Summary, activity: LinkActivity) -> TextTable:
     names = ("capacity", "sent", "retransmitted", "spurious", "refused", "control")
     rows = [
         (
             f"{link.source}->{link.destination}",
             link.link_type,
             *(describe_size(getattr(link, f"{name}_bytes")) for name in names),
-            format_percent(link.sent_bytes, link.capacity_bytes),
+            format_percent(activity.busy_times[index], activity.contact_times[index]),
         )
-        for link in sorted(summary.links, key=lambda link: -link.sent_bytes)
+        for index, link in sorted(enumerate(summary.links), key=lambda item: -item[1].sent_bytes)
     ]
-    return _limit_table("Links", ("link", "type", *names, "utilization"), rows, "by sent bytes")
+    caption = f"Utilization is the busy share of contact time {activity.describe_period()}."
+    return TextTable("Links", ("link", "type", *names, "utilization"), rows, caption)
 
 
 def rank_nodes(summary: Summary) -> list[int]:
@@ -181,14 +184,29 @@ def rank_nodes(summary: Summary) -> list[int]:
 
 
 def tabulate_nodes(summary: Summary) -> TextTable:
+    sent: Counter[str] = Counter()
+    inbound: Counter[str] = Counter()
+    for link in summary.links:
+        sent[link.source] += link.sent_bytes
+        inbound[link.destination] += link.sent_bytes
     rows = []
     for node in (summary.nodes[index] for index in rank_nodes(summary)):
         budget, peak = node.storage_bytes, node.peak_storage_bytes
         sizes = map(describe_size, (budget or UNLIMITED, peak, node.final_storage_bytes))
         share = format_percent(peak, budget) if budget else NO_VALUE
-        rows.append((node.name, *sizes, share, str(node.restarts)))
-    headers = ("node", "budget", "peak", "at the end", "peak of budget", "restarts")
-    return _limit_table("Node storage", headers, rows, "fullest first")
+        traffic = map(describe_size, (sent[node.name], inbound[node.name]))
+        rows.append((node.name, *traffic, *sizes, share, str(node.restarts)))
+    headers = (
+        "node",
+        "sent",
+        "sent to it",
+        "budget",
+        "peak",
+        "at the end",
+        "peak of budget",
+        "restarts",
+    )
+    return TextTable("Nodes", headers, rows)
 
 
 def tabulate_audit(summary: Summary) -> list[TextTable]:

@@ -14,12 +14,15 @@ from lighttime.analysis.report.figures import (
     TimeScale,
     build_layout,
     build_row_axis,
+    escape_label,
     round_values,
 )
+from lighttime.analysis.report.outages import list_outage_kinds
 from lighttime.analysis.report.page import Chart, JsonObject
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.model import ContactTable, FloatArray, IntArray
+from lighttime.plan.units import describe_duration
 
 _USES: Final = (
     ("first transmission", BLUE, [schema.USE_FIRST]),
@@ -116,6 +119,41 @@ def _build_usage_traces(
     return [{"x": x, "showlegend": False, **style, **trace} for trace in (baseline, *areas)]
 
 
+def _build_outage_markers(run: FinishedRun, links: list[int], scale: TimeScale) -> JsonObject:
+    """Return a marker with details for each outage, which may be narrower than a pixel."""
+    outages, kinds = run.outages, list_outage_kinds(run)
+    entries = []
+    for row, link in enumerate(links):
+        indexes = range(*outages.offsets[link : link + 2])[: _MAX_WINDOW_COUNT // len(links)]
+        label = escape_label(run.format_link(link))
+        entries += [
+            (row, outages.start[index], outages.end[index], f"{label}: contact {kinds[index]}")
+            for index in indexes
+        ]
+        entries += [
+            (
+                row,
+                crash.time,
+                crash.time + crash.downtime,
+                f"{escape_label(run.get_name(crash.node))} down",
+            )
+            for crash in run.run_config.crashes
+            if crash.node in (run.plan.link_source[link], run.plan.link_destination[link])
+        ]
+    return {
+        "x": scale.convert_times([start for _, start, _, _ in entries]),
+        "y": [row - _BAR_SIZE / 4 for row, *_ in entries],
+        "text": [
+            f"{text}<br>{describe_duration(end - start)}, {run.format_interval(start, end)}"
+            for _, start, end, text in entries
+        ],
+        "mode": "markers",
+        "marker": {"symbol": "triangle-down", "size": 7, "color": "#7d1512"},
+        "hoverinfo": "text",
+        "showlegend": False,
+    }
+
+
 def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Chart:
     end = scale.end
     windows, outages = (
@@ -138,16 +176,16 @@ def build_timeline(run: FinishedRun, links: list[int], scale: TimeScale) -> Char
         downtimes.append(np.array(bounds, np.int64).reshape(-1, 2).clip(max=end))
     data.append(_build_rectangles("planned contact, down", f"{RED}d9", outages, scale))
     data.append(_build_rectangles("node down", "#1c2733b3", downtimes, scale))
+    data.append(_build_outage_markers(run, links, scale))
 
     row_height = min(44, max(15, 300 // len(links)))
     rows = build_row_axis([run.format_link(link) for link in links]) | {"tickfont": {"size": 11}}
-    times = scale.build_axis() | {"side": "top"}
-    layout = build_layout(95 + row_height * len(links), times, rows)
-    layout["legend"] |= {"y": 1, "yanchor": "top", "itemclick": False, "itemdoubleclick": False}
+    layout = build_layout(105 + row_height * len(links), scale.build_axis(), rows)
+    layout["legend"] |= {"itemclick": False, "itemdoubleclick": False}
     caption = (
         "A bar's filled height is the share of time that the transmitter was busy; lighter use "
-        f"is drawn as {_MIN_VISIBLE_FRACTION:.0%}. Drag to zoom all time charts, and "
-        "double-click to reset."
+        f"is drawn as {_MIN_VISIBLE_FRACTION:.0%}. A triangle marks an outage; point at it for "
+        "details. Drag to zoom all time charts, and double-click to reset."
     )
     if len(links) < len(run.summary.links):
         caption += (

@@ -29,7 +29,7 @@ from lighttime.plan.model import FloatArray, IntArray
 from lighttime.plan.units import describe_size
 
 _POINT_COUNT: Final = 1200
-_CHART_HEIGHT: Final = 290
+_CHART_HEIGHT: Final = 240
 _FAILURE_SERIES: Final = (
     ("refused", ORANGE, [Outcome.REFUSED]),
     ("expired", RED, [Outcome.EXPIRED, Outcome.REPORT_PENDING]),
@@ -53,10 +53,12 @@ def _accumulate_offers(run: FinishedRun, grid: IntArray) -> FloatArray:
     """Flows count at their submission times, which precede their ACCEPT records."""
     flows = run.plan.flows
     offered = np.zeros(len(grid))
-    for flow, summary in zip(flows, run.summary.flows, strict=False):
-        counts = -((flow.start - grid) // flow.interval)
-        offered += flow.size * counts.clip(0, summary.bundles.offered)
-    if len(run.summary.flows) > len(flows):
+    for stream, flow in enumerate(flows):
+        offered_count = run.flow_summaries[stream].bundles.offered
+        offered += flow.sum_sizes(
+            flow.count_before(grid.clip(max=run.end_time + 1)).clip(max=offered_count)
+        )
+    if len(run.flow_summaries) > len(flows):
         for kind in (schema.ACCEPT, schema.REFUSE):
             records = run.ledger.scan_records(kind).filter(pl.col("stream") >= len(flows))
             offered += _accumulate_sizes(run, records, grid)
@@ -93,7 +95,7 @@ def _build_time_chart(
 ) -> Chart:
     yaxis = {"rangemode": "tozero", **yaxis}
     layout = build_layout(_CHART_HEIGHT, scale.build_axis(), yaxis, hovermode="x unified")
-    return Chart(title, data, layout, caption, is_half_width=True, has_time_axis=True)
+    return Chart(title, data, layout, caption, has_time_axis=True)
 
 
 def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption: str) -> Chart:
@@ -143,7 +145,9 @@ def build_storage_chart(
             data[-1] |= {"fill": "tozeroy", "fillcolor": f"{RED}22", "zorder": 1}
     caption = ""
     if len(data) < len(nodes):
-        caption = f"Showing the {len(data)} fullest of {len(nodes):,} nodes."
+        caption = (
+            f"Showing the {len(data)} fullest of {len(nodes):,} nodes; the node table has all."
+        )
     if not limited:
         return _build_time_chart("Storage (no node has a budget)", data, scale, _SIZE_AXIS, caption)
     yaxis: JsonObject = {"ticksuffix": "%", "hoverformat": ".3~r", "exponentformat": "none"}

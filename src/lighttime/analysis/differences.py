@@ -1,0 +1,190 @@
+"""The inputs and the effective settings in which runs differ, most consequential first."""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Final, NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.report.link_activity import compute_busy_time
+from lighttime.analysis.text_table import NO_VALUE
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND, UNLIMITED
+from lighttime.plan.model import ContactTable
+from lighttime.plan.settings_file import format_settings
+from lighttime.plan.units import (
+    describe_duration,
+    describe_size,
+    format_count,
+    format_duration,
+    format_size,
+)
+from lighttime.protocol.ltp.parameters import HopParameters
+from lighttime.scenario.intervals import CONTACT_COLUMNS
+from lighttime.solvers.derived_profiles import build_hop_profiles
+
+# Weights are estimates of how much a difference matters. Those of lifetimes, budgets and hop
+# settings range from 0 to `_BINDING_WEIGHT`, by how close the run came to that limit.
+_STRATEGY_WEIGHT: Final = 4.0
+_INPUT_WEIGHT: Final = 3.0
+_BINDING_WEIGHT: Final = 2.0
+_GLOBAL_WEIGHT: Final = 1.0
+_MINOR_WEIGHT: Final = 0.1
+_STRATEGY_KEYS: Final = ("routing.algorithm", "timers.policy")
+# Global keys that take effect only as the defaults of hop settings.
+_HOP_DEFAULTS: Final = (
+    *("timers.margin", "timers.round_trip", "timers.custody_timeout", "ltp.block_size"),
+    *("ltp.checkpoint_interval", "ltp.max_retries", "ltp.max_sessions"),
+)
+
+
+class _Value(NamedTuple):
+    family: str  # the key, with "*" for the name of its hop, flow or node
+    name: str
+    text: str
+    weight: float
+    checksum: str = ""  # of the details that `text` omits
+
+
+@dataclass(frozen=True)
+class Family:
+    """The differing keys that share a pattern, with one value per run, weightiest first."""
+
+    pattern: str
+    is_setting: bool
+    weight: float
+    values: dict[str, list[str]]
+
+
+def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flatten_table(value, f"{prefix}{key}.")
+        else:
+            yield f"{prefix}{key}", str(value).lower() if isinstance(value, bool) else str(value)
+
+
+def _list_hop_settings(run: FinishedRun) -> Iterator[_Value]:
+    plan = run.plan
+    for hop in build_hop_profiles(plan):
+        parameters = HopParameters(plan, run.run_config.settings, hop.source, hop.destination)
+        block_size = parameters.get_block_size(hop.max_rate, hop.loss, hop.return_rate > 0)
+        sessions = parameters.max_sessions
+        values = {
+            "margin": format_duration(parameters.margin),
+            "block_size": format_size(max(1, block_size)),
+            "checkpoint_interval": str(parameters.checkpoint_interval),
+            "max_retries": str(parameters.max_retries),
+            "max_sessions": "unlimited" if sessions == UNLIMITED else str(sessions),
+        }
+        if run.run_config.settings.timers.policy != "plan":
+            values["round_trip"] = format_duration(parameters.fixed_timeout - 2 * parameters.margin)
+            values["custody_timeout"] = format_duration(parameters.fixed_custody_timeout)
+        links = plan.find_links(hop.source, hop.destination)
+        busy_time = sum(compute_busy_time(run.summary.links[link].airtime_s) for link in links)
+        idle_time = sum(run.summary.links[link].airtime_s.idle for link in links)
+        weight = _BINDING_WEIGHT * busy_time / (busy_time + idle_time or 1)
+        for field, text in values.items():
+            yield _Value(f"hops.*.{field}", hop.name, text, weight)
+
+
+def _list_settings(run: FinishedRun) -> Iterator[_Value]:
+    settings = msgspec.structs.replace(run.run_config.settings, hops={}, flows={}, nodes={})
+    for key, text in _flatten_table(msgspec.toml.decode(format_settings(settings))):
+        if key not in _HOP_DEFAULTS:
+            yield _Value(
+                key, "", text, _STRATEGY_WEIGHT if key in _STRATEGY_KEYS else _GLOBAL_WEIGHT
+            )
+    for stream, flow in enumerate(run.plan.flows):
+        summary = run.flow_summaries[stream]
+        has_expiries = summary.bundles.expired or summary.bundles.report_pending
+        usage = 1 if has_expiries else (summary.max_latency_s or 0) * SECOND / flow.lifetime
+        text = format_duration(flow.lifetime)
+        yield _Value("flows.*.lifetime", flow.name, text, _BINDING_WEIGHT * min(1, usage))
+    for node in run.summary.nodes:
+        budget = node.storage_bytes or UNLIMITED
+        weight = _BINDING_WEIGHT * node.peak_storage_bytes / budget
+        yield _Value("nodes.*.storage", node.name, format_size(budget), weight)
+    yield from _list_hop_settings(run)
+
+
+def _describe_contacts(table: ContactTable, link: int) -> tuple[str, str]:
+    """Return a summary of the rows of `link`, and their checksum."""
+    rows = slice(*table.offsets[link : link + 2])
+    durations = table.end[rows] - table.start[rows]
+    if not len(durations):
+        return "none", ""
+    volume = describe_size(float(durations / SECOND @ table.rate[rows]) / 8)
+    text = f"{describe_duration(durations.sum())} in {format_count(len(durations), 'contact')}"
+    text += f", {volume}, delay {describe_duration(table.delay[rows].max())}"
+    if loss := table.loss[rows].max():
+        text += f", loss {100 * loss:g}%"
+    content = b"".join(getattr(table, name)[rows].tobytes() for name in CONTACT_COLUMNS)
+    return text, xxh3_64_hexdigest(content)
+
+
+def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
+    plan, run_config = run.plan, run.run_config
+    yield _Value("seed", "", str(run_config.seed), _GLOBAL_WEIGHT)
+    yield _Value("speed", "", f"{run_config.speed:g}" if run_config.speed else "max", _MINOR_WEIGHT)
+    yield _Value("plan start", "", run.format_time(0), _MINOR_WEIGHT)
+    yield _Value("plan length", "", format_duration(plan.end), _INPUT_WEIGHT)
+    for stream, flow in enumerate(plan.flows):
+        count, size = flow.count_submissions(plan.end), flow.count_bytes(plan.end)
+        route = plan.format_hop(flow.source.node, flow.destination.node)
+        text = f"{describe_size(size)} in {format_count(count, 'submission')}"
+        text += f", {PRIORITY_NAMES[flow.priority]}, {route}"
+        details = repr((size, flow.start, flow.interval, flow.green_size, flow.retry)).encode()
+        if flow.submissions:
+            details += flow.submissions.times.tobytes() + flow.submissions.sizes.tobytes()
+        counts = run.flow_summaries[stream].bundles
+        weight = _INPUT_WEIGHT + 1 - counts.delivered / (counts.offered or 1)
+        yield _Value("traffic of *", flow.name, text, weight, xxh3_64_hexdigest(details))
+        deadline = format_duration(flow.deadline) if flow.deadline < NEVER else "none"
+        yield _Value("deadline of *", flow.name, deadline, _MINOR_WEIGHT)
+    for link, summary in enumerate(run.summary.links):
+        name = run.format_link(link)
+        weight = _INPUT_WEIGHT + summary.sent_bytes / (summary.capacity_bytes or math.inf)
+        planned, actual = (
+            _describe_contacts(table, link) for table in (plan.contacts, run_config.actual)
+        )
+        yield _Value("planned contacts of *", name, planned[0], weight, planned[1])
+        text, checksum = ("as planned", "") if actual == planned else actual
+        yield _Value("actual contacts of *", name, text, weight, checksum)
+    downtimes: dict[int, list[tuple[int, int]]] = {}
+    for crash in run_config.crashes:
+        downtimes.setdefault(crash.node, []).append((crash.time, crash.downtime))
+    for index, node in enumerate(plan.nodes):
+        yield _Value("transit at *", node.name, str(node.transit).lower(), _INPUT_WEIGHT)
+        text = "none"
+        if crashes := downtimes.get(index):
+            total = describe_duration(sum(downtime for _, downtime in crashes))
+            text = f"{total} in {format_count(len(crashes), 'restart')}"
+        checksum = xxh3_64_hexdigest(repr(crashes).encode())
+        yield _Value("downtime of *", node.name, text, _STRATEGY_WEIGHT, checksum)
+
+
+def _format_cells(values: list[_Value | None]) -> list[str]:
+    """Return the texts of `values`, with checksums if only those differ."""
+    texts = [value.text if value else NO_VALUE for value in values]
+    if len(set(texts)) > 1:
+        return texts
+    return [f"{value.text} (checksum {value.checksum[:6]})" for value in values if value]
+
+
+def list_differences(runs: Sequence[FinishedRun]) -> list[Family]:
+    entries = []
+    for list_values in (_list_settings, _list_inputs):
+        columns = [{value[:2]: value for value in list_values(run)} for run in runs]
+        for key in dict.fromkeys(key for column in columns for key in column):
+            values = [column.get(key) for column in columns]
+            if len(set(cells := _format_cells(values))) > 1:
+                weight = max(value.weight for value in values if value)
+                entries.append((weight, *key, list_values is _list_settings, cells))
+    families: dict[str, Family] = {}
+    for weight, pattern, name, is_setting, cells in sorted(entries, key=lambda entry: -entry[0]):
+        family = families.setdefault(pattern, Family(pattern, is_setting, weight, {}))
+        family.values[pattern.replace("*", name)] = cells
+    return list(families.values())

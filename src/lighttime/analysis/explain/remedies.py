@@ -1,0 +1,95 @@
+"""Describes what the replays of candidate changes recovered."""
+
+import shlex
+from typing import Final
+
+from lighttime.analysis.explain.impact import list_flow_losses
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.text_table import NO_VALUE, TextTable
+from lighttime.plan.units import describe_duration, describe_size, format_count
+from lighttime.scenario.changes import Attempt, RemedyReport
+
+_MAX_FLOW_COUNT: Final = 3
+_MAX_LINE_COUNT: Final = 6  # of each kind; the report's table has all
+_MIN_AIRTIME_SAVING: Final = 0.5
+
+
+def _describe_changes(attempt: Attempt) -> str:
+    return ", and ".join(change.description for change in attempt.changes)
+
+
+def format_options(attempt: Attempt) -> str:
+    """Return the options of `lighttime run` that make the settings changes of `attempt`."""
+    assignments = (item for change in attempt.changes for item in change.assignments)
+    return shlex.join(word for assignment in assignments for word in ("--set", assignment))
+
+
+def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> str:
+    recovered_size = baseline.undelivered_bytes - attempt.undelivered_bytes
+    missing_size = describe_size(baseline.undelivered_bytes)
+    if recovered_size < 0:
+        text = f"loses {describe_size(-recovered_size)} more"
+    elif not attempt.undelivered_count:
+        text = f"recovers all {missing_size}" if recovered_size else "still delivers everything"
+    else:
+        text = f"recovers {describe_size(recovered_size)} of {missing_size}"
+    before = dict(enumerate(baseline.undelivered_counts))
+    losses = list_flow_losses(run, before)
+    if attempt.undelivered_count and len(losses) > 1:
+        parts = []
+        for loss in losses[:_MAX_FLOW_COUNT]:
+            counts = attempt.undelivered_counts
+            remaining_count = sum(counts[stream] for stream in loss.streams)
+            parts.append(f"{loss.name} {loss.undelivered_count:,} -> {remaining_count:,}")
+        text += f" (undelivered bundles: {', '.join(parts)})"
+    if attempt.wasted_airtime < (1 - _MIN_AIRTIME_SAVING) * baseline.wasted_airtime:
+        saving = describe_duration(baseline.wasted_airtime - attempt.wasted_airtime)
+        text += f", and saves {saving} of airtime"
+    return text
+
+
+def describe_remedies(run: FinishedRun, report: RemedyReport) -> list[str]:
+    """Describe the best attempt, the best single change of each group, and the untried changes."""
+    lines = []
+    if baseline := report.baseline:
+        attempts = {}
+        singles = (attempt for attempt in report.attempts if len(attempt.changes) == 1)
+        for attempt in filter(None, [report.best, *singles]):
+            groups = tuple(change.group or change.description for change in attempt.changes)
+            if groups not in attempts:
+                attempts[groups] = attempt
+        for attempt in list(attempts.values())[:_MAX_LINE_COUNT]:
+            label = "Best" if attempt == report.best else "Tested"
+            effect = describe_effect(run, baseline, attempt)
+            lines.append(f"{label}: {_describe_changes(attempt)}. That {effect}.")
+        if lines and not report.best:
+            lines.insert(0, "None of the replayed changes helps.")
+    untried: dict[str, str] = {}
+    for change in report.untried:
+        untried.setdefault(change.group or change.description, change.description)
+    lines += [f"Not tested: {text}." for text in list(untried.values())[:_MAX_LINE_COUNT]]
+    if untried:
+        lines.append(
+            f"A larger --budget replays {format_count(len(report.untried), 'more change')}."
+        )
+    return lines
+
+
+def tabulate_remedies(run: FinishedRun, report: RemedyReport) -> TextTable:
+    attempts = [report.baseline, *report.attempts] if report.baseline else []
+    rows = [
+        (
+            _describe_changes(attempt) or "none",
+            describe_effect(run, attempts[0], attempt) if attempt.changes else "",
+            describe_size(attempt.undelivered_bytes),
+            f"{attempt.late_count:,}",
+            describe_duration(attempt.max_latency),
+            describe_duration(attempt.wasted_airtime),
+        )
+        for attempt in attempts
+    ]
+    untried = [(change.description, "not tested", *[NO_VALUE] * 4) for change in report.untried]
+    headers = ("change", "result", "undelivered", "late", "max latency", "wasted airtime")
+    caption = "Each replay has this run's contacts, faults and seed, but no client's bundles."
+    best_rows = [row for row, attempt in enumerate(attempts) if attempt == report.best]
+    return TextTable("Changes and their results", headers, [*rows, *untried], caption, best_rows)

@@ -1,0 +1,139 @@
+"""Read access to the input and the ledger of a run."""
+
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+from lighttime.analysis.formatting import format_interval, format_time
+from lighttime.analysis.tables import Table
+from lighttime.ledger import schema
+from lighttime.ledger.reader import Ledger
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import ContactTable, IntArray
+from lighttime.plan.units import describe_duration
+from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
+from lighttime.scenario.run_config_files import load_run_config
+
+
+def convert_frame(frame: pl.DataFrame) -> Table:
+    return Table(**{column.name: column.to_numpy() for column in frame.iter_columns()})
+
+
+class RecordedRun:
+    """A run whose records reach the plan time `end_time`. A subclass supplies them."""
+
+    def __init__(self, directory: Path, end_time: int) -> None:
+        self.directory = directory
+        self.run_config = load_run_config(directory / "input")
+        self.plan = self.run_config.plan
+        self.end_time = end_time
+        self._records: dict[tuple[int, int], Table] = {}
+        self._storage: dict[int, Table] = {}
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        raise NotImplementedError
+
+    @cached_property
+    def passes(self) -> ContactTable:
+        """The planned contacts, with adjacent rows merged."""
+        return find_passes(self.plan.contacts)
+
+    @cached_property
+    def outages(self) -> ContactTable:
+        """The planned contact time that the actual contacts lack."""
+        actual = find_passes(self.run_config.actual)
+        return remove_windows(self.passes, actual.offsets, actual.start, actual.end)
+
+    @cached_property
+    def planned_rates(self) -> IntArray:
+        """The planned rate for each row of the actual contacts, which lies in one planned row."""
+        planned = self.plan.contacts
+        _, rows = clip_to_windows(
+            self.run_config.actual, planned.offsets, planned.start, planned.end
+        )
+        return planned.rate[rows]
+
+    def get_name(self, node: int) -> str:
+        return self.plan.nodes[node].name
+
+    def format_time(self, time: int) -> str:
+        return format_time(self.plan, time)
+
+    def format_interval(self, start: int, end: int) -> str:
+        return format_interval(self.plan, start, end)
+
+    def format_hop(self, node: int, peer: int) -> str:
+        return self.plan.format_hop(node, peer)
+
+    def format_link(self, link: int) -> str:
+        """Return the link's hop, and its type if the hop has parallel links."""
+        plan = self.plan
+        hop = (plan.link_source[link], plan.link_destination[link])
+        if len(plan.find_links(*hop)) == 1:
+            return plan.format_hop(*hop)
+        return f"{plan.format_hop(*hop)} ({plan.link_types[plan.link_type[link]]})"
+
+    def describe_outage(self, row: int) -> str:
+        start, end = self.outages.start[row], self.outages.end[row]
+        return f"was down for {describe_duration(end - start)}, {self.format_interval(start, end)}"
+
+    def find_contacts(
+        self, table: ContactTable, hop: tuple[int, int], start: int, end: int
+    ) -> list[int]:
+        """Return the rows of `table` on `hop` that overlap `start:end`, by start time."""
+        rows: list[int] = []
+        for link in self.plan.find_links(*hop):
+            first, last = table.offsets[link : link + 2]
+            rows += range(
+                first + table.end[first:last].searchsorted(start, "right"),
+                first + table.start[first:last].searchsorted(end),
+            )
+        return sorted(rows, key=lambda row: table.start[row])
+
+    def collect_frame(self, frame: pl.LazyFrame) -> pl.DataFrame:
+        """Execute a query on the ledger."""
+        try:
+            return frame.collect()
+        except (OSError, pl.exceptions.ComputeError, pl.exceptions.PanicException) as error:
+            raise InputError(f"{self.directory}: cannot read the ledger: {error}") from error
+
+    def read_records(self, kind: int, node: int) -> Table:
+        """Return the records of `kind` at `node` in execution order. The result is cached."""
+        if (kind, node) not in self._records:
+            frame = self.collect_frame(self.ledger.scan_records(kind, [node]))
+            self._records[kind, node] = convert_frame(frame)
+        return self._records[kind, node]
+
+    def read_storage(self, node: int) -> Table:
+        """Return the storage `usage` of `node` after each change, and the change's `time`."""
+        if node not in self._storage:
+            charge = pl.col("count") * (pl.col("length") + BUNDLE_STORAGE_OVERHEAD)
+            changes = {
+                schema.STORE: charge,
+                schema.RECOVER: charge,
+                schema.RELEASE: -charge,
+                schema.RESERVE: pl.col("size"),
+                schema.RESTART: pl.lit(0, pl.Int64),
+            }
+            frame = pl.concat(
+                self.ledger.scan_records(kind, [node]).select(
+                    "row", "time", change=change, is_restart=kind == schema.RESTART
+                )
+                for kind, change in changes.items()
+            ).sort("row")
+            usage = pl.col("change").cum_sum().over(pl.col("is_restart").cum_sum())
+            frame = frame.select(pl.col("time").cum_max(), usage=usage)
+            self._storage[node] = convert_frame(self.collect_frame(frame))
+        return self._storage[node]
+
+    def find_peak_storage(self, node: int, edges: IntArray) -> IntArray:
+        """Return the peak storage use of `node` between each two consecutive times in `edges`."""
+        storage = self.read_storage(node)
+        usage = np.append(0, storage.usage)
+        rows = storage.time.searchsorted(edges)
+        peaks: IntArray = np.maximum(np.maximum.reduceat(usage, rows)[:-1], usage[rows[1:]])
+        return peaks

@@ -1,0 +1,186 @@
+"""One row per submission of a finished run: its times, its outcome and its path."""
+
+import io
+import itertools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from lighttime.analysis.audit.streams import format_stream
+from lighttime.analysis.explain.trace import get_source
+from lighttime.analysis.explain.undelivered import classify_submissions
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.outcomes import Outcome
+from lighttime.analysis.recorded_run import convert_frame
+from lighttime.analysis.tables import Table, expand_ranges, rank_values, search_rows
+from lighttime.ledger import schema
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import write_output
+from lighttime.plan.model import IntArray
+from lighttime.plan.submissions import SubmissionIndex
+
+_BATCH_SIZE: Final = 250_000  # submissions whose copies are expanded together
+_SUFFIXES: Final = (".csv", ".parquet")
+
+
+def _expand_copies(stores: Table, streams: IntArray, sequences: IntArray) -> Table:
+    """Return a row per stored copy of the sorted submissions; `index` is the submission's."""
+    distinct, first_rows, counts = np.unique(streams, return_index=True, return_counts=True)
+    stores = stores[np.isin(stores.stream, distinct)]
+    ranks = distinct.searchsorted(stores.stream)
+    first_sequences = sequences[first_rows][ranks]
+    start = np.maximum(stores.first - first_sequences, 0)
+    end = np.minimum(stores.first + stores.count - first_sequences, counts[ranks])
+    rows, indexes = expand_ranges(first_rows[ranks] + start, (end - start).clip(0))
+    return stores[rows].select_columns("offset", "node", "peer", "time", index=indexes)
+
+
+def _trace_paths(run: FinishedRun, copies: Table, submissions: Table) -> tuple[pl.Series, IntArray]:
+    """Return the path and the hop count of each submission's last fragment to be stored."""
+    is_delivered = (submissions.outcome == Outcome.DELIVERED.value)[copies.index]
+    is_final = copies.node == submissions.destination[copies.index]
+    is_final &= copies.time <= submissions.time[copies.index]
+    candidates = np.flatnonzero(is_final | ~is_delivered)
+    indexes = np.arange(len(submissions))
+    rows = search_rows(
+        [copies.index[candidates], copies.time[candidates]],
+        [indexes, np.full_like(indexes, run.end_time)],
+    )
+    indexes, rows = indexes[rows >= 0], candidates[rows[rows >= 0]]
+    predecessors = search_rows(
+        copies.get_columns(("index", "offset", "node", "time")),
+        [copies.index, copies.offset, copies.peer, copies.time - 1],
+    )
+    paths = [""]
+    path_ids, node_counts = np.zeros((2, len(submissions)), np.int64)
+    while len(rows):
+        nodes, suffixes = copies.node[rows], path_ids[indexes]
+        ranks, distinct = rank_values(suffixes * len(run.plan.nodes) + nodes)
+        path_ids[indexes] = len(paths) + ranks
+        node_counts[indexes] += 1
+        paths += [
+            run.get_name(node) + (f" -> {paths[suffix]}" if suffix else "")
+            for node, suffix in zip(nodes[distinct], suffixes[distinct], strict=True)
+        ]
+        rows = predecessors[rows]
+        indexes, rows = indexes[rows >= 0], rows[rows >= 0]
+    return pl.Series([None, *paths[1:]], dtype=pl.String).gather(path_ids), (node_counts - 1).clip(
+        0
+    )
+
+
+def _list_names(run: FinishedRun, streams: IntArray, sequences: IntArray) -> pl.Series:
+    flows = run.plan.flows
+    named_streams = [
+        stream
+        for stream, flow in enumerate(flows)
+        if flow.submissions and flow.submissions.name_text is not None
+    ]
+    names: list[str | None] = [None] * len(streams)
+    for row in np.flatnonzero(np.isin(streams, named_streams)).tolist():
+        names[row] = flows[streams[row]].get_submission_name(sequences[row]) or None
+    return pl.Series(names, dtype=pl.String)
+
+
+def _tabulate_batch(
+    run: FinishedRun, ranges: Table, stores: Table, index: SubmissionIndex
+) -> pl.DataFrame:
+    rows, sequences = expand_ranges(ranges.first, ranges.count)
+    submissions, plan = ranges[rows], run.plan
+    streams = submissions.stream
+    created = submissions.created + (sequences - submissions.first) * submissions.interval
+    sizes, deadlines = submissions.size.copy(), submissions.lifetime.copy()
+    is_flow = streams < len(plan.flows)
+    created[is_flow], sizes[is_flow], _, deadlines[is_flow] = index.find_submissions(
+        streams[is_flow], sequences[is_flow]
+    )
+    paths, hop_counts = _trace_paths(run, _expand_copies(stores, streams, sequences), submissions)
+    distinct, ranks = np.unique(streams, return_inverse=True)
+
+    def select_names(names: Sequence[str], indexes: IntArray) -> pl.Series:
+        return pl.Series(names, dtype=pl.String).gather(indexes)
+
+    sources = [run.get_name(get_source(plan, stream)) for stream in distinct.tolist()]
+    frame = pl.DataFrame(
+        {
+            "flow": select_names([format_stream(plan, item) for item in distinct.tolist()], ranks),
+            "sequence": sequences,
+            "name": _list_names(run, streams, sequences),
+            "source": select_names(sources, ranks),
+            "destination": select_names(
+                [node.name for node in plan.nodes], submissions.destination
+            ),
+            "priority": select_names(PRIORITY_NAMES, submissions.priority),
+            "size": sizes,
+            "outcome": select_names([item.name.lower() for item in Outcome], submissions.outcome),
+            "created": created,
+            "delivered": submissions.time,
+            "deadline": deadlines,
+        }
+    )
+    return frame.with_columns(
+        delivered=pl.when(pl.col("outcome") == "delivered").then("delivered"),
+        deadline=pl.when(pl.col("deadline") < NEVER).then(pl.col("created") + pl.col("deadline")),
+    ).with_columns(
+        latency_s=(pl.col("delivered") - pl.col("created")) / SECOND,
+        late=(pl.col("delivered") > pl.col("deadline")).fill_null(False),
+        hops=hop_counts,
+        path=paths,
+    )
+
+
+def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterator[pl.DataFrame]:
+    """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
+    ranges = classify_submissions(run, list(run.flow_summaries) if streams is None else streams)
+    stores = run.ledger.scan_records(schema.STORE)
+    if streams is not None:
+        stores = stores.filter(pl.col("stream").is_in(streams))
+    columns = ("stream", "first", "count", "offset", "node", "peer", "time")
+    store_table = convert_frame(run.collect_frame(stores.select(columns).sort("stream")))
+    index = SubmissionIndex(run.plan.flows)
+    bounds = np.flatnonzero(np.diff(ranges.count.cumsum() // _BATCH_SIZE)) + 1
+    for start, end in itertools.pairwise([0, *bounds, len(ranges)]):
+        batch = ranges[np.arange(start, end)]
+        stream_bounds = [batch.stream.min(initial=NEVER), batch.stream.max(initial=-1) + 1]
+        store_rows = np.arange(*store_table.stream.searchsorted(stream_bounds))
+        yield _tabulate_batch(run, batch, store_table[store_rows], index)
+
+
+def read_submissions(run: FinishedRun) -> pl.DataFrame:
+    """Return all submissions. Times are UTC if the plan has an epoch, and else plan seconds."""
+    times = pl.col("created", "delivered", "deadline")
+    if run.plan.has_epoch:
+        times = (times // 1000 + run.plan.start_unix_time // 1000).cast(pl.Datetime("us", "UTC"))
+    else:
+        times = times / SECOND
+    return pl.concat(frame.with_columns(times) for frame in tabulate_submissions(run, None))
+
+
+def _is_submission_table(path: Path) -> bool:
+    scan = pl.scan_csv if path.suffix.lower() == ".csv" else pl.scan_parquet
+    try:
+        return scan(path, glob=False).collect_schema().names()[-3:] == ["late", "hops", "path"]
+    except (OSError, pl.exceptions.PolarsError):
+        return False
+
+
+def write_submissions(run: FinishedRun, path: Path) -> None:
+    """Write `read_submissions(run)` to `path`, which must be new or an earlier such table."""
+    if path.suffix.lower() not in _SUFFIXES:
+        raise InputError(f"{path}: expected a file name that ends in {' or '.join(_SUFFIXES)}")
+    if path.exists() and not _is_submission_table(path):
+        raise InputError(f"{path}: the file exists and was not written by `lighttime report`")
+    frame, content = read_submissions(run), io.BytesIO()
+    if path.suffix.lower() == ".csv":
+        frame.write_csv(content, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
+    else:
+        frame.write_parquet(content)
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_output(path, content.getvalue())
+    except OSError as error:
+        raise InputError(f"{path}: cannot write the table: {error.strerror or error}") from error

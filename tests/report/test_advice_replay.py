@@ -1,0 +1,53 @@
+"""Advice states what a replay of it recovered, or that it is untested."""
+
+import json
+import re
+import shlex
+import shutil
+
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.report.run_page import build_run_page
+from lighttime.cli.remedies import find_remedies
+from tests.support.commands import capture_command
+from tests.support.finished_runs import create_run
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+
+
+def create_storage_run(directory, *settings):
+    """Create a run whose source needs both more storage and a longer lifetime."""
+    flow = make_flow("a", "b", count=30, lifetime=600)
+    contacts, storage = both_ways("a", "b", 1000, 9000), {"a": 30_000}
+    return create_run(
+        directory, make_run_config(contacts, [flow], storage=storage, settings=settings)
+    )
+
+
+def test_combined_advice_delivers_when_its_options_are_applied(tmp_path, capsys):
+    run = create_storage_run(tmp_path / "before")
+    _, output = capture_command(capsys, "report", run.directory)
+    assert re.search(r"Best: .*lifetime=20 min.*storage=60 kB.* recovers all 30 kB", output)
+    assert "Tested: set nodes.a.storage=60 kB. That recovers 0 B of 30 kB" in output
+    _, output = capture_command(capsys, "explain", run.directory, "flow0:0", "--json", "--budget=0")
+    assert json.loads(output)["cause"]["remedies"][0].startswith("Best: ")
+    options = build_run_page(run, find_remedies(run, 0)).callouts[-1].command
+    after = create_storage_run(tmp_path / "after", *shlex.split(options)[1::2])
+    assert after.summary.is_fully_delivered
+
+
+def test_advice_without_a_replay_is_marked_as_untested(tmp_path, failing_run, capsys):
+    run = FinishedRun(shutil.copytree(failing_run.directory, tmp_path / "run"))
+    _, output = capture_command(capsys, "explain", run.directory, "images:7", "--budget=0")
+    remedies = output.split("What to change:\n")[1].splitlines()
+    assert "  Not tested: set flows.images.lifetime=66 min 40 s." in remedies
+    assert all(line.startswith("  Not tested: ") or "--budget" in line for line in remedies)
+
+
+def test_comparison_puts_the_setting_that_a_replay_confirms_first(tmp_path, capsys):
+    before = create_storage_run(tmp_path / "before", "nodes.a.storage=1MB", "routing.algorithm=cgr")
+    after = create_storage_run(tmp_path / "after", "nodes.a.storage=2MB", "flows.*.lifetime=1h")
+    _, output = capture_command(capsys, "compare", before.directory, after.directory)
+    rows = output.split("input or effective setting")[1].splitlines()[1:3]
+    assert [" ".join(row.split()) for row in rows] == [
+        "flows.flow0.lifetime 10 min 1 h recovers all 30 kB",
+        "routing.algorithm cgr balanced recovers 0 B of 30 kB",
+    ]

@@ -1,0 +1,52 @@
+from dataclasses import replace
+
+from msgspec import structs
+
+from lighttime.analysis.compare import Comparison
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.summary import Restart
+from tests.support.commands import capture_command
+from tests.support.finished_runs import create_run
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def test_comparison_starts_with_the_better_run(failing_run, passing_run, capsys):
+    directories = failing_run.directory, passing_run.directory
+    status, output = capture_command(capsys, "compare", *directories, "--budget=0")
+    assert status == 0
+    assert output.startswith("passing is better in delivery per flow, delivered bytes")
+    assert "but worse in normal p99 latency" in output.splitlines()[0]
+    assert {" ".join(line.split()) for line in output.splitlines()} >= {
+        "run failing passing",
+        "delivered 250 kB 500 kB",
+        "expired 250 kB 0 B",
+        "flows.images.lifetime 33 min 20 s 2 h 13 min 20 s",
+        "images 5 of 10 10 of 10",
+        "Every bundle was delivered in passing. Bundles are undelivered in failing.",
+    }
+    assert capture_command(capsys, "compare", failing_run.directory)[0] == 2
+
+
+def test_only_effective_values_and_inputs_differ(tmp_path):
+    contacts, flows = both_ways("a", "b", 100, 900), [make_flow("a", "b", count=30)]
+    first = make_run_config(contacts, flows, storage={"a": 30_000}, settings=["ltp.block_size=9kB"])
+    settings = ["hops.a->b.block_size=9kB", "hops.b->a.block_size=9kB"]
+    settings += ["timers.round_trip=1h", "ltp.max_retries=4"]
+    faults = [make_fault("b", "a", 800, 900)]
+    second = make_run_config(contacts, flows, faults=faults, settings=settings)
+    comparison = Comparison([create_run(tmp_path / "1", first), create_run(tmp_path / "2", second)])
+    assert comparison.tabulate_differences().rows == [
+        ["actual contacts of b->a", "as planned", "11.7 min in 1 contact, 87.5 MB, delay 1 s"],
+        ["nodes.a.storage", "30 kB", "unlimited"],
+        ["hops.a->b.max_retries", "10", "4"],
+        ["hops.b->a.max_retries", "10", "4"],
+    ]
+
+
+def test_unscripted_restart_of_a_paced_run_is_a_caveat(passing_run):
+    assert Comparison([passing_run] * 2).format_ranking() == "The runs have the same result."
+    restarted = FinishedRun(passing_run.directory)
+    restarted.run_config = replace(restarted.run_config, speed=60)
+    restarted.summary = structs.replace(restarted.summary, restarts=[Restart("relay", 90, False)])
+    (caveat,) = Comparison([passing_run, restarted]).list_caveats()
+    assert "1 unscripted restart, the first of relay at T+0:01:30" in caveat
