@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
+from lighttime.plan.constants import SECOND
 from lighttime.plan.name_classes import compress_names
 from lighttime.tuner.search.limits import estimate_tail
 from lighttime.tuner.search.ranking import Comparison
@@ -11,14 +12,14 @@ from lighttime.tuner.trials.samples import Sample
 
 
 def make_outcome(latency=1000, rare_latency=1000, late=0, undelivered=0, waste=500):
-    """A common and a rare class of one priority, and 1,000 ns of airtime."""
+    """A common and a rare class of one priority, and 1,000 s of airtime."""
 
     def make_class(value):
         delivered = 100 - undelivered
         return ClassOutcome("", 0, 100, 100, delivered, delivered, late, late, *[value] * 4, 0)
 
     common, rare = make_class(latency), make_class(rare_latency)
-    return Outcome([common], [common, rare], [], [1000], waste, [], [1], [])
+    return Outcome([common], [common, rare], [], [1000 * SECOND], waste * SECOND, [], [1], [])
 
 
 @pytest.mark.parametrize(
