@@ -12,7 +12,7 @@ from verification.history_check.workload import generate_payload
 
 ATTEMPT = records.Attempted("a", "ipn:1.9", "ipn:2.9", "ipn:1.9", 100, 0, "bulk", None, True, 1, 0)
 FULL = records.Failed("a", "StorageFullError", "it keeps a reserve", 50.0, 51.0)
-DISK_FULL = records.Failed("a", "StorageFullError", "its disk is full", 50.0, 51.0)
+DISK_FULL = records.Failed("a", "DiskFullError", "", 50.0, 51.0)
 DOWN = records.Failed("a", "NodeDownError", "", 50.0, 51.0)
 
 

@@ -37,6 +37,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts = parser.add_mutually_exclusive_group()
     hosts.add_argument("--daemons", type=int, default=0, help="number of loopback daemons")
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
+    add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
     add_option("--scenario", type=parse_path, help="scenario instead of the built-in one")
     add_option("--speed", type=float, default=100, help="plan seconds per wall second")

@@ -15,7 +15,7 @@ from verification.history_check.workload import (
 
 ROUNDING_TOLERANCE_S = 1e-6  # plan times are floats
 CLOCK_OFFSET_TOLERANCE_S = 0.05  # between the paced clocks of two hosts, in wall time
-REFUSALS = ("StorageFullError", "NodeDownError", "No Resources")
+REFUSALS = ("StorageFullError", "DiskFullError", "NodeDownError", "No Resources")
 
 
 class Violation(NamedTuple):
@@ -71,6 +71,12 @@ class HistoryChecker:
                 for deliveries in self._deliveries.values()
             ),
             "reported": len(self._reports),
+            **Counter(
+                "delivered_despite_report"
+                + ("" if report.may_be_forwarded else "_without_forwarding")
+                for label in self._deliveries.keys() & self._receipts.keys()
+                for _, report in self._reports.get(self._receipts[label].bundle_id, ())
+            ),
             "second_receivers": sum(
                 isinstance(event, records.Contended)
                 for events in self._history.values()
@@ -223,6 +229,8 @@ class HistoryChecker:
             label = min(labels.get(bundle_id, [""]))
             if len(reports) > 1:
                 yield Violation("report", f"{bundle_id} was reported as {reports}")
+            if label in self._deliveries and not report.may_be_delivered:
+                yield Violation("report", f"{report} denies the delivery of {label}")
             if label not in self._receipts:
                 unknown_counts[endpoint] -= 1
                 if unknown_counts[endpoint] < 0:

@@ -199,7 +199,14 @@ def receive_transfers(config: ClientConfig, log: records.EventLog) -> None:
 
 def _describe_item(item: Bundle | ExpiryReport) -> records.Event:
     if isinstance(item, ExpiryReport):
-        return records.Reported(item.number, item.bundle_id, item.expiry_time, time.monotonic())
+        return records.Reported(
+            item.number,
+            item.bundle_id,
+            item.expiry_time,
+            time.monotonic(),
+            item.may_be_delivered,
+            item.may_be_forwarded,
+        )
     return records.Received(
         number=item.number,
         bundle_id=item.bundle_id,

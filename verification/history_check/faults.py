@@ -1,5 +1,6 @@
 """Injects seeded, overlapping faults into the processes and disks of a `System`."""
 
+import contextlib
 import os
 import sched
 import shutil
@@ -18,6 +19,7 @@ from verification.history_check.disks import fill_disk
 from verification.history_check.service import Service
 from verification.history_check.system import System
 
+DAMAGE_INTERVAL = 100_000
 MAX_DOWNTIME_S = 1.0
 RESTART_TIMEOUT_S = 2.0
 
@@ -72,7 +74,9 @@ class FaultInjector:
         if system.daemons:
             supervised.append(("mirror", lambda: self._choose_state().mirror_lock.get_holder()))
             services.append(("daemon", system.daemons))
-        if len(system.daemons) > 1:
+        if len(system.daemons) > 1 and self._options.damage:
+            faults += [("damaged payload", self._damage_payloads)] * 4
+        elif len(system.daemons) > 1:
             faults.append(("empty disk", partial(self._replace_disk, is_restored=False)))
             faults.append(("old disk", partial(self._replace_disk, is_restored=True)))
         if system.disks:
@@ -180,6 +184,21 @@ class FaultInjector:
             self._options.full_duration, 0, partial(filler_path.unlink, missing_ok=True)
         )
         return True
+
+    def _damage_payloads(self) -> bool:
+        """Overwrite a byte in every `DAMAGE_INTERVAL` of one node's payload file."""
+        directory = self._choose_state().directory
+        paths = sorted(directory.glob("nodes/*/current/payload"))
+        if not paths:
+            return False
+        path = self._random.choice(paths)
+        self._target = path.parents[1].name
+        with contextlib.suppress(OSError), path.open("r+b", buffering=0) as file:  # may be full
+            start = self._random.randrange(DAMAGE_INTERVAL)
+            for offset in range(start, path.stat().st_size, DAMAGE_INTERVAL):
+                os.pwrite(file.fileno(), b"\xa5", offset)
+            return True
+        return False
 
     def _replace_disk(self, *, is_restored: bool) -> bool:
         """Restart a host with an earlier copy of its directory, or an empty one.

@@ -85,6 +85,8 @@ class Reported(_Event):
     bundle_id: str
     expiry_time: float
     wall_time: float
+    may_be_delivered: bool = True
+    may_be_forwarded: bool = True
 
 
 class Acknowledging(_Event):

@@ -85,7 +85,7 @@ class RefusalChecker:
         refusal = events[index]
         node = self._node_indexes[int(attempt.source.removeprefix("ipn:").partition(".")[0])]
         # An external node is not told the cause. Any other client's must be the true one.
-        blames_disk = refusal.message.endswith("disk is full")
+        blames_disk = refusal.error == "DiskFullError"
         blames_crash = refusal.error == "NodeDownError"
         if attempt.uses_tcpcl or blames_disk:
             intervals = self._get_full_intervals(node)
