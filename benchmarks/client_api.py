@@ -1,11 +1,12 @@
 """Latency and throughput of the client API and of `send` and `recv`.
 
 python benchmarks/client_api.py latency [--seconds 180] [--kill NODE]
-python benchmarks/client_api.py throughput
+python benchmarks/client_api.py throughput [--workload SIZE COUNT]... [--commands-only]
 """
 
 import argparse
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -31,7 +32,7 @@ from lighttime.scenario.writer import format_scenario, write_files
 COMMAND = [sys.executable, "-m", "lighttime"]
 LATENCY_ROUTES = {"rover1": "station1", "orbiter1": "station1", "station1": "rover1"}
 SUBMIT_INTERVAL_SECONDS = 0.02
-WORKLOADS = [(200, 10_000), (64_000, 4000), (100_000_000, 3)]  # (payload size, count)
+WORKLOADS = [(200, 50_000), (64_000, 4000), (100_000_000, 3)]  # (payload size, count)
 
 
 @contextlib.contextmanager
@@ -121,6 +122,7 @@ def transfer_with_commands(client: Client, payload: bytes, count: int) -> tuple[
         names = [str(index) for index in range(count)]
         for name in names:
             Path(directory, name).write_bytes(payload)
+        os.sync()
         options = {"cwd": directory, "stdout": subprocess.DEVNULL}
         receive = ["recv", client.run_directory, "--endpoint=sink", "--out=out", f"--count={count}"]
         send = ["send", client.run_directory, "--from=source", "--to=sink", *names]
@@ -134,18 +136,29 @@ def transfer_with_commands(client: Client, payload: bytes, count: int) -> tuple[
     return submit_seconds, total_seconds
 
 
-def report_throughput(directory: Path) -> None:
+def measure_cpu_times(client: Client) -> np.ndarray:
+    """Return the CPU seconds of each node, and of all commands that have exited."""
+    pids = [node.pid for node in get_run_status(client.run_directory).nodes]
+    fields = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
+    times = [(int(row[13]) + int(row[14])) / os.sysconf("SC_CLK_TCK") for row in fields]
+    return np.array([*times, *os.times()[2:4]])
+
+
+def report_throughput(directory: Path, workloads: list[tuple[int, int]], uses_api: bool) -> None:
+    transfers = [("API", transfer_with_api)] * uses_api + [("send/recv", transfer_with_commands)]
     with start_run(directory, build_chain_scenario(), 1000) as client:
-        for name, transfer in (("API", transfer_with_api), ("send/recv", transfer_with_commands)):
-            for size, count in WORKLOADS:
-                submit, total = (
-                    f"{count / seconds:7.0f}/s {count * size / seconds / 1e6:6.1f} MB/s"
-                    for seconds in transfer(client, os.urandom(size), count)
-                )
-                print(
-                    f"{name:<9} {describe_size(size):>6}  accepted {submit}  end to end {total}",
-                    flush=True,
-                )
+        for (name, transfer), (size, count) in itertools.product(transfers, workloads):
+            start_times = measure_cpu_times(client)
+            submit, total = (
+                f"{count / seconds:7.0f}/s {count * size / seconds / 1e6:6.1f} MB/s"
+                for seconds in transfer(client, np.random.default_rng(0).bytes(size), count)
+            )
+            cpu_times = np.round(measure_cpu_times(client) - start_times, 1)
+            print(
+                f"{name:<9} {describe_size(size):>6}  accepted {submit}  end to end {total}  CPU",
+                "s: source {}, relay {}, sink {}, commands {} + {} system".format(*cpu_times),
+                flush=True,
+            )
 
 
 if __name__ == "__main__":
@@ -153,9 +166,12 @@ if __name__ == "__main__":
     parser.add_argument("measurement", choices=["latency", "throughput"])
     parser.add_argument("--seconds", type=float, default=180, help="wall time of the latency run")
     parser.add_argument("--kill", metavar="NODE", help="SIGKILL this Halcyon node halfway")
+    parser.add_argument("--workload", type=int, nargs=2, action="append", metavar=("SIZE", "COUNT"))
+    parser.add_argument("--commands-only", action="store_true", help="omit the Python API")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         if arguments.measurement == "latency":
             report_latency(Path(temporary_directory), arguments.seconds, arguments.kill)
         else:
-            report_throughput(Path(temporary_directory))
+            workloads = arguments.workload or WORKLOADS
+            report_throughput(Path(temporary_directory), workloads, not arguments.commands_only)

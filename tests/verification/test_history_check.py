@@ -101,6 +101,7 @@ def test_valid_history_passes(replacements):
         ("link", change_delivery(delivery_time=129.9)),
         ("link", change_delivery(wall_time=1.1)),
         ("report", {REPORT: [replace(REPORT, expiry_time=505.0)]}),
+        ("report", {REPORT: [REPORT, records.Reported(2, "id:0", 506.5, 6.0, False)]}),
         ("report", {REPORT: [replace(REPORT, wall_time=4.8)]}),
         ("report", {REPORT: [REPORT, replace(REPORT, number=2)]}),
         ("report", {REPORT: [], REREAD: [REREAD, replace(REPORT, number=2)]}),

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import logging
 import os
-import select
 import signal
 import socket
 import struct
@@ -34,7 +33,7 @@ from lighttime.transport.sockets import accept_socket
 
 _OWNER_MAGIC: Final = b"LTOWNR1\n"
 _OWNER: Final = struct.Struct("<8sQQ")  # magic, epoch, term
-_DISK_POLL_MILLISECONDS: Final = 200
+_DISK_POLL_SECONDS: Final = 0.2
 _DISCARD_SIZE: Final = 1 << 20
 
 _logger: Final = logging.getLogger(__name__)
@@ -132,11 +131,11 @@ class _Session:
         """Handle requests until a later session takes over."""
         fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
         self._take_ownership(first_request)
-        poller = select.poll()
-        poller.register(self._connection, select.POLLIN)
         while True:
             fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
-            is_idle = self._is_disk_full and not poller.poll(_DISK_POLL_MILLISECONDS)
+            is_idle = self._is_disk_full and not self._connection.wait_until_readable(
+                _DISK_POLL_SECONDS
+            )
             request = None if is_idle else receive_message(self._connection)
             fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
             if os.pread(self._owner_fd, _OWNER.size, 0) != self._owner:
