@@ -26,7 +26,7 @@ def store_submission(
         replace(fragment, checksum=crc32c(payload[fragment.offset :][: fragment.length]))
         for fragment in fragment_header(header, fragment_size)
     ]
-    assert node.payloads.create_bundles(fragments, sequence, 1, payload)
+    node.payloads.create_bundles(fragments, sequence, 1, payload)
     for run in node.agent.admission.accept_submissions(fragments, sequence, 1):
         run.move_to(node.agent.schedule_dispatch(dispatch_time, QUEUED_NEW))
 

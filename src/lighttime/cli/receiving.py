@@ -34,7 +34,7 @@ def describe_report(report: ExpiryReport) -> str:
     if report.may_be_forwarded:
         outcome = "a copy may have gone on, and may have been delivered"
     elif report.may_be_delivered:
-        outcome = f"no copy went on from {report.reporter}"
+        outcome = "this copy was not forwarded"
     else:
         outcome = "it was not delivered"
     event = "damaged" if report.is_corrupt else "expired"

@@ -62,5 +62,5 @@ class ExpiryReport:
     reporter: str
     expiry_time: float
     is_corrupt: bool  # the copy did not expire, but was damaged beyond repair
-    may_be_forwarded: bool  # a copy may have gone on from `reporter`
+    may_be_forwarded: bool  # this copy may have gone on from `reporter`
     may_be_delivered: bool  # False if it is certain that no copy reaches the application

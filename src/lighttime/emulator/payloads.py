@@ -117,13 +117,12 @@ class Payloads(PayloadPort):
 
     def create_bundles(
         self, fragments: list[Header], first: int, count: int, data: memoryview | None
-    ) -> bool:
+    ) -> None:
         """Write one submission's `data`, or generated payloads."""
         if data is not None or self._generates_payloads:
             for header in fragments:
                 if header.length:
                     self._create_fragments(header, first, count, data)
-        return True
 
     def allocate_staging(self, size: int) -> int:
         """Return the position of an extent that stays allocated until `index.unpin_extent`."""

@@ -75,7 +75,6 @@ class Delivery:
         self._delivered = delivered
         # Fragmented and handed-over submissions, by (stream, sequence).
         self._assemblies: dict[tuple[int, int], Assembly] = {}
-        self._awaited: Assembly | None = None
         self._ready: dict[int, ReadyQueue] = {}  # by service number
         self.client_arrival_count = 0  # increases whenever a client has something new to read
         totals = journal.values.get("delivered", (0, 0))
@@ -115,8 +114,6 @@ class Delivery:
         assembly = self._assemblies.get((holding.stream, sequence))
         if assembly is not None:
             charge -= assembly.charge
-        if self._awaited is not None and self._awaited is not assembly:
-            charge += self._compute_missing_charge(self._awaited)
         return self._custodian.budget.can_reassemble(holding.priority, charge)
 
     def receive_range(self, bundle_range: BundleRange) -> None:
@@ -188,21 +185,13 @@ class Delivery:
         assembly.size -= bundle_range.holding.length
         assembly.charge -= bundle_range.holding.charge
         if not assembly.holdings:
-            self._discard_assembly(identity)
-
-    def choose_awaited(self) -> tuple[int, int] | None:
-        """Return the incomplete submission for which storage is kept until it is complete."""
-        incomplete = self._list_incomplete()
-        if self._awaited not in incomplete:
-            self._awaited = min(incomplete, key=self._compute_missing_charge, default=None)
-        awaited = self._awaited
-        return None if awaited is None else (awaited.header.stream, awaited.sequence)
+            del self._assemblies[identity]
 
     def discard_expired(self, bundle_range: BundleRange) -> None:
         """Forget the assemblies of an expired range."""
         if self._assemblies:
             for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
-                self._discard_assembly((bundle_range.holding.stream, sequence))
+                self._assemblies.pop((bundle_range.holding.stream, sequence), None)
 
     def hand_over(self, service: int) -> bool:
         """Move the oldest complete, unexpired submission to the bundle mailbox, or return False."""
@@ -234,14 +223,6 @@ class Delivery:
     def _list_incomplete(self) -> list[Assembly]:
         assemblies = self._assemblies.values()
         return [assembly for assembly in assemblies if assembly.size < assembly.header.total_length]
-
-    def _discard_assembly(self, identity: tuple[int, int]) -> None:
-        if self._assemblies.pop(identity, None) is self._awaited:
-            self._awaited = None
-
-    def _compute_missing_charge(self, assembly: Assembly) -> int:
-        charge = self._custodian.compute_required_charge(assembly.holdings[0], self._context.node)
-        return charge - assembly.charge
 
     def _add_fragment(self, holding: Holding, sequence: int) -> Assembly:
         identity = (holding.stream, sequence)

@@ -53,6 +53,10 @@ class FreeRanges:
             self.add_range(start + size, remainder)
         return start
 
+    def list_ranges(self) -> list[tuple[int, int]]:
+        """Return the ranges as (position, size)."""
+        return [(start, end - start) for start, end in self._ends_by_start.items()]
+
     def get_largest_size(self) -> int:
         return self._by_size[-1][0] if self._by_size else 0
 
@@ -62,6 +66,17 @@ class FreeRanges:
         self._by_size.remove((end - start, start))
         self.total_size -= end - start
         return end - start
+
+
+def _list_gaps(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Return the rest of the address space. All ranges are (position, size)."""
+    gaps = []
+    end = 0
+    for position, size in [*sorted(ranges), (_ADDRESS_SPACE_SIZE, 0)]:
+        if position > end:
+            gaps.append((end, position - end))
+        end = max(end, position + size)
+    return gaps
 
 
 class ExtentAllocator:
@@ -87,17 +102,21 @@ class ExtentAllocator:
 
     def finish_recovery(self) -> list[tuple[int, int]]:
         """Free all ranges that were not claimed, and return them as (position, size)."""
-        gaps = []
-        end = 0
-        for position, size in [*sorted(self._claims), (_ADDRESS_SPACE_SIZE, 0)]:
-            if position > end:
-                gaps.append((end, position - end))
-                self._unbacked.add_range(end, position - end)
-            end = max(end, position + size)
-            self.used_size += size
+        gaps = _list_gaps(list(self._claims))
+        for position, size in gaps:
+            self._unbacked.add_range(position, size)
+        self.used_size += sum(size for _, size in self._claims)
         self._claims.clear()
         self.is_recovering = False
         return gaps
+
+    def list_used_extents(self) -> list[tuple[int, int]]:
+        """Return the claimed or allocated ranges that have not been freed, as (position, size)."""
+        if self.is_recovering:
+            return sorted(self._claims)
+        free = self._backed.list_ranges() + self._unbacked.list_ranges()
+        free += [(position, size) for _, position, size in self._deferred]
+        return _list_gaps([*free, (self._slab_position, self._slab_size)])
 
     def allocate_extent(self, size: int) -> int:
         """Return the position of `size` bytes, or -1 if the backing has no space."""

@@ -38,6 +38,9 @@ class Store(Protocol):
     def recover(self) -> Recovery:
         """Read the store. Called once, before any other method; all extents start free."""
 
+    def reopen(self) -> Recovery:
+        """In a fork that has lost the descriptors and threads, recover with the same extents."""
+
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         """Make earlier payload writes, then `records` and `ledger_rows`, durable atomically.
 

@@ -34,6 +34,9 @@ class MemoryStore:
         self._allocator = ExtentAllocator(self)
         return Recovery(list(self._records))
 
+    def reopen(self) -> Recovery:
+        return Recovery(list(self._records))
+
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         ticket = self._get_issued_ticket() + 1
         self._unsynced.append(Frame(ticket, 0, snapshot, [records], memoryview(ledger_rows)))

@@ -56,6 +56,9 @@ class PayloadFile:
             ticket += 1  # recovery verifies the pieces until their removal is durable
         self._allocator.free_extent(position, size, ticket)
 
+    def list_used_extents(self) -> list[tuple[int, int]]:
+        return self._allocator.list_used_extents()
+
     def reclaim_extents(self) -> None:
         if self._allocator.reclaim_extents(self._writer.durable_ticket):
             disk = os.fstatvfs(self._fd)

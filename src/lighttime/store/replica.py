@@ -128,7 +128,8 @@ class Replica:
         yield from _generate_blank_files()
         yield from _export_file(LOG_NAMES[0], self._log.fd, self._log_size)
         yield from _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size)
-        yield from export_intact_pieces(self.payload_fd, self.pieces.get_pieces())
+        for piece in self.pieces.get_pieces():  # a damaged one may still have intact bundles
+            yield FileRange(PAYLOAD_NAME, piece[0], memoryview(read_piece(self.payload_fd, piece)))
 
     def close(self) -> None:
         for fd in (self._log.fd, self._spare_log.fd, self._archive.fd, self.payload_fd):
@@ -182,7 +183,7 @@ def create_replica(directory: Path, term: int) -> Replica:
 def install_replica(staging: Path) -> Replica:
     """Verify the copy in `staging`, then make it the current replica.
 
-    The pieces that the copy lacks are taken from the replica that it replaces.
+    The pieces that are damaged in the copy are taken from the replica that it replaces.
     """
     with closing(Replica(staging)) as copy:
         layout.stage_ranges(staging, read_stored_pieces(staging.parent, copy.find_damaged_pieces()))

@@ -44,7 +44,7 @@ RECORD_STATUS_REPORT: Final = 1
 REASON_EXPIRED: Final = 1
 REASON_BLOCK_UNINTELLIGIBLE: Final = 8
 # In `ReportSubject.flags`:
-REPORT_UNFORWARDED: Final = 1  # no copy has left the reporting node
+REPORT_UNFORWARDED: Final = 1  # the reporting node never forwarded this copy
 REPORT_CORRUPT: Final = 2  # the copy did not expire, but was damaged beyond repair
 
 MAX_CACHED_SIZES: Final = 4096

@@ -18,9 +18,6 @@ class PayloadPort:
         """Keep the bytes that arrive for an inbound block."""
         raise NotImplementedError
 
-    def is_import_stored(self, peer: int, session: int) -> bool:
-        return True
-
     def verify_import(
         self,
         peer: int,
