@@ -18,7 +18,7 @@ from lighttime.protocol.routing.interface import (
     RouteRequest,
 )
 from lighttime.protocol.routing.policies import PolicyRestrictions
-from lighttime.protocol.routing.volume import Window
+from lighttime.protocol.routing.volume import LEVEL_COUNT, LEVELS_PER_PRIORITY, Window
 
 # A hop cost applies only if the route arrives this many hop costs before the expiry.
 _MIN_SLACK_HOPS: Final = 2
@@ -28,13 +28,17 @@ CONNECTION_MARGIN: Final = 30 * SECOND
 _MIN_BUSY_TIME: Final = 50 * MILLISECOND
 
 
+def get_base_level(request: RouteRequest) -> int:
+    return request.priority * LEVELS_PER_PRIORITY
+
+
 class BookedDecision(Decision):
     def refund_volume(self, size: int) -> None:
         raise NotImplementedError
 
 
 class RouteDecision(BookedDecision):
-    """A decision whose volume is booked in `cache` at the priority `level`."""
+    """A decision whose volume is booked in `cache` at `level`."""
 
     def __init__(self, cache: RouteCache, route: Route, count: int, level: int) -> None:
         self.next_hop = route.next_hop
@@ -52,7 +56,8 @@ class RouteDecision(BookedDecision):
     def book_volume(self, now: int, size: int) -> None:
         route = self._route
         self._cache.model.book_volume(route.windows, now, self._level, size)
-        for hop in range(1, len(route.windows)):
+        # On the first hop, the backlog gives the delay of all but overtaking bundles.
+        for hop in range(0 if self._level % LEVELS_PER_PRIORITY else 1, len(route.windows)):
             window, departure = route.windows[hop], route.departures[hop]
             airtime = int(size * window.byte_time)
             if airtime >= _MIN_BUSY_TIME:
@@ -98,19 +103,18 @@ class CheapestAllocator(Allocator):
         self._policies = PolicyRestrictions(context.plan, cache.search)
         self._detours = BalancedDetourRule(cache.search, self._policies, context)
         self._plan_end: int = context.plan.end
-        self._latest_expiry = [0, 0, 0]  # of the booked bundles, by priority
+        self._latest_expiry = [0] * LEVEL_COUNT  # of the booked bundles, by level
 
     def allocate_route(self, now: int, request: RouteRequest) -> Decision:
-        cache = self.cache
-        level = request.priority
+        """Overtake the bundles with later deadlines only if no route behind them is timely."""
+        cache, level = self.cache, get_base_level(request)
         route = self.select_route(cache, now, request, level)
-        if not route.is_timely(request):
-            if self.can_overtake(now, request):
-                level += 1
-                route = self.select_route(cache, now, request, level)
-            if not route.is_timely(request):
+        while not route.is_timely(request):
+            if not self.can_overtake(now, request, level):
                 return self.holds.hold_late_bundles(now, request, route.arrival)
-        return self.book_route(cache, now, request, route, level)
+            level += 1
+            route = self.select_route(cache, now, request, level)
+        return self.book_route(cache, now, request, route)
 
     def select_route(self, cache: RouteCache, now: int, request: RouteRequest, level: int) -> Route:
         """Lower the hop cost until the route arrives well before the expiry."""
@@ -131,18 +135,17 @@ class CheapestAllocator(Allocator):
                     return route
 
     def book_route(
-        self, cache: RouteCache, now: int, request: RouteRequest, route: Route, level: int
+        self, cache: RouteCache, now: int, request: RouteRequest, route: Route
     ) -> Decision:
         hold = self.holds.damp_loop(now, request, route)
         if hold is not None:
             return hold
         count = route.count_timely_bundles(request)
-        decision = RouteDecision(cache, route, count, level)
+        decision = RouteDecision(cache, route, count, self.assign_level(now, request))
         decision.book_volume(now, count * request.size)
         decision.limit_block_size(request.expiry)
-        self.record_expiry(request)
         self.cache.model.detect_overbooking(
-            route.windows[0], request.priority, count * request.size
+            route.windows[0], get_base_level(request), count * request.size
         )
         decision.basis = route.detour_basis or self._get_basis(cache, request, route)
         return decision
@@ -153,14 +156,18 @@ class CheapestAllocator(Allocator):
         usual_cost = self.hop_costs[1 if request.priority == EXPEDITED else 0]
         return BASIS_CHEAPEST if route.hop_cost == usual_cost else BASIS_DEADLINE
 
-    def record_expiry(self, request: RouteRequest) -> None:
-        if request.expiry > self._latest_expiry[request.priority]:
-            self._latest_expiry[request.priority] = request.expiry
+    def assign_level(self, now: int, request: RouteRequest) -> int:
+        """Return the level at which `request` is booked, and record its expiry there."""
+        level = get_base_level(request)
+        while self.can_overtake(now, request, level):
+            level += 1
+        self._latest_expiry[level] = max(self._latest_expiry[level], request.expiry)
+        return level
 
-    def can_overtake(self, now: int, request: RouteRequest) -> bool:
-        """Return whether deadline order puts `request` ahead of most backlog of its priority."""
-        latest_expiry = self._latest_expiry[request.priority]
-        return 2 * (request.expiry - now) < latest_expiry - now
+    def can_overtake(self, now: int, request: RouteRequest, level: int) -> bool:
+        """Return whether deadline order puts `request` ahead of most bundles at `level`."""
+        has_next_level = (level + 1) % LEVELS_PER_PRIORITY > 0
+        return has_next_level and 2 * (request.expiry - now) < self._latest_expiry[level] - now
 
     def is_restricted(self, now: int, request: RouteRequest, route: Route) -> bool:
         restriction = self._detours.find_restriction(now, request, route)

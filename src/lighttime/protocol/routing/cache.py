@@ -101,7 +101,7 @@ class RouteCache:
         self,
         now: int,
         request: RouteRequest,
-        priority: int,
+        level: int,
         hop_cost: int,
         deadline: int,
         restrictions: dict[int, int] | None,
@@ -114,7 +114,7 @@ class RouteCache:
         variant = sum(restrictions) if restrictions else 0
         key = (
             request.destination,
-            priority,
+            level,
             hop_cost,
             request.link_mask,
             size.bit_length(),
@@ -132,7 +132,7 @@ class RouteCache:
                 if size >= route.searched_size and deadline <= route.search_deadline:
                     return route
             elif request.charge <= route.min_storage or not self._checks_storage:
-                self._project_route(route, now, priority, size)
+                self._project_route(route, now, level, size)
                 best_arrival = route.searched_arrival
                 if route.arrival <= request.expiry:
                     max_age = hop_cost // 2 if has_hop_cost else _MAX_ROUTE_AGE
@@ -144,12 +144,12 @@ class RouteCache:
         if len(self._routes) >= self._prune_count:
             self._prune_routes(now - _MAX_ROUTE_AGE)
         deadline = min(NEVER, deadline + _NO_ROUTE_LIFETIME)
-        route = self._search_route(now, request, priority, hop_cost, deadline, restrictions)
+        route = self._search_route(now, request, level, hop_cost, deadline, restrictions)
         self._routes[key] = route
         return route
 
-    def refund_volume(self, route: Route, priority: int, size: int) -> None:
-        self.model.book_volume(route.windows, 0, priority, -size)
+    def refund_volume(self, route: Route, level: int, size: int) -> None:
+        self.model.book_volume(route.windows, 0, level, -size)
         for window in route.windows:
             if window.is_limiting:
                 self._routes.clear()
@@ -167,7 +167,7 @@ class RouteCache:
         self,
         now: int,
         request: RouteRequest,
-        priority: int,
+        level: int,
         hop_cost: int,
         deadline: int,
         restrictions: dict[int, int] | None,
@@ -181,7 +181,7 @@ class RouteCache:
         known_count = 0
         while True:
             for window in self._limiting[known_count:]:
-                ready_time = model.find_ready_time(window, now, priority, size)
+                ready_time = model.find_ready_time(window, now, level, size)
                 ready_times[window.index] = max(ready_time, ready_times.get(window.index, 0))
             known_count = len(self._limiting)
             arrival, indexes = self.search.find_route(
@@ -202,7 +202,7 @@ class RouteCache:
             route.search_time = now
             self._busy_times.clear()
             if indexes:
-                self._project_route(route, now, priority, size)
+                self._project_route(route, now, level, size)
             is_final = known_count == len(self._limiting)
             if route.arrival > arrival + _MIN_QUEUE_DELAY:
                 for index, ready_time in self._busy_times.items():
@@ -225,7 +225,7 @@ class RouteCache:
                 window.is_limiting = True
                 self._limiting.append(window)
 
-    def _project_route(self, route: Route, now: int, priority: int, size: int) -> None:
+    def _project_route(self, route: Route, now: int, level: int, size: int) -> None:
         """Set the arrival and capacity of `route` for bundles that consume `size` bytes each."""
         time = now
         capacity = UNLIMITED
@@ -236,14 +236,14 @@ class RouteCache:
         for hop, window in enumerate(route.windows):
             if time < window.start:
                 time = window.start
-            ready_time = self.model.find_ready_time(window, now, priority, size)
+            ready_time = self.model.find_ready_time(window, now, level, size)
             if ready_time > time + _MIN_QUEUE_DELAY:
                 self._mark_limiting([window])
             elif ready_time > time:
                 has_unmarked_delay = True
             airtime = int(size * window.byte_time)
-            if window.busy_periods and priority in window.busy_periods:
-                idle_time = window.busy_periods[priority].find_finish(time, airtime) - airtime
+            if window.busy_periods and level in window.busy_periods:
+                idle_time = window.busy_periods[level].find_finish(time, airtime) - airtime
                 if idle_time > max(time, ready_time):
                     ready_time = self._busy_times[window.index] = idle_time
             late_time = max(late_time, time)
@@ -271,7 +271,7 @@ class RouteCache:
                 capacity = min(
                     capacity,
                     (window.end - time) // (step or 1) + 1,
-                    self.model.get_residual_volume(window, priority) // size,
+                    self.model.get_residual_volume(window, level) // size,
                 )
             time += window.latency
             late_time += window.latency

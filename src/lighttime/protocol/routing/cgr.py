@@ -5,6 +5,7 @@ from lighttime.protocol.routing.detours import DetourRule
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.holds import HoldRule
 from lighttime.protocol.routing.interface import BASIS_EARLIEST, Decision, Router, RouteRequest
+from lighttime.protocol.routing.volume import LEVELS_PER_PRIORITY
 
 
 class ContactGraphRouter(Router):
@@ -29,8 +30,8 @@ class ContactGraphRouter(Router):
         return self._cache.search.find_first_hop(source, destination, time)
 
     def _decide_route(self, now: int, request: RouteRequest, is_booked: bool) -> Decision:
-        priority, model = request.priority, self._cache.model
-        route = self._detours.select_route(self._cache, now, request, priority, MIN_HOP_COST, None)
+        level, model = request.priority * LEVELS_PER_PRIORITY, self._cache.model
+        route = self._detours.select_route(self._cache, now, request, level, MIN_HOP_COST, None)
         if not route.is_timely(request):
             return self._holds.hold_late_bundles(now, request, route.arrival)
         hold = self._holds.damp_loop(now, request, route)
@@ -39,8 +40,8 @@ class ContactGraphRouter(Router):
         count = route.count_timely_bundles(request)
         if is_booked:
             size = count * model.compute_consumption(request.size)
-            model.book_volume(route.windows, now, priority, size)
-            model.detect_overbooking(route.windows[0], priority, size)
+            model.book_volume(route.windows, now, level, size)
+            model.detect_overbooking(route.windows[0], level, size)
         end = route.windows[0].end
         decision = Decision(route.next_hop, count, end, route.arrival, route.contacts)
         decision.basis = route.detour_basis or BASIS_EARLIEST

@@ -9,11 +9,12 @@ from lighttime.protocol.routing.allocation import (
     Allocator,
     BookedDecision,
     CheapestAllocator,
+    get_base_level,
 )
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.graph import TYPE_BIT
 from lighttime.protocol.routing.interface import BASIS_QUOTA, Decision, NeighborState, RouteRequest
-from lighttime.protocol.routing.volume import VolumeModel, Window
+from lighttime.protocol.routing.volume import LEVEL_COUNT, VolumeModel, Window
 
 # Spare capacity, which other nodes may claim too, must beat a quota's arrival by this much.
 _MIN_SPARE_GAIN: Final = 30 * MINUTE
@@ -29,7 +30,7 @@ class Quota:
         self.arrival = arrival
         self.window = window
         self.release_time = release_time
-        self.residual = [size] * 3  # by priority, which ignores the bookings of lower ones
+        self.residual = [size] * LEVEL_COUNT  # by level, which ignores the bookings of lower ones
 
 
 class QuotaDecision(BookedDecision):
@@ -50,11 +51,11 @@ class QuotaDecision(BookedDecision):
         self.basis = BASIS_QUOTA
         self._model = model
         self.quota = quota
-        self._level = level
+        self.level = level
 
     def book_volume(self, now: int, size: int) -> None:
-        self._model.book_volume([self.quota.window], now, self._level, size)
-        for priority in range(self._level + 1):
+        self._model.book_volume([self.quota.window], now, self.level, size)
+        for priority in range(self.level + 1):
             self.quota.residual[priority] -= size
 
     def refund_volume(self, size: int) -> None:
@@ -87,19 +88,19 @@ class QuotaAllocator(Allocator):
             self._quotas.setdefault(destination, []).append(quota)
 
     def allocate_route(self, now: int, request: RouteRequest) -> Decision:
-        level = request.priority
-        if level == EXPEDITED:
+        level = get_base_level(request)
+        if request.priority == EXPEDITED:
             return self._cheapest.allocate_route(now, request)
         decision = self._find_quota(now, request, level)
         spare = self._cheapest.select_route(self._spare_cache, now, request, level)
         if spare.is_timely(request) and self._prefers_spare(now, request, spare, decision):
-            return self._cheapest.book_route(self._spare_cache, now, request, spare, level)
-        if decision is None and self._cheapest.can_overtake(now, request):
+            return self._cheapest.book_route(self._spare_cache, now, request, spare)
+        while decision is None and self._cheapest.can_overtake(now, request, level):
             level += 1
             decision = self._find_quota(now, request, level)
         if decision is not None:
+            decision.level = self._cheapest.assign_level(now, request)
             decision.book_volume(now, decision.count * request.size)
-            self._cheapest.record_expiry(request)
             return decision
         # Excess traffic takes only the volume that is still free when a contact opens.
         route = self._cheapest.select_route(self._cache, now, request, level)

@@ -5,7 +5,7 @@ from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.routing.allocation import Allocator, CheapestAllocator
+from lighttime.protocol.routing.allocation import Allocator, CheapestAllocator, get_base_level
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.graph import FULL_TIME
 from lighttime.protocol.routing.interface import (
@@ -84,7 +84,7 @@ class ScheduleAllocator(Allocator):
 
         A source keeps the bundles that the schedule omits away from the stores that it fills.
         """
-        level = request.priority
+        level = get_base_level(request)
         if not is_omitted:
             spare = self._cheapest.select_route(self._spare_cache, now, request, level)
             if spare.is_timely(request) and not self._cheapest.is_restricted(now, request, spare):
@@ -103,7 +103,7 @@ class ScheduleAllocator(Allocator):
     def _book_excess(
         self, cache: RouteCache, now: int, request: RouteRequest, route: Route
     ) -> Decision:
-        decision = self._cheapest.book_route(cache, now, request, route, request.priority)
+        decision = self._cheapest.book_route(cache, now, request, route)
         decision.queue_tier = _EXCESS_TIER
         return decision
 
