@@ -134,6 +134,7 @@ def _sample_routes(
             excluded = excluded | dict.fromkeys(keys, NEVER)
         return windows
 
+    last_time = min(plan.end, max((flow.end for flow in flows), default=0))
     for flow in flows:
         submission_count = flow.count_submissions(plan.end)
         count = min(max_count, submission_count)
@@ -143,6 +144,8 @@ def _sample_routes(
             # Flows to one destination are sampled at similar times, and so share cost tables.
             fraction = (index + (index + flow.destination.node) * _GOLDEN_RATIO % 1) / count
             time = flow.get_time(int(fraction * submission_count))
+            if count < submission_count and abs(fraction * last_time - time) < 2 * flow.interval:
+                time = int(fraction * last_time)
             routes.append(find_windows(flow, time, min_volume))
         if any(routes):
             yield flow, [windows for windows in routes if windows]
@@ -169,25 +172,29 @@ def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntAr
     ]
 
 
-def estimate_transit_load(
-    plan: Plan, search: RouteSearch, hop_costs: list[int]
-) -> dict[str, IntArray]:
-    """Return "transit_load", unless all stores are unlimited.
+def estimate_loads(plan: Plan, search: RouteSearch, hop_costs: list[int]) -> dict[str, IntArray]:
+    """Return two tables with sorted columns, or none if no flow has a route.
 
-    Its sorted columns are (node, destination, previous hop or -1, next hop, priority, bytes,
-    source).
+    "transit_load": node, destination, previous hop or -1, next hop, priority, bytes, source.
+    "hop_load": sender, receiver, submissions, bytes.
     """
-    flows = _list_active_flows(plan)
-    if not flows or plan.storage_budgets[-1] >= UNLIMITED:
-        return {}
-    loads: Counter[tuple[int, ...]] = Counter()
-    for flow, routes in _sample_routes(plan, search, hop_costs, flows):
+    sizes: Counter[tuple[int, ...]] = Counter()
+    hop_loads: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0])
+    for flow, routes in _sample_routes(plan, search, hop_costs, _list_active_flows(plan)):
         size = flow.count_bytes(plan.end) // len(routes)
+        count = flow.count_submissions(plan.end) // len(routes)
         source, destination = flow.source.node, flow.destination.node
         for windows in routes:
             previous_hop, node = -1, source
             for next_hop in map(search.get_receiver, windows):
-                loads[node, destination, previous_hop, next_hop, flow.priority, source] += size
+                sizes[node, destination, previous_hop, next_hop, flow.priority, source] += size
+                load = hop_loads[node, next_hop]
+                load[:] = min(load[0] + count, MAX_VOLUME), min(load[1] + size, MAX_VOLUME)
                 previous_hop, node = node, next_hop
-    columns = [(*key[:-1], min(size, MAX_VOLUME), key[-1]) for key, size in sorted(loads.items())]
-    return {"transit_load": np.array(columns, dtype=np.int64).T.copy()} if columns else {}
+    tables = {
+        "transit_load": [
+            (*key[:-1], min(size, MAX_VOLUME), key[-1]) for key, size in sorted(sizes.items())
+        ],
+        "hop_load": [(*hop, *load) for hop, load in sorted(hop_loads.items())],
+    }
+    return {name: np.array(columns).T.copy() for name, columns in tables.items() if columns}

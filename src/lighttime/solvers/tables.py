@@ -11,7 +11,7 @@ from lighttime.solvers.quotas import build_quota_tables
 from lighttime.solvers.route_samples import (
     choose_hop_costs,
     choose_targets,
-    estimate_transit_load,
+    estimate_loads,
     estimate_typical_latency,
 )
 
@@ -26,7 +26,7 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     tables["hop_costs"] = np.array(hop_costs, dtype=np.int64)
     tables |= choose_targets(plan, tables["windows"].shape[1], hop_costs, latency)
     search = RouteSearch(tables, delay)
-    tables |= estimate_transit_load(plan, search, hop_costs)
+    tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":
         tables |= build_quota_tables(plan, settings, search)
     return tables

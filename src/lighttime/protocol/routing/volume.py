@@ -9,8 +9,8 @@ from lighttime.protocol.routing.busy_periods import BusyPeriods
 from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.routing.search import RouteSearch
 
-# Bookings have levels, and a bundle is delayed only by those at its own level or above. A priority's
-# lowest level is first in, first out. Bundles with much earlier deadlines have its higher levels.
+# A bundle is delayed only by the bookings at its own level or above. A priority's lowest level is
+# first in, first out. Bundles with much earlier deadlines have its higher levels.
 LEVELS_PER_PRIORITY: Final = 3
 LEVEL_COUNT: Final = CONTROL * LEVELS_PER_PRIORITY
 
