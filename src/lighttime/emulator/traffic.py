@@ -20,6 +20,7 @@ from lighttime.emulator.flow_submissions import (
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
+from lighttime.plan.cursor import compute_volume
 from lighttime.plan.model import Flow, Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
@@ -27,7 +28,12 @@ from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.timers import Timer, round_up
 
+# A flow defers at most this many bytes, or 1/n of the node's backlog if that is more.
 MAX_DISPATCH_SIZE: Final = 16_000_000
+BACKLOG_DIVISOR: Final = 64
+# While a link is open, it defers only what the slowest link sends in this time, or this size.
+MAX_DEFERRED_AIRTIME: Final = 2 * SECOND
+MIN_DISPATCH_SIZE: Final = 64_000
 RETRY_PERIOD: Final = MINUTE
 # Bundles are dispatched at least this long before a window ends.
 WINDOW_END_GUARD: Final = 2 * SECOND
@@ -42,6 +48,9 @@ class OutboundWindows:
         rows = slice(plan.contacts.offsets[links.start], plan.contacts.offsets[links.stop])
         starts = plan.contacts.start[rows]
         ends = plan.contacts.end[rows]
+        rates = plan.contacts.rate[rows]
+        volume = compute_volume(MAX_DEFERRED_AIRTIME, int(rates.min()) if len(rates) else 0)
+        self.dispatch_size = min(MAX_DISPATCH_SIZE, max(MIN_DISPATCH_SIZE, volume))
         joints = np.flatnonzero(starts[1:] == ends[:-1])
         self._starts = np.append(np.sort(np.delete(starts, joints + 1)), NEVER).data
         self._ends = np.append(np.sort(np.delete(ends, joints)), NEVER).data
@@ -88,6 +97,7 @@ class FlowSource(Timer):
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
+        self._has_route = True
         self._route_deadline = 0  # until which a deferral keeps the latest route
         self._schedule_dispatch()
 
@@ -143,6 +153,10 @@ class FlowSource(Timer):
         self.record_decisions()
         self._schedule_dispatch()
 
+    def apply_plan_update(self) -> None:
+        self._route_deadline = 0
+        self._agent.context.set_timer(self, self._agent.context.now)
+
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
         self._is_retrying = False
@@ -170,9 +184,9 @@ class FlowSource(Timer):
         for fragments, sequence, group_count in self._submissions.list_groups(first, count):
             self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
             ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
-        for bundle_range in ranges:
-            agent.dispatch_range(bundle_range, QUEUED_NEW)
+        agent.dispatch_ranges(ranges, QUEUED_NEW)
         decision = ranges[-1].decision if ranges else None
+        self._has_route = decision is None or decision.has_route()
         self._route_deadline = NEVER if decision is None else decision.flush_deadline
 
     def _add_decision(self, count: int, outcome: int) -> None:
@@ -182,23 +196,32 @@ class FlowSource(Timer):
                 count += self._decisions.pop()[0]
             self._decisions.append((count, outcome))
 
+    def _find_deferral_end(self, created: int) -> int:
+        windows = self._traffic.windows
+        period: int = self._agent.context.settings.ltp.aggregation_time
+        time = min(windows.find_dispatch_time(created, period), created + self._max_deferral)
+        size = max(MAX_DISPATCH_SIZE, self._agent.custodian.budget.used // BACKLOG_DIVISOR)
+        time = min(time, self._find_accumulation_time(size))
+        if self._has_route:
+            deadline = min(
+                self._route_deadline, self._find_accumulation_time(windows.dispatch_size)
+            )
+            if deadline < time:
+                time = min(time, max(deadline, windows.find_dispatch_time(created, 0)))
+        return time
+
+    def _find_accumulation_time(self, size: int) -> int:
+        """Return when the undecided submissions exceed `size` bytes."""
+        end = self._decided_count + self._submissions.count_within(self._decided_count, size)
+        return self._submissions.get_time(end) if end < self._total_count else NEVER
+
     def _schedule_dispatch(self) -> None:
         context = self._agent.context
         time = created = self.get_next_time()
         if self._is_retrying:
             time = round_up(context.now + 1, RETRY_PERIOD)
         elif created < NEVER and self._is_deferrable:
-            period = context.settings.ltp.aggregation_time
-            time = min(
-                self._traffic.windows.find_dispatch_time(created, period),
-                created + self._max_deferral,
-                max(self._route_deadline, self._traffic.windows.find_dispatch_time(created, 0)),
-            )
-            end = self._decided_count + self._submissions.count_within(
-                self._decided_count, MAX_DISPATCH_SIZE
-            )
-            if end < self._total_count:
-                time = min(time, self._submissions.get_time(end))
+            time = self._find_deferral_end(created)
         context.set_timer(self, time)
 
 
@@ -250,6 +273,12 @@ class Traffic:
             if count:
                 source.accept(count)
             self.watch_source(source)
+
+    def apply_plan_update(self) -> None:
+        context = self.agent.context
+        self.windows = OutboundWindows(context.plan, context.node)
+        for source in self._sources.values():
+            source.apply_plan_update()
 
     def refuse_downtime(self, restart_time: int) -> None:
         for source in self._sources.values():

@@ -3,13 +3,19 @@
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.protocol.bp.header import Header, fragment_header, pack_header
 from lighttime.protocol.custody.custodian import Custodian
-from lighttime.protocol.custody.holdings import BundleRange, group_fragments
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.journal import Journal
 
 
 def measure_charge(fragments: list[Header]) -> int:
     """Return the storage that all `fragments` of one submission take."""
     return fragments[0].total_length + len(fragments) * BUNDLE_STORAGE_OVERHEAD
+
+
+def _get_creation_time(header: Header, sequence: int) -> int:
+    origin: int = header.origin
+    interval: int = header.interval
+    return origin + sequence * interval
 
 
 class Admission:
@@ -48,13 +54,12 @@ class Admission:
             header.total_length,
             header.destination,
             header.priority,
-            header.origin + first * header.interval,
+            _get_creation_time(header, first),
             header.interval,
             header.lifetime,
             header.report_to,
         )
-        ranges = [self.create_range(fragment, first, count) for fragment in fragments]
-        return group_fragments(ranges) if len(ranges) > 1 else ranges
+        return [self.create_range(fragment, first, count) for fragment in fragments]
 
     def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
         self._context.ledger.record_refusal(
@@ -65,7 +70,7 @@ class Admission:
             header.total_length,
             header.destination,
             header.priority,
-            header.origin + first * header.interval,
+            _get_creation_time(header, first),
             header.interval,
             reason,
         )
@@ -73,7 +78,7 @@ class Admission:
 
     def create_range(self, header: Header, first: int, count: int) -> BundleRange:
         """Take bundles that originate at this node into custody."""
-        holding = self._custodian.get_holding(pack_header(header))
+        holding = self._custodian.get_holding(pack_header(header), header)
         bundle_range = BundleRange(holding, first, count, 0, -1)
         self._custodian.store_range(bundle_range, 0)
         self._journal.request_sync()

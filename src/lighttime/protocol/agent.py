@@ -5,12 +5,12 @@ from functools import partial
 
 from lighttime.ledger.schema import (
     QUEUED_RECOVERED,
+    QUEUED_RETRY,
     STATE_NO_ROUTE,
 )
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.bp.block import SignalBundle
-from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -21,7 +21,6 @@ from lighttime.protocol.custody.holdings import (
     Holding,
     RangeList,
     get_recovery_rank,
-    group_fragments,
 )
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Placement, SnapshotItem, Value
@@ -36,6 +35,17 @@ from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, Router
 from lighttime.protocol.services import NodeServices
 from lighttime.protocol.timers import CallbackTimer
+
+
+def _get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
+    holding = bundle_range.holding
+    created = bundle_range.expiry - holding.lifetime
+    return -holding.priority, created, holding.stream, bundle_range.first, holding.offset
+
+
+def _routes_batches(context: Context, routing_tables: dict[str, IntArray]) -> bool:
+    is_balanced = context.settings.routing.algorithm == "balanced"
+    return is_balanced and "flow_schedule" not in routing_tables
 
 
 class Agent:
@@ -64,11 +74,10 @@ class Agent:
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.admission = Admission(self.custodian, journal)
         outbound, inbound = plan.group_links_by_neighbor(context.node)
-        states = {peer: NeighborState() for peer in inbound}
-        self.router: Router = create_router(
-            plan, context.settings, routing_tables, context.node, states
-        )
-        self.forwarder: Forwarder = Forwarder(context, self.router, self.delivery.receive_range)
+        self._states = {peer: NeighborState() for peer in inbound}
+        router = self._create_router(routing_tables)
+        self.forwarder: Forwarder = Forwarder(context, router, self.delivery.receive_range)
+        self.forwarder.routes_batches = _routes_batches(context, routing_tables)
         self.expiry: Expiry = Expiry(
             self.custodian, self.admission, self.delivery, self.forwarder, self.dispatch_range
         )
@@ -81,7 +90,12 @@ class Agent:
         for peer, links in outbound.items():
             peer_radios = [radios_by_link[link] for link in links]
             self.neighbors[peer] = Neighbor(
-                self._services, peer, states[peer], peer_radios, inbound[peer], self._deliver_signal
+                self._services,
+                peer,
+                self._states[peer],
+                peer_radios,
+                inbound[peer],
+                self._deliver_signal,
             )
         self._spans_by_link: dict[int, Span] = {
             link: self.neighbors[peer].span for peer in inbound for link in inbound[peer]
@@ -96,7 +110,8 @@ class Agent:
             if len(table.rows)
             else []
         )
-        for bundle_range in group_fragments(ranges):
+        due_ranges: list[BundleRange] = []
+        for bundle_range in sorted(ranges, key=_get_routing_order):
             origin = bundle_range.holding.header.origin
             if bundle_range.holding.destination == self.context.node:
                 bundle_range.rank = get_recovery_rank(origin)
@@ -104,7 +119,8 @@ class Agent:
                 # A lagging node accepted this client bundle before its clock reached `origin`.
                 bundle_range.move_to(self.schedule_dispatch(origin, QUEUED_RECOVERED))
             else:
-                self.dispatch_range(bundle_range, QUEUED_RECOVERED)
+                due_ranges.append(bundle_range)
+        self.dispatch_ranges(due_ranges, QUEUED_RECOVERED)
         for bundle_range in placeholders:
             if bundle_range.holding.destination == self.context.node:
                 self.delivery.queue_submission(bundle_range)
@@ -115,7 +131,7 @@ class Agent:
         """Return an empty list whose ranges are dispatched at plan time `time`."""
         deferred_ranges = RangeList(STATE_NO_ROUTE, -1)
         self.context.set_timer(
-            CallbackTimer(partial(self._dispatch_ranges, deferred_ranges, reason)), time
+            CallbackTimer(partial(self._dispatch_deferred, deferred_ranges, reason)), time
         )
         return deferred_ranges
 
@@ -123,19 +139,32 @@ class Agent:
         """Process segments from `link` and return how many of their data bytes were redundant."""
         return self._spans_by_link[link].receive_batch(link, arrival, batch)
 
-    def accept_submissions(
-        self, fragments: list[Header], first: int, count: int
-    ) -> list[BundleRange]:
-        return self.admission.accept_submissions(fragments, first, count)
-
-    def allocate_sequence(self, stream: int) -> int:
-        return self.admission.allocate_sequence(stream)
-
-    def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
-        self.admission.refuse_submissions(header, first, count, reason)
-
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         self._services.dispatch_range(bundle_range, reason)
+
+    def dispatch_ranges(self, ranges: list[BundleRange], reason: int) -> None:
+        """Deliver or route stored ranges; `reason` is a QUEUED_* value."""
+        outbound: list[BundleRange] = []
+        for bundle_range in ranges:
+            if bundle_range.holding.destination == self.context.node:
+                self.delivery.receive_range(bundle_range)
+            else:
+                outbound.append(bundle_range)
+        if outbound:
+            self.forwarder.route_ranges(outbound, reason)
+
+    def apply_plan_update(self, routing_tables: dict[str, IntArray]) -> None:
+        """Route on `context.plan`, whose contacts have changed."""
+        services = self._services
+        self.forwarder.router = services.signal_relay.router = self._create_router(routing_tables)
+        self.forwarder.routes_batches = _routes_batches(self.context, routing_tables)
+        services.division.apply_plan_update(routing_tables)
+        ranges = self.forwarder.list_unrouted()
+        for neighbor in list(self.neighbors.values()):
+            ranges += neighbor.apply_plan_update()
+        self.forwarder.reroute_ranges(sorted(ranges, key=_get_routing_order), QUEUED_RETRY)
+        for advertiser in services.advertisers.values():
+            advertiser.check_credit()
 
     def expire_bundles(self, holding: Holding) -> None:
         self.expiry.expire_bundles(holding)
@@ -163,9 +192,14 @@ class Agent:
         records.extend(Value(name, numbers) for name, numbers in self.journal.values.items())
         return records
 
+    def _create_router(self, routing_tables: dict[str, IntArray]) -> Router:
+        context = self.context
+        return create_router(
+            context.plan, context.settings, routing_tables, context.node, self._states
+        )
+
     def _deliver_signal(self, signal: SignalBundle) -> None:
         self.neighbors[signal.source].receive_signal(signal)
 
-    def _dispatch_ranges(self, deferred_ranges: RangeList, reason: int) -> None:
-        for bundle_range in deferred_ranges.list_ranges():
-            self.dispatch_range(bundle_range, reason)
+    def _dispatch_deferred(self, deferred_ranges: RangeList, reason: int) -> None:
+        self.dispatch_ranges(deferred_ranges.list_ranges(), reason)

@@ -3,7 +3,7 @@
 from typing import Final
 
 from lighttime.ledger.schema import STATE_QUEUED
-from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER
+from lighttime.plan.constants import BULK, EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, NORMAL
 from lighttime.plan.cursor import compute_volume
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
@@ -69,7 +69,8 @@ class Aggregator:
         self._span.request_service()
 
     def is_empty(self) -> bool:
-        return all(not queue.size for queue in self.queues)
+        backlog = self._state.backlog
+        return not (backlog[BULK] or backlog[NORMAL] or backlog[EXPEDITED])
 
     def list_ranges(self) -> list[BundleRange]:
         """Return all queued ranges, most urgent first."""
@@ -107,7 +108,7 @@ class Aggregator:
                 and queue.by_deadline
                 and self._get_flush_time(queue, transmitter) <= self._context.now
             ):
-                key = min(key, queue.get_key(queue.get_first_range()))
+                key = min(key, queue.get_first_key())
         return key
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
@@ -194,10 +195,14 @@ class Aggregator:
                 )
             is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
             is_alone = is_duplicate_check or holding.green_length > 0
+            # The other fragments of a submission precede the next submission.
             count = (
                 1
                 if is_alone
-                else min(bundle_range.count, remaining_size // bundle_range.encoded_size)
+                else min(
+                    1 if holding.is_fragment else bundle_range.count,
+                    remaining_size // bundle_range.encoded_size,
+                )
             )
             count = min(count, remaining_charge // holding.charge)
             if selected:

@@ -1,15 +1,17 @@
 """Applies routing decisions to ranges."""
 
 from collections.abc import Callable
+from heapq import heapify, heappop, heappush
+from typing import Final
 
 from lighttime.ledger.schema import (
     HELD_DEFERRED,
-    HELD_NEIGHBOR_FULL,
     HELD_NO_ROUTE,
     QUEUED_OVERBOOKED,
     QUEUED_RETRY,
     STATE_NO_ROUTE,
     STATE_QUEUED,
+    STREAM_NODE_BITS,
 )
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.context import Context
@@ -17,6 +19,9 @@ from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.ports import NextHop
 from lighttime.protocol.routing.interface import Decision, Router, RouteRequest
 from lighttime.protocol.timers import Timer
+
+# Small bundles share one route decision up to this many encoded bytes.
+MAX_BATCH_SIZE: Final = 256_000
 
 
 def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: int) -> None:
@@ -53,6 +58,78 @@ def _get_hold_reason(decision: Decision | None) -> int:
     return HELD_DEFERRED if decision.has_route() else HELD_NO_ROUTE
 
 
+class RouteBatch:
+    """Unrelated ranges that a router has no reason to treat differently."""
+
+    def __init__(self, head: BundleRange) -> None:
+        self.ranges = [head]
+        self.count = head.count
+        self.size = head.count * head.encoded_size
+        self.charge = head.holding.charge  # the largest
+        self.expiry = head.expiry  # the earliest
+
+    def add_range(self, bundle_range: BundleRange, has_policies: bool) -> bool:
+        """Add a range of the batch's class and source, or return False if it does not belong."""
+        head = self.ranges[0]
+        holding = bundle_range.holding
+        size = self.size + bundle_range.count * bundle_range.encoded_size
+        if (
+            size > MAX_BATCH_SIZE
+            or bundle_range.depth != head.depth
+            or bundle_range.previous_hop != head.previous_hop
+        ):
+            return False
+        if has_policies and (
+            holding.header.source_service != head.holding.header.source_service
+            or holding.header.destination_service != head.holding.header.destination_service
+        ):
+            return False
+        self.ranges.append(bundle_range)
+        self.count += bundle_range.count
+        self.size = size
+        self.charge = max(self.charge, holding.charge)
+        self.expiry = min(self.expiry, bundle_range.expiry)
+        return True
+
+    def build_request(self) -> RouteRequest:
+        request = _build_request(self.ranges[0])
+        request.size = (self.size + self.count - 1) // self.count
+        request.charge = self.charge
+        request.count = self.count
+        request.expiry = self.expiry
+        request.expiry_step = 0
+        return request
+
+
+def _join_predecessor(bundle_range: BundleRange) -> None:
+    """Make a new fragment part of the range before it, if that waits for the same route."""
+    holding = bundle_range.holding
+    index = holding.find_index(bundle_range.first)
+    previous = holding.ranges[max(0, index - 1)]
+    decision, other = bundle_range.decision, previous.decision
+    if (
+        previous.first + previous.count == bundle_range.first
+        and previous.owner is bundle_range.owner
+        and decision is not None
+        and other is not None
+        and (decision.valid_until == other.valid_until or not other.has_route())
+        and decision.contacts == other.contacts
+        and decision.basis == other.basis
+        and decision.adjust_queue_key(NEVER) == other.adjust_queue_key(NEVER)
+        and previous.depth == bundle_range.depth
+        and previous.previous_hop == bundle_range.previous_hop
+        and previous.is_recovered == bundle_range.is_recovered
+        and not (previous.attempt or bundle_range.attempt or holding.green_length)
+    ):
+        owner = previous.owner
+        assert owner is not None
+        owner.untrack_range(bundle_range)
+        bundle_range.owner = None
+        holding.ranges.pop(index)
+        previous.count += bundle_range.count
+        other.valid_until = min(other.valid_until, decision.valid_until)
+
+
 class Forwarder(Timer):
     """Routes ranges, and holds those without a route until its timer retries them.
 
@@ -69,19 +146,20 @@ class Forwarder(Timer):
         self._receive_local = receive_local
         self._unrouted = RangeList(STATE_NO_ROUTE, -1)
         self._rank = 0
+        self._has_policies = len(context.plan.policies) > 0
+        self.routes_batches = False  # whether the router ignores a request's stream
 
     def route_range(
         self, bundle_range: BundleRange, reason: int, recorded_hold_reason: int = -1
     ) -> None:
         """Queue `bundle_range` for its next hops; `reason` is a QUEUED_* value."""
+        holding = bundle_range.holding
         self.withdraw_range(bundle_range)
-        if bundle_range.holding.destination == self._context.node:  # its eviction has failed
-            record_queueing(bundle_range, -1, 0, HELD_NEIGHBOR_FULL)
+        if holding.destination == self._context.node:  # its eviction has failed
+            record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
             self._receive_local(bundle_range)
             return
-        if not bundle_range.rank:
-            self._rank += 1
-            bundle_range.rank = self._rank
+        self._assign_rank(bundle_range)
         remainder: BundleRange | None = bundle_range
         while remainder is not None:
             bundle_range = remainder
@@ -89,36 +167,51 @@ class Forwarder(Timer):
             remainder = (
                 bundle_range.split(decision.count) if decision.count < bundle_range.count else None
             )
-            bundle_range.decision = decision
-            if decision.next_hop >= 0 and not self.next_hops[decision.next_hop].can_store(
-                bundle_range.holding
-            ):
-                self.refund_range(bundle_range)
-                decision = Decision(-1, decision.count, decision.valid_until, NEVER, [])
-                bundle_range.decision = decision
-            bundle_range.holding.check_arrival(decision.arrival)
-            if decision.next_hop >= 0:
-                self.next_hops[decision.next_hop].forward_range(bundle_range, decision, reason)
+            self._apply_decision(bundle_range, decision, reason, recorded_hold_reason)
+        self._reroute_overbooked(holding.priority)
+
+    def route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
+        """Route new ranges. The small ones of each class and source share decisions."""
+        if len(ranges) == 1 and not ranges[0].holding.is_fragment:
+            self.route_range(ranges[0], reason)
+            return
+        batches: dict[int, RouteBatch] = {}
+        fragments: list[tuple[BundleRange, int]] = []
+        for bundle_range in ranges:
+            holding = bundle_range.holding
+            if holding.is_fragment and holding.interval:
+                fragments.append((bundle_range, -1))
+            elif not self.routes_batches:
+                self.route_range(bundle_range, reason)
             else:
-                bundle_range.move_to(self._unrouted)
-                self._context.advance_timer(self, decision.valid_until)
-                hold_reason = _get_hold_reason(decision)
-                if hold_reason != recorded_hold_reason:
-                    record_queueing(bundle_range, -1, 0, hold_reason)
-        for peer, size in self.router.take_overbooked():
-            displaced = self.next_hops[peer].select_displaced(size, bundle_range.holding.priority)
-            self.reroute_ranges(displaced, QUEUED_OVERBOOKED)
+                key = holding.traffic_class << STREAM_NODE_BITS | holding.source
+                batch = batches.get(key)
+                if batch is None or not batch.add_range(bundle_range, self._has_policies):
+                    if batch is not None:
+                        self._route_batch(batch, reason)
+                    batches[key] = RouteBatch(bundle_range)
+        for batch in batches.values():
+            self._route_batch(batch, reason)
+        if fragments:
+            self._route_fragments(fragments, reason)
 
     def reroute_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         """Route `ranges` again, none of them counting as backlog ahead of the others."""
         hold_reasons = [_get_hold_reason(bundle_range.decision) for bundle_range in ranges]
         for bundle_range in ranges:
-            if bundle_range.owner is self._unrouted:
-                self.refund_range(bundle_range)
-            else:
-                self.withdraw_range(bundle_range)
+            self.withdraw_range(bundle_range)
+        fragments: list[tuple[BundleRange, int]] = []
         for index, bundle_range in enumerate(ranges):
-            self.route_range(bundle_range, reason, hold_reasons[index])
+            holding = bundle_range.holding
+            if fragments and holding.priority != fragments[0][0].holding.priority:
+                self._route_fragments(fragments, reason)
+                fragments = []
+            if holding.is_fragment and (fragments or bundle_range.count > 1):
+                fragments.append((bundle_range, hold_reasons[index]))
+            else:
+                self.route_range(bundle_range, reason, hold_reasons[index])
+        if fragments:
+            self._route_fragments(fragments, reason)
 
     def reroute_outdated(self, ranges: list[BundleRange], timer: Timer, reason: int) -> None:
         """Reroute the `ranges` whose decision has lapsed, and set `timer` for the others."""
@@ -185,3 +278,80 @@ class Forwarder(Timer):
 
     def fire(self) -> None:
         self.reroute_outdated(self._unrouted.list_ranges(), self, QUEUED_RETRY)
+
+    def list_unrouted(self) -> list[BundleRange]:
+        return self._unrouted.list_ranges()
+
+    def _route_batch(self, batch: RouteBatch, reason: int) -> None:
+        priority = batch.ranges[0].holding.priority
+        if len(batch.ranges) > 1:
+            request = batch.build_request()
+            decision = self.router.route(self._context.now, request)
+            if decision.next_hop >= 0 and decision.count == batch.count:
+                for bundle_range in batch.ranges:
+                    self._apply_decision(bundle_range, decision, reason, -1)
+                self._reroute_overbooked(priority)
+                return
+            if decision.arrival < NEVER:
+                self.router.refund(decision, priority, request.size, decision.count)
+                self.router.take_overbooked()
+        for bundle_range in batch.ranges:
+            self.route_range(bundle_range, reason)
+
+    def _route_fragments(self, fragments: list[tuple[BundleRange, int]], reason: int) -> None:
+        """Route ranges of fragments, each with its recorded hold reason, by whole submissions."""
+        heap = [
+            (found.expiry, found.holding.stream, found.first, found.holding.offset, index)
+            for index, (found, _) in enumerate(fragments)
+        ]
+        heapify(heap)
+        while heap:
+            _, stream, _, offset, index = heappop(heap)
+            bundle_range, hold_reason = fragments[index]
+            if bundle_range.count > 1 and not self._stays_unrouted(bundle_range, hold_reason):
+                tail = bundle_range.split(1)
+                fragments[index] = (tail, hold_reason)
+                heappush(heap, (tail.expiry, stream, tail.first, offset, index))
+            self.route_range(bundle_range, reason, hold_reason)
+
+    def _stays_unrouted(self, bundle_range: BundleRange, hold_reason: int) -> bool:
+        if hold_reason != HELD_NO_ROUTE:
+            return False
+        decision = self.estimate_route(bundle_range)
+        return not decision.has_route() and decision.count >= bundle_range.count
+
+    def _assign_rank(self, bundle_range: BundleRange) -> None:
+        if not bundle_range.rank:
+            self._rank += 1
+            bundle_range.rank = self._rank
+
+    def _apply_decision(
+        self, bundle_range: BundleRange, decision: Decision, reason: int, recorded_hold_reason: int
+    ) -> None:
+        holding = bundle_range.holding
+        bundle_range.decision = decision
+        holding.check_arrival(decision.arrival)
+        next_hop = self.next_hops[decision.next_hop] if decision.next_hop >= 0 else None
+        if next_hop is not None and next_hop.can_store(holding):
+            next_hop.forward_range(bundle_range, decision, reason)
+        else:
+            if next_hop is not None:
+                self.refund_range(bundle_range)
+                decision = Decision(-1, decision.count, decision.valid_until, NEVER, [])
+                bundle_range.decision = decision
+            bundle_range.move_to(self._unrouted)
+            self._context.advance_timer(self, decision.valid_until)
+            hold_reason = _get_hold_reason(decision)
+            if hold_reason != recorded_hold_reason:
+                record_queueing(bundle_range, -1, 0, hold_reason)
+        if (
+            holding.is_fragment
+            and holding.interval
+            and (decision.next_hop < 0 or self.router.orders_by_deadline)
+        ):
+            _join_predecessor(bundle_range)
+
+    def _reroute_overbooked(self, priority: int) -> None:
+        for peer, size in self.router.take_overbooked():
+            displaced = self.next_hops[peer].select_displaced(size, priority)
+            self.reroute_ranges(displaced, QUEUED_OVERBOOKED)

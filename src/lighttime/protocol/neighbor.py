@@ -18,6 +18,7 @@ from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.reception import BlockReception
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import (
+    EMPTY_STATUS,
     STATUS_SCARCE,
     StorageStatus,
     decode_status,
@@ -87,6 +88,7 @@ class Neighbor(SpanClient):
         self._deliver_signal = deliver_signal
         self._reserved_sessions: set[int] = set()
         self._status_time = -1  # creation time of the latest signal
+        self._was_status_empty = True
         self._reroute_timer = CallbackTimer(self._reroute_outdated)
         self.span = span = Span(
             self._context, peer, radios, inbound_links, self, services.service_queue
@@ -121,7 +123,7 @@ class Neighbor(SpanClient):
 
     def can_store(self, holding: Holding) -> bool:
         capacity = self.back_pressure.credit.capacity
-        if holding.destination != self.peer or 2 * holding.header.total_length < capacity:
+        if holding.destination != self.peer or 2 * holding.total_length < capacity:
             return holding.charge <= capacity
         return self._services.custodian.compute_required_charge(holding, self.peer) <= capacity
 
@@ -162,6 +164,14 @@ class Neighbor(SpanClient):
             )
         return displaced[::-1]
 
+    def apply_plan_update(self) -> list[BundleRange]:
+        """Follow the context's new plan, and return the ranges that need a new route."""
+        self.span.apply_plan_update()
+        self.transfers.apply_plan_update()
+        self._interruptions.apply_plan_update()
+        self.back_pressure.apply_plan_update()
+        return self.aggregator.list_ranges() + self.back_pressure.list_ranges()
+
     def reroute_queued(self) -> None:
         self._services.forwarder.reroute_ranges(
             self.aggregator.list_ranges(), QUEUED_NEIGHBOR_SILENT
@@ -170,9 +180,10 @@ class Neighbor(SpanClient):
     def build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
         credit = self._advertiser.build_credit(stall is not None or bool(flags & STATUS_SCARCE))
-        return encode_status(
-            StorageStatus(flags, credit, self.back_pressure.build_requests(), stall)
-        )
+        requests = self.back_pressure.build_requests()
+        if credit is None and not requests and not flags:
+            return EMPTY_STATUS
+        return encode_status(StorageStatus(flags, credit, requests, stall))
 
     def get_signal_limit(self) -> int:
         # The sender must free its copies, or learn that this node is filling up.
@@ -187,11 +198,11 @@ class Neighbor(SpanClient):
         has_accepted = self.transfers.receive_signal(signal)
         if signal.created >= self._status_time:
             self._status_time = signal.created
-            self._apply_status(
-                decode_status(signal.status),
-                has_accepted,
-                self.back_pressure.refusal_count > refusal_count,
-            )
+            is_empty = signal.status == EMPTY_STATUS
+            if not (is_empty and self._was_status_empty and self.back_pressure.is_idle()):
+                self._was_status_empty = is_empty
+                has_refused = self.back_pressure.refusal_count > refusal_count
+                self._apply_status(decode_status(signal.status), has_accepted, has_refused)
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
         return self.aggregator.get_ready_time(transmitter)
@@ -228,15 +239,13 @@ class Neighbor(SpanClient):
     def receive_bundles(
         self, session: int, charge: int, block: Block, received: list[int], indexes: list[int]
     ) -> int:
-        is_stored = charge > 0
         reception = BlockReception(
-            self._services, self._eviction, session, block, received, is_stored
+            self._services, self._eviction, session, block, received, indexes, charge > 0
         )
-        parts = reception.list_parts(indexes)
-        charge = min(charge, reception.measure_charge(parts))
+        charge = min(charge, reception.charge)
         if charge:
             self._change_reservation(session, -charge)
-        reception.process_parts(parts, charge)
+        reception.process_bundles()
         return charge
 
     def close_block(self, session: int, charge: int) -> None:

@@ -1,7 +1,5 @@
 """Bundles that wait for transmission to one neighbor, or for a local receiver."""
 
-from heapq import heappop, heappush
-
 from lighttime.ledger.schema import STATE_AT_DESTINATION, STATE_QUEUED
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
@@ -15,13 +13,25 @@ class ClaimDecision(Decision):
     needs_storage: bool = True
 
 
+def _precedes(first: BundleRange, second: BundleRange) -> bool:
+    if first.queue_key != second.queue_key:
+        return first.queue_key < second.queue_key
+    if first.first != second.first:
+        return first.first < second.first
+    return first.queue_order < second.queue_order
+
+
+def _get_sort_key(bundle_range: BundleRange) -> tuple[int, int, int]:
+    return bundle_range.queue_key, bundle_range.first, bundle_range.queue_order
+
+
 class RangeQueue(RangeOwner):
-    """Ranges in the order of their ranks. A placeholder is expanded when it is first."""
+    """A binary heap of ranges, by rank. A placeholder is expanded when it is first."""
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
         self.size = 0
-        self._heap: list[tuple[int, int, int, BundleRange]] = []
+        self._heap: list[BundleRange] = []
         self._push_count = 0
 
     def get_key(self, bundle_range: BundleRange) -> int:
@@ -29,33 +39,52 @@ class RangeQueue(RangeOwner):
 
     def track_range(self, bundle_range: BundleRange) -> None:
         self._push_count += 1
-        heappush(
-            self._heap,
-            (self.get_key(bundle_range), bundle_range.first, self._push_count, bundle_range),
-        )
+        bundle_range.queue_key = self.get_key(bundle_range)
+        bundle_range.queue_order = self._push_count
+        self._heap.append(bundle_range)
+        self._sift_up(bundle_range, len(self._heap) - 1)
+
+    def untrack_range(self, bundle_range: BundleRange) -> None:
+        heap = self._heap
+        last = heap.pop()
+        if last is bundle_range:
+            return
+        # The vacancy sinks to a leaf, which takes one comparison per level.
+        index = bundle_range.owner_index
+        while (left := index + index + 1) < len(heap):
+            child = heap[left]
+            if left + 1 < len(heap) and _precedes(heap[left + 1], child):
+                child = heap[left + 1]
+            index = self._move_range(child, index)
+        self._sift_up(last, index)
 
     def add_size(self, size: int) -> None:
         self.size += size
-        if not self.size:
-            self._heap = []
 
     def get_first_range(self) -> BundleRange:
         """Return the next range of a non-empty queue."""
-        while True:
-            bundle_range = self._heap[0][3]
-            if bundle_range.owner is not self:
-                heappop(self._heap)
-            elif not bundle_range.holding.expand_ranges():
-                return bundle_range
+        while self._heap[0].holding.expand_ranges():
+            pass
+        return self._heap[0]
 
     def get_first_key(self) -> int:
-        return self.get_key(self.get_first_range())
+        return self.get_first_range().queue_key
 
     def list_ranges(self) -> list[BundleRange]:
         """Return the ranges in transmission order."""
-        entries = {entry[3]: entry for entry in self._heap if entry[3].owner is self}
-        self._heap = sorted(entries.values())
-        return [entry[3] for entry in self._heap]
+        return sorted(self._heap, key=_get_sort_key)
+
+    def _sift_up(self, bundle_range: BundleRange, index: int) -> None:
+        while index and _precedes(bundle_range, self._heap[(index - 1) >> 1]):
+            index = self._move_range(self._heap[(index - 1) >> 1], index)
+        self._move_range(bundle_range, index)
+
+    def _move_range(self, bundle_range: BundleRange, index: int) -> int:
+        """Put `bundle_range` at `index` of the heap, and return its previous index."""
+        self._heap[index] = bundle_range
+        previous_index = bundle_range.owner_index
+        bundle_range.owner_index = index
+        return previous_index
 
 
 class ReadyQueue(RangeQueue):
@@ -63,16 +92,6 @@ class ReadyQueue(RangeQueue):
 
     def __init__(self) -> None:
         super().__init__(STATE_AT_DESTINATION, -1)
-        self._removed_count = 0
-
-    def add_size(self, size: int) -> None:
-        super().add_size(size)
-        if size < 0:
-            self._removed_count += 1
-            # Without a receiver, nothing else removes the entries of expired ranges.
-            if 2 * self._removed_count > len(self._heap):
-                self._removed_count = 0
-                self.list_ranges()
 
 
 class TransmissionQueue(RangeQueue):

@@ -12,9 +12,10 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import Holding
-from lighttime.protocol.services import NodeServices
+from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarder import Forwarder
 from tests.support import audit_cases
-from tests.support.audit_cases import EARTH, RELAY
+from tests.support.audit_cases import RELAY
 from tests.support.defects.registry import register_defect
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -63,12 +64,13 @@ def store_without_accepting(patcher):
 
 @register_defect(audit_cases.make_relay_run_config, "delivery.wrong_node")
 def deliver_at_relay(patcher):
-    def dispatch_range(call, agent, run, reason):
-        if agent.context.node == RELAY:
-            return agent.delivery.receive_range(run)
-        return call(agent, run, reason)
+    def route_ranges(call, forwarder, ranges, reason):
+        if forwarder._context.node != RELAY:
+            return call(forwarder, ranges, reason)
+        for bundle_range in ranges:
+            forwarder._receive_local(bundle_range)
 
-    patcher.wrap_function(NodeServices, "dispatch_range", dispatch_range)
+    patcher.wrap_function(Forwarder, "route_ranges", route_ranges)
 
 
 @register_defect(make_short_lifetime_run_config, "delivery.outside_lifetime")
@@ -135,12 +137,10 @@ def ignore_budget(patcher):
 
 @register_defect(audit_cases.make_relay_run_config, "storage.dropped", "delivery.lost")
 def evict_received_copies(patcher):
-    def evict_run(call, agent, run, reason):
-        if agent.context.node == EARTH:
-            return agent.custodian.release_range(run, schema.RELEASED_EXPIRED + 1)
-        return call(agent, run, reason)
+    def drop_range(delivery, bundle_range):
+        delivery._custodian.release_range(bundle_range, schema.RELEASED_CORRUPT + 1)
 
-    patcher.wrap_function(NodeServices, "dispatch_range", evict_run)
+    patcher.replace_attribute(Delivery, "receive_range", drop_range)
 
 
 @register_defect(audit_cases.make_priority_run_config, "priority.unqueued")

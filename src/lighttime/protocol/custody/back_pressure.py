@@ -119,6 +119,12 @@ class BackPressure(TransferClient):
             self._span.request_service()
             context.advance_timer(self._preemption_timer, context.now)
 
+    def apply_plan_update(self) -> None:
+        if self._blocked_since < NEVER:
+            self._context.advance_timer(
+                self._query_timer, self._context.now + ADVERTISEMENT_TIMEOUT
+            )
+
     def end_flight(self, traffic_class: int, charge: int) -> None:
         self.credit.add_in_flight(traffic_class, -charge)
 
@@ -129,6 +135,9 @@ class BackPressure(TransferClient):
                 if queue.expedited_mask & type_bit:
                     return True
         return False
+
+    def is_idle(self) -> bool:
+        return self._blocked_since == NEVER
 
     def is_blocking(self) -> bool:
         """Return whether bundles wait for storage at the neighbor, or avoid it."""
@@ -198,6 +207,7 @@ class BackPressure(TransferClient):
                 count = self.credit.count_sendable(key, charge)
                 if not count:
                     break
+                count = 1 if head.holding.is_fragment else count
                 if count < head.count:
                     head.split(count)
                 head.move_to(None)

@@ -54,15 +54,14 @@ class StorageBudget:
         self.capacity = capacity
         self.quota = max(1, capacity // 200)
         largest_expedited = max(largest_charges.expedited, MIN_EXPEDITED_RESERVE)
-        expedited_reserve = max(self.quota, min(largest_expedited, capacity // 8))
-        reserve = max(capacity // 100, min(2 * largest_charges.ordinary, capacity // 4))
-        self._expedited_limit = capacity - expedited_reserve
-        self._reserve_limit = self._expedited_limit - expedited_reserve
-        self.shared_limit = self._reserve_limit - reserve  # of bulk and normal submissions
+        expedited_reserve = max(2 * self.quota, min(largest_expedited, capacity // 16))
+        reserve = max(2 * self.quota, min(largest_charges.ordinary, capacity // 16))
+        self._expedited_limit = capacity - self.quota
+        self.shared_limit = capacity - expedited_reserve - reserve  # of bulk and normal submissions
         self.scarcity_level = self.shared_limit // 2
         # A submission above the shared limit occupies the reserves, or needs them for reassembly.
         is_oversized = max(largest_charges.ordinary, largest_charges.expedited) > self.shared_limit
-        self._local_limit = capacity if is_oversized else self._reserve_limit
+        self._local_limit = capacity if is_oversized else capacity - 2 * self.quota
         self._planned_headroom = min(largest_charges.bundle, capacity // 8)
         self.headroom = self._planned_headroom if is_oversized else 0
         self.full_peers: set[int] = set()  # neighbors that have lent their headroom
@@ -86,8 +85,7 @@ class StorageBudget:
 
     def get_transit_limit(self, charge: int = 0) -> int:
         """Return the storage that is divided among the classes."""
-        ceiling = self._get_ceiling(charge) - 2 * self.quota
-        return max(0, min(self._reserve_limit, ceiling) - 2 * self.quota)
+        return max(0, self._get_ceiling(charge) - 4 * self.quota)
 
     def count_submittable(self, priority: int, charge: int, fragment_size: int) -> int:
         """Return how many local submissions of `charge` bytes each fit."""

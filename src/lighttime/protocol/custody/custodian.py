@@ -13,7 +13,7 @@ from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
-from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Drop, Hold, SnapshotItem
 from lighttime.protocol.link_policy import LinkPolicy
@@ -78,27 +78,44 @@ class Custodian:
 
     def compute_required_charge(self, holding: Holding, node: int) -> int:
         """Return the charge of a bundle or, if `node` is its destination, of its submission."""
-        if holding.destination != node or holding.length == holding.header.total_length:
+        if holding.destination != node or not holding.is_fragment:
             return holding.charge
-        header = holding.header
-        return compute_charge(header.total_length, self.choose_fragment_size(header))
+        is_last = holding.offset + holding.length == holding.total_length
+        fragment_size = self.choose_fragment_size(holding.header) if is_last else holding.length
+        return compute_charge(holding.total_length, fragment_size)
 
-    def get_holding(self, packed_header: bytes) -> Holding:
+    def get_holding(self, packed_header: bytes, header: Header | None = None) -> Holding:
         """Return the holding of `packed_header`; a new one is registered with its first range."""
         holding = self.holdings.get(packed_header)
         if holding is None:
-            header = unpack_header(packed_header)
-            encoded_size = self.encoder.measure_bundle(header, ())
-            holding = Holding(self.context, header, packed_header, encoded_size, self.on_expiry)
-            holding.link_mask = self._link_policy.get_link_mask(header)
+            if header is None:
+                header = unpack_header(packed_header)
+            holding = self._create_holding(
+                header, packed_header, self.encoder.measure_bundle(header, NO_GAPS)
+            )
         return holding
 
     def get_entry_holding(self, entry: Entry) -> Holding:
-        """Return the holding of a received `entry`, with all stored copies of its bundles."""
+        """Return the registered holding of a received `entry`, with all its stored copies."""
+        packed_header: bytes = entry.packed_header
         if self.backlog is not None:
-            stream = unpack_header(entry.packed_header).stream
+            stream = unpack_header(packed_header).stream
             self.backlog.expand_bundles(stream, entry.first, entry.first + entry.count)
-        return self.get_holding(entry.packed_header)
+        holding = self.holdings.get(packed_header)
+        if holding is None:
+            header = unpack_header(packed_header)
+            size = (
+                self.encoder.measure_bundle(header, NO_GAPS) if entry.gaps else entry.encoded_size
+            )
+            holding = self._create_holding(header, packed_header, size)
+            self._register_holding(holding)
+        return holding
+
+    def discard_if_empty(self, holding: Holding) -> None:
+        # Only the header of a periodic flow is used again.
+        if not holding.ranges and not holding.interval and holding.is_registered:
+            holding.is_registered = False
+            del self.holdings[holding.packed_header]
 
     def store_range(self, bundle_range: BundleRange, custody_id: int) -> None:
         """Take a new range, for which the budget has space, into custody."""
@@ -168,16 +185,14 @@ class Custodian:
         )
         if not holding.ranges:
             holding.cancel()
-            # Only the header of a flow is used again.
-            if not holding.interval:
-                del self.holdings[holding.packed_header]
+            self.discard_if_empty(holding)
 
     def schedule_expiry(self, bundle_range: BundleRange) -> None:
         expiry = bundle_range.get_expiry()
         holding = bundle_range.holding
         if expiry < holding.deadline and expiry < NEVER:
-            period = min(MAX_EXPIRY_PERIOD, max(MIN_EXPIRY_PERIOD, holding.header.lifetime // 10))
-            deadline = max(expiry + 1, min(round_up(expiry + 1, period), self.context.plan.end))
+            period = min(MAX_EXPIRY_PERIOD, max(MIN_EXPIRY_PERIOD, holding.lifetime // 10))
+            deadline = max(expiry + 1, min(round_up(expiry + 1, period), self.context.plan_end))
             self.context.advance_timer(holding, deadline)
 
     def build_snapshot(self) -> list[SnapshotItem]:
@@ -198,10 +213,19 @@ class Custodian:
                 state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
                 holding.record_held(bundle_range.first, bundle_range.count, peer, state)
 
+    def _create_holding(self, header: Header, packed_header: bytes, encoded_size: int) -> Holding:
+        holding = Holding(self.context, header, packed_header, encoded_size, self.on_expiry)
+        holding.link_mask = self._link_policy.get_link_mask(header)
+        return holding
+
+    def _register_holding(self, holding: Holding) -> None:
+        holding.is_registered = True
+        self.holdings[holding.packed_header] = holding
+
     def _add_range(self, bundle_range: BundleRange) -> None:
         holding = bundle_range.holding
-        if not holding.ranges:
-            self.holdings[holding.packed_header] = holding
+        if not holding.is_registered:
+            self._register_holding(holding)
         if bundle_range.gaps:
             bundle_range.encoded_size = self.encoder.measure_bundle(
                 holding.header, bundle_range.gaps

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from bisect import bisect_left, bisect_right
 from collections.abc import Callable
+from typing import Final
 
 from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
@@ -13,12 +13,11 @@ from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_tr
 from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import Timer
 
+NO_GAPS: Final[tuple[int, ...]] = ()
+
 
 class RangeOwner:
-    """Where a range waits. `state` is a STATE_* value; `peer` is the next hop or -1.
-
-    An owner may keep references to ranges that have left it, and recognizes them by `owner`.
-    """
+    """Where a range waits. `state` is a STATE_* value; `peer` is the next hop or -1."""
 
     def __init__(self, state: int, peer: int) -> None:
         self.state = state
@@ -26,6 +25,9 @@ class RangeOwner:
 
     def track_range(self, bundle_range: BundleRange) -> None:
         """Remember a range that joined this owner or was split from one of its ranges."""
+
+    def untrack_range(self, bundle_range: BundleRange) -> None:
+        """Forget a range that leaves."""
 
     def add_size(self, size: int) -> None:
         """Account for `size` encoded bytes that joined or, if negative, left."""
@@ -36,24 +38,32 @@ class RangeList(RangeOwner):
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
-        self._ranges: list[BundleRange] = []
+        self._ranges: list[BundleRange | None] = []  # in order of arrival; None has left
+        self._count = 0
         self.size = 0
 
     def track_range(self, bundle_range: BundleRange) -> None:
+        if len(self._ranges) > 4 * self._count:
+            self._compact_ranges()
+        bundle_range.owner_index = len(self._ranges)
         self._ranges.append(bundle_range)
+        self._count += 1
+
+    def untrack_range(self, bundle_range: BundleRange) -> None:
+        self._ranges[bundle_range.owner_index] = None
+        self._count -= 1
 
     def add_size(self, size: int) -> None:
         self.size += size
-        if not self.size:
-            self._ranges = []
 
     def list_ranges(self) -> list[BundleRange]:
-        self._ranges = [
-            bundle_range
-            for bundle_range in dict.fromkeys(self._ranges)
-            if bundle_range.owner is self
-        ]
-        return self._ranges.copy()
+        return [bundle_range for bundle_range in self._ranges if bundle_range is not None]
+
+    def _compact_ranges(self) -> None:
+        ranges = self.list_ranges()
+        for index, bundle_range in enumerate(ranges):
+            bundle_range.owner_index = index
+        self._ranges = list(ranges)
 
 
 class BundleRange:
@@ -67,11 +77,15 @@ class BundleRange:
         self.count = count
         self.depth = depth
         self.previous_hop = previous_hop
-        self.gaps: tuple[int, ...] = ()
+        self.expiry = holding.first_expiry + first * holding.interval
+        self.gaps: tuple[int, ...] = NO_GAPS
         self.encoded_size = holding.encoded_size  # per bundle
         self.attempt = 0
         self.is_recovered = False
         self.owner: RangeOwner | None = None
+        self.owner_index = 0  # position in the owner's list or heap
+        self.queue_key = 0
+        self.queue_order = 0
         self.decision: Decision | None = None  # the route, until the range is sent
         self.rank = 0  # position in a first-in, first-out queue
 
@@ -83,6 +97,7 @@ class BundleRange:
     def move_to(self, owner: RangeOwner | None) -> None:
         size = self.count * self.encoded_size
         if self.owner is not None:
+            self.owner.untrack_range(self)
             self.owner.add_size(-size)
         self.owner = owner
         if owner is not None:
@@ -109,7 +124,7 @@ class BundleRange:
 
     def get_expiry(self) -> int:
         """Return the last instant of the first bundle's lifetime."""
-        return self.holding.first_expiry + self.first * self.holding.interval
+        return self.expiry
 
 
 class Holding(Timer):
@@ -135,13 +150,17 @@ class Holding(Timer):
         self.priority: int = header.priority
         self.offset: int = header.offset
         self.length: int = header.length
+        self.total_length: int = header.total_length
+        self.is_fragment = self.length < self.total_length
         self.green_length: int = header.green_length
         self.interval: int = header.interval
-        self.first_expiry: int = min(NEVER, header.origin + header.lifetime)
+        self.lifetime: int = header.lifetime
+        origin: int = header.origin
+        self.first_expiry = min(NEVER, origin + self.lifetime)
         self.expiry_spread = 0  # a `BacklogSlice` has bundles that expire this much earlier
         self.charge = self.length + BUNDLE_STORAGE_OVERHEAD
         self.traffic_class = get_traffic_class(
-            self.destination, self.priority, header.lifetime, context.plan_end
+            self.destination, self.priority, self.lifetime, context.plan_end
         )
         self.storage_class = self.traffic_class
         if self.destination == context.node:
@@ -150,7 +169,7 @@ class Holding(Timer):
             self.storage_class = SOURCE_CLASS
         self.link_mask = ALL_LINK_TYPES
         self.ranges: list[BundleRange] = []  # sorted and disjoint
-        self._firsts: list[int] = []
+        self.is_registered = False  # in `Custodian.holdings`
 
     def fire(self) -> None:
         self._on_expiry(self)
@@ -162,21 +181,38 @@ class Holding(Timer):
     def check_arrival(self, arrival: int) -> None:
         """React to a route with the projected `arrival` for one of the ranges."""
 
+    def find_index(self, first: int) -> int:
+        """Return the index of the first range that does not start before `first`."""
+        ranges = self.ranges
+        low, high = 0, len(ranges)
+        if not high or first <= ranges[0].first:
+            return 0
+        if ranges[high - 1].first < first:
+            return high
+        while low < high:
+            middle = (low + high) >> 1
+            if ranges[middle].first < first:
+                low = middle + 1
+            else:
+                high = middle
+        return low
+
     def insert_range(self, bundle_range: BundleRange) -> None:
-        index = bisect_left(self._firsts, bundle_range.first)
-        self._firsts.insert(index, bundle_range.first)
-        self.ranges.insert(index, bundle_range)
+        self.ranges.insert(self.find_index(bundle_range.first), bundle_range)
 
     def remove_range(self, bundle_range: BundleRange) -> None:
-        index = bisect_left(self._firsts, bundle_range.first)
-        del self._firsts[index]
-        del self.ranges[index]
+        self.ranges.pop(self.find_index(bundle_range.first))
+
+    def has_bundles(self, first: int, end: int) -> bool:
+        """Return whether any of the bundles `first:end` is stored."""
+        index = self.find_index(end) - 1
+        return index >= 0 and self.ranges[index].first + self.ranges[index].count > first
 
     def select_ranges(self, first: int, end: int) -> list[BundleRange]:
         """Return the stored ranges within `first:end`, splitting those that cross its bounds."""
         ranges = self.ranges
         selected: list[BundleRange] = []
-        index = max(0, bisect_right(self._firsts, first) - 1)
+        index = max(0, self.find_index(first + 1) - 1)
         while index < len(ranges):
             bundle_range = ranges[index]
             if bundle_range.first >= end:
@@ -266,24 +302,3 @@ class Holding(Timer):
 def get_recovery_rank(origin: int) -> int:
     """Return a negative rank, so that recovered bundles precede new ones, oldest first."""
     return origin - NEVER
-
-
-def group_fragments(ranges: list[BundleRange]) -> list[BundleRange]:
-    """Split and order `ranges` so that the fragments of each submission are consecutive."""
-    unfragmented: list[BundleRange] = []
-    fragments: list[BundleRange] = []
-    for bundle_range in ranges:
-        if bundle_range.holding.length == bundle_range.holding.header.total_length:
-            unfragmented.append(bundle_range)
-            continue
-        fragments.append(bundle_range)
-        while fragments[-1].count > 1:
-            fragments.append(fragments[-1].split(1))
-    fragments.sort(
-        key=lambda bundle_range: (
-            bundle_range.holding.stream,
-            bundle_range.first,
-            bundle_range.holding.offset,
-        )
-    )
-    return unfragmented + fragments

@@ -5,16 +5,38 @@ from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
 from lighttime.protocol.custody.eviction import EvictionPeer
-from lighttime.protocol.custody.holdings import BundleRange, Holding
-from lighttime.protocol.ranges import add_range, find_missing, find_present
+from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
+from lighttime.protocol.ranges import add_range, find_missing
 from lighttime.protocol.services import NodeServices
 
-# Entry index, first and end sequence numbers, and custody identifier less sequence number.
-BlockPart = tuple[int, int, int, int]
+
+class BlockPart:
+    """Bundles `first:end` of the entry at `entry_index` of a block."""
+
+    def __init__(
+        self,
+        holding: Holding,
+        entry: Entry,
+        entry_index: int,
+        first: int,
+        end: int,
+        custody_offset: int,
+    ) -> None:
+        self.holding = holding
+        self.entry = entry
+        self.entry_index = entry_index
+        self.depth: int = entry.depth
+        self.first = first
+        self.end = end
+        self.custody_offset = custody_offset  # custody identifier less sequence number
 
 
 class BlockReception:
-    """Sorts a block's bundles into delivered, already stored, new and refused."""
+    """Sorts a block's bundles into delivered, already stored, new and refused.
+
+    `indexes` are the ranges of the positions in `block` to process. Unless `is_stored`, only the
+    bundles that are already here are accepted.
+    """
 
     def __init__(
         self,
@@ -23,94 +45,95 @@ class BlockReception:
         session: int,
         block: Block,
         received: list[int],
+        indexes: list[int],
         is_stored: bool,
     ) -> None:
         self._services = services
+        self._sender = sender
         self._signals = sender.signals
         self._peer = sender.span.peer
         self._session = session
-        self._sender = sender
         self._block = block
         self._received = received
-        self._is_stored = is_stored  # else only the bundles that are already here are accepted
-        self._entry_index = 0
-        self._depth = 0
-        self._custody_offset = 0  # custody identifier less sequence number, in the current entry
+        self._is_stored = is_stored
+        self._unrouted: list[BundleRange] = []
+        self._parts: list[BlockPart] = []
+        self.charge = 0
+        self._add_parts(indexes)
 
-    def list_parts(self, indexes: list[int]) -> list[BlockPart]:
-        """Return the bundles at the positions `indexes` of the block."""
-        parts: list[BlockPart] = []
-        position = 0
-        for entry_index, entry in enumerate(self._block.entries):
-            present = find_present(indexes, position, position + entry.count)
-            offset = entry.first - position
-            for bound in range(0, len(present), 2):
-                first, end = present[bound] + offset, present[bound + 1] + offset
-                parts.append((entry_index, first, end, self._block.custody_id - offset))
-            position += entry.count
-        return parts
-
-    def measure_charge(self, parts: list[BlockPart]) -> int:
-        entries = self._block.entries
-        get_holding = self._services.custodian.get_holding
-        return sum(
-            (end - first) * get_holding(entries[index].packed_header).charge
-            for index, first, end, _ in parts
-        )
-
-    def process_parts(self, parts: list[BlockPart], charge: int) -> None:
+    def process_bundles(self) -> None:
         services = self._services
         expiry = NEVER
-        for index, first, end, custody_offset in parts:
-            entry = self._block.entries[index]
-            holding = services.custodian.get_entry_holding(entry)
-            self._entry_index = index
-            self._depth = entry.depth
-            self._custody_offset = custody_offset
-            expiry = min(expiry, holding.first_expiry + first * holding.interval)
+        for part in self._parts:
+            holding = part.holding
+            first = part.first
+            if holding.first_expiry < expiry:
+                expiry = min(expiry, holding.first_expiry + first * holding.interval)
             if holding.destination == services.context.node:
-                delivered = services.delivery.find_delivered(holding.stream, first, end)
+                delivered = services.delivery.find_delivered(holding.stream, first, part.end)
                 for bound in range(0, len(delivered), 2):
-                    self._take_custody(holding, entry, first, delivered[bound])
+                    self._take_custody(part, first, delivered[bound])
                     first = delivered[bound + 1]
-                    self._skip_bundles(DUPLICATE, holding, delivered[bound], first)
-            self._take_custody(holding, entry, first, end)
-        self._signals.schedule_signal(charge, expiry)
+                    self._skip_bundles(DUPLICATE, part, delivered[bound], first)
+            self._take_custody(part, first, part.end)
+            services.custodian.discard_if_empty(holding)
+        if self._unrouted:
+            services.forwarder.route_ranges(self._unrouted, QUEUED_NEW)
+        self._signals.schedule_signal(self.charge, expiry)
 
-    def _take_custody(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
-        if first == end:
-            return
-        services = self._services
-        stored = holding.select_ranges(first, end)
-        # Routing may split or release a range, so the bounds are read first.
-        bounds = [
-            (bundle_range.first, bundle_range.first + bundle_range.count) for bundle_range in stored
-        ]
-        for bundle_range in stored:
-            custody_id = self._custody_offset + bundle_range.first
-            self._signals.add_disposition(custody_id, bundle_range.count, True)
-            is_deeper = services.custodian.merge_range(
-                bundle_range, self._peer, self._depth, custody_id
-            )
-            # The signal for the range's open transfer can no longer release it.
-            if (
-                is_deeper
-                and bundle_range.owner is not None
-                and bundle_range.owner.state == STATE_UNCONFIRMED
-            ):
-                bundle_range.previous_hop = self._peer
-                services.forwarder.route_range(bundle_range, QUEUED_RETRY)
-        for stored_first, stored_end in bounds:
-            self._store_new(holding, entry, first, stored_first)
-            first = stored_end
-        self._store_new(holding, entry, first, end)
+    def _add_parts(self, indexes: list[int]) -> None:
+        custodian = self._services.custodian
+        custody_id: int = self._block.custody_id
+        bound = position = 0
+        for entry_index, entry in enumerate(self._block.entries):
+            if bound == len(indexes):
+                break
+            count: int = entry.count
+            while bound < len(indexes) and indexes[bound] < position + count:
+                offset: int = entry.first
+                offset -= position
+                first = max(position, indexes[bound]) + offset
+                end = min(position + count, indexes[bound + 1]) + offset
+                holding = custodian.get_entry_holding(entry)
+                self._parts.append(
+                    BlockPart(holding, entry, entry_index, first, end, custody_id - offset)
+                )
+                self.charge += (end - first) * holding.charge
+                if indexes[bound + 1] > position + count:
+                    break
+                bound += 2
+            position += count
 
-    def _store_new(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
+    def _take_custody(self, part: BlockPart, first: int, end: int) -> None:
+        if first < end and part.holding.has_bundles(first, end):
+            stored = part.holding.select_ranges(first, end)
+            # Routing or delivery may split or release a range, so the bounds are read first.
+            bounds = [(found.first, found.first + found.count) for found in stored]
+            for bundle_range in stored:
+                self._merge_copy(part, bundle_range)
+            for stored_first, stored_end in bounds:
+                self._store_new(part, first, stored_first)
+                first = stored_end
+        self._store_new(part, first, end)
+
+    def _merge_copy(self, part: BlockPart, bundle_range: BundleRange) -> None:
         services = self._services
-        is_local = holding.destination == services.context.node
-        needs_reassembly = is_local and holding.length < holding.header.total_length
+        custody_id = part.custody_offset + bundle_range.first
+        self._signals.add_disposition(custody_id, bundle_range.count, True)
+        is_deeper = services.custodian.merge_range(bundle_range, self._peer, part.depth, custody_id)
+        owner = bundle_range.owner
+        # The signal for the range's open transfer can no longer release it.
+        if is_deeper and owner is not None and owner.state == STATE_UNCONFIRMED:
+            bundle_range.previous_hop = self._peer
+            services.forwarder.route_range(bundle_range, QUEUED_RETRY)
+
+    def _store_new(self, part: BlockPart, first: int, end: int) -> None:
+        services = self._services
+        holding = part.holding
+        needs_reassembly = holding.is_fragment and holding.destination == services.context.node
         if not needs_reassembly and not self._sender.is_granted():
-            self._store_admissible(holding, entry, first, end)
+            if first < end:
+                self._store_admissible(part, first, end)
             return
         for sequence in range(first, end):
             if (
@@ -118,47 +141,50 @@ class BlockReception:
                 or self._sender.may_use_headroom(holding, sequence)
                 or services.delivery.can_reassemble(holding, sequence)
             ):
-                self._store_admissible(holding, entry, sequence, sequence + 1)
+                self._store_admissible(part, sequence, sequence + 1)
             else:
-                self._skip_bundles(DECLINE, holding, sequence, sequence + 1)
+                self._skip_bundles(DECLINE, part, sequence, sequence + 1)
 
-    def _store_admissible(self, holding: Holding, entry: Entry, first: int, end: int) -> None:
+    def _count_admissible(self, holding: Holding, first: int, end: int) -> int:
         services = self._services
-        budget = services.custodian.budget
-        count = 0
-        if self._is_stored:
-            admissible_count = services.division.count_admissible(
-                self._peer, holding.traffic_class, holding.charge, end - first
-            )
-            if not admissible_count and self._sender.may_use_headroom(holding, first):
-                admissible_count = budget.get_free_size() // holding.charge
-            count = min(end - first, admissible_count)
-        gaps = self._find_gaps(holding, entry) if holding.green_length else ()
-        if count and not services.context.payloads.verify_import(
-            self._peer, self._session, self._block, self._entry_index, first, count, gaps
+        if not self._is_stored:
+            return 0
+        if self._sender.may_use_headroom(holding, first):
+            return min(end - first, services.custodian.budget.get_free_size() // holding.charge)
+        return services.division.count_admissible(
+            self._peer, holding.traffic_class, holding.charge, end - first
+        )
+
+    def _store_admissible(self, part: BlockPart, first: int, end: int) -> None:
+        services = self._services
+        payloads = services.context.payloads
+        holding = part.holding
+        peer = self._peer
+        count = self._count_admissible(holding, first, end)
+        gaps = self._find_gaps(holding, part.entry) if holding.green_length else NO_GAPS
+        if count and payloads.verify_import(
+            peer, self._session, self._block, part.entry_index, first, count, gaps
         ):
-            count = 0
-        if count:
-            bundle_range = BundleRange(holding, first, count, self._depth, self._peer)
+            bundle_range = BundleRange(holding, first, count, part.depth, peer)
             bundle_range.gaps = gaps
-            services.context.payloads.adopt_bundles(
-                self._peer, self._session, self._block, self._entry_index, first, count
-            )
-            services.custodian.store_range(bundle_range, self._custody_offset + first)
-            self._signals.add_disposition(self._custody_offset + first, count, True)
-            services.division.record_arrival(
-                self._peer, holding.traffic_class, count * holding.charge
-            )
+            payloads.adopt_bundles(peer, self._session, self._block, part.entry_index, first, count)
+            services.custodian.store_range(bundle_range, part.custody_offset + first)
+            self._signals.add_disposition(part.custody_offset + first, count, True)
+            services.division.record_arrival(peer, holding.traffic_class, count * holding.charge)
             if self._sender.is_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
                 bundle_range.previous_hop = -1
-            services.dispatch_range(bundle_range, QUEUED_NEW)
-        if first + count < end:
-            self._skip_bundles(DECLINE, holding, first + count, end)
+            if holding.destination == services.context.node:
+                services.delivery.receive_range(bundle_range)
+            else:
+                self._unrouted.append(bundle_range)
+            first += count
+        if first < end:
+            self._skip_bundles(DECLINE, part, first, end)
 
-    def _skip_bundles(self, kind: int, holding: Holding, first: int, end: int) -> None:
-        custody_id = self._custody_offset + first
-        holding.record_transfer(kind, first, end - first, self._peer, self._depth, custody_id)
+    def _skip_bundles(self, kind: int, part: BlockPart, first: int, end: int) -> None:
+        custody_id = part.custody_offset + first
+        part.holding.record_transfer(kind, first, end - first, self._peer, part.depth, custody_id)
         self._signals.add_disposition(custody_id, end - first, kind == DUPLICATE)
 
     def _find_gaps(self, holding: Holding, entry: Entry) -> tuple[int, ...]:

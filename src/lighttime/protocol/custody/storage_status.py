@@ -51,6 +51,9 @@ class StorageStatus(NamedTuple):
     stall: Stall | None
 
 
+EMPTY_STATUS: Final = cbor2.dumps([0])
+
+
 def encode_status(status: StorageStatus) -> bytes:
     """Return a CBOR array of the fields up to the last one that is not empty."""
     fields: list[object] = [status.flags, status.credit, status.requests, status.stall]

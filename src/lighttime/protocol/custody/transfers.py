@@ -21,7 +21,7 @@ from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.bp.block_offsets import find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.custody.custodian import Custodian
-from lighttime.protocol.custody.holdings import BundleRange, RangeList
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
@@ -33,6 +33,19 @@ from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
 MAX_QUERIES: Final = 4
+
+
+class SentRange:
+    """The bundles of one block entry, whose custody identifiers are `first_id:end_id`."""
+
+    def __init__(
+        self, holding: Holding, first: int, depth: int, first_id: int, end_id: int
+    ) -> None:
+        self.holding = holding
+        self.depth = depth
+        self.first_id = first_id
+        self.end_id = end_id
+        self.custody_offset = first_id - first  # custody identifier less sequence number
 
 
 class Transfer(ExportObserver):
@@ -49,8 +62,7 @@ class Transfer(ExportObserver):
         self.session = table.context.allocate_session()
         self.ranges = RangeList(STATE_UNCONFIRMED, table.peer)
         self.export: ExportSession | None = None
-        self._entries: list[Entry] = []
-        self._charges: list[int] = []  # per entry: the traffic class, and one bundle's charge
+        self._sent: list[SentRange] = []
         self._unsignalled: list[int] = []  # ranges of custody identifiers
         self._is_in_flight = True  # the unsignalled bundles count against the peer's credit
         self._has_fixed_deadline = False
@@ -62,6 +74,7 @@ class Transfer(ExportObserver):
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
         table = self._table
         key = table.get_block_key(ranges[0])
+        entries: list[Entry] = []
         length = charge = 0
         custody_id = self.custody_id
         index = 0
@@ -77,11 +90,10 @@ class Transfer(ExportObserver):
             holding.record_forwarding(
                 head.first, count, peer, depth, custody_id, self.session, head.attempt
             )
-            self._entries.append(
+            entries.append(
                 Entry(holding.packed_header, head.first, count, depth, head.encoded_size, head.gaps)
             )
-            self._charges.append(holding.traffic_class)
-            self._charges.append(holding.charge)
+            self._sent.append(SentRange(holding, head.first, depth, custody_id, custody_id + count))
             custody_id += count
             length += count * head.encoded_size
             charge += count * holding.charge
@@ -97,7 +109,7 @@ class Transfer(ExportObserver):
         red_length = length
         if holding.green_length:
             red_length -= holding.green_length + get_trailer_size(holding.header)
-        block = Block(length, red_length, self.custody_id, self._entries)
+        block = Block(length, red_length, self.custody_id, entries)
         self.export = ExportSession(
             table.span.exports,
             self.session,
@@ -157,17 +169,13 @@ class Transfer(ExportObserver):
         self.handle_completed(export.get_arrival())
         export.cancel_session(REASON_USER)
         missing_ranges: list[BundleRange] = []
-        first_index = 0
-        for entry in self._entries:
-            offset: int = entry.first - first_index
-            missing = find_missing(intact, first_index, first_index + entry.count)
-            first_index += entry.count
-            holding = table.custodian.holdings.get(entry.packed_header)
-            if holding is not None:
-                for bound in range(0, len(missing), 2):
-                    missing_ranges += holding.select_ranges(
-                        missing[bound] + offset, missing[bound + 1] + offset
-                    )
+        base = self.custody_id
+        for sent in self._sent:
+            missing = find_missing(intact, sent.first_id - base, sent.end_id - base)
+            for bound in range(0, len(missing), 2):
+                missing_ranges += self._select_ranges(
+                    sent, base + missing[bound], base + missing[bound + 1]
+                )
         for bundle_range in missing_ranges:
             if bundle_range.owner is self.ranges:
                 table.forwarder.route_range(bundle_range, QUEUED_SESSION_CANCELLED)
@@ -206,9 +214,9 @@ class Transfer(ExportObserver):
             identifiers = find_present(unsignalled, first_id, end_id)
             self._unsignalled = find_present(unsignalled, -1, first_id)
             self._unsignalled += find_present(unsignalled, end_id, NEVER)
-        self._end_flight(identifiers)
-        for bound in range(0, len(identifiers), 2):
-            self._dispose_bundles(identifiers[bound], identifiers[bound + 1], is_accepted)
+        for sent, first, end in self._split_identifiers(identifiers):
+            self._release_credit(sent, end - first)
+            self._dispose_bundles(sent, first, end, is_accepted)
         if not self._unsignalled and not self.ranges.size:
             if self.export is not None:
                 self.export.close()
@@ -232,36 +240,43 @@ class Transfer(ExportObserver):
         if created > self._arrival + self._table.span.round_trip.turnaround:
             self._resend_unsignalled()
 
-    def _dispose_bundles(self, first_id: int, end_id: int, is_accepted: bool) -> None:
+    def _split_identifiers(self, identifiers: list[int]) -> list[tuple[SentRange, int, int]]:
+        """Return the parts of the ranges `identifiers` that lie in one entry each."""
+        parts: list[tuple[SentRange, int, int]] = []
+        index = 0
+        for bound in range(0, len(identifiers), 2):
+            first_id, end_id = identifiers[bound], identifiers[bound + 1]
+            while first_id < end_id:
+                sent = self._sent[index]
+                if sent.end_id <= first_id:
+                    index += 1
+                else:
+                    parts.append((sent, first_id, min(end_id, sent.end_id)))
+                    first_id = sent.end_id
+        return parts
+
+    def _select_ranges(self, sent: SentRange, first_id: int, end_id: int) -> list[BundleRange]:
+        holding = sent.holding
+        if not holding.is_registered:  # its bundles have left, and may have come back since
+            holding = self._table.custodian.holdings.get(holding.packed_header, holding)
+        return holding.select_ranges(first_id - sent.custody_offset, end_id - sent.custody_offset)
+
+    def _dispose_bundles(
+        self, sent: SentRange, first_id: int, end_id: int, is_accepted: bool
+    ) -> None:
         table = self._table
-        custody_id = self.custody_id
-        for entry in self._entries:
-            if custody_id >= end_id:
-                break
-            entry_id = custody_id
-            custody_id += entry.count
-            if custody_id <= first_id:
-                continue
-            holding = table.custodian.holdings.get(entry.packed_header)
-            if holding is None:
-                continue
-            offset: int = entry_id - entry.first
-            first = max(first_id, entry_id) - offset
-            for bundle_range in holding.select_ranges(first, min(end_id, custody_id) - offset):
-                if not is_accepted:
-                    # After a timeout, the range is queued or in a later transfer.
-                    if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
-                        table.forwarder.refund_range(bundle_range)
-                        table.client.hold_range(bundle_range)
-                elif entry.depth > bundle_range.depth and not _is_assembled(bundle_range):
+        for bundle_range in self._select_ranges(sent, first_id, end_id):
+            if not is_accepted:
+                # After a timeout, the range is queued or in a later transfer.
+                if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
                     table.forwarder.refund_range(bundle_range)
-                    table.custodian.release_range(
-                        bundle_range,
-                        RELEASED_CUSTODY,
-                        table.peer,
-                        entry.depth,
-                        bundle_range.first + offset,
-                    )
+                    table.client.hold_range(bundle_range)
+            elif sent.depth > bundle_range.depth and not _is_assembled(bundle_range):
+                table.forwarder.refund_range(bundle_range)
+                custody_id = bundle_range.first + sent.custody_offset
+                table.custodian.release_range(
+                    bundle_range, RELEASED_CUSTODY, table.peer, sent.depth, custody_id
+                )
 
     def _resend_unsignalled(self) -> None:
         context = self._table.context
@@ -286,20 +301,13 @@ class Transfer(ExportObserver):
 
     def _end_flight(self, identifiers: list[int]) -> None:
         """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
-        if not self._is_in_flight or not identifiers:
-            return
-        end_id = self.custody_id
-        for index, entry in enumerate(self._entries):
-            first_id = end_id
-            end_id += entry.count
-            count = 0
-            for bound in range(0, len(identifiers), 2):
-                count += max(
-                    0, min(end_id, identifiers[bound + 1]) - max(first_id, identifiers[bound])
-                )
-            if count:
-                charges = self._charges
-                self._table.client.end_flight(charges[2 * index], count * charges[2 * index + 1])
+        if identifiers:
+            for sent, first_id, end_id in self._split_identifiers(identifiers):
+                self._release_credit(sent, end_id - first_id)
+
+    def _release_credit(self, sent: SentRange, count: int) -> None:
+        if self._is_in_flight:
+            self._table.client.end_flight(sent.holding.traffic_class, count * sent.holding.charge)
 
     def _close(self) -> None:
         self._end_flight(self._unsignalled)
