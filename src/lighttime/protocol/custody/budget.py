@@ -46,16 +46,20 @@ class StorageBudget:
 
     A class in transit may use its guarantee, and the space that no other guarantee needs. Small
     reserves above that admit classes that hold less than `quota`. Bundles for other nodes always
-    leave `headroom`, the space for one more bundle, which only an eviction uses.
+    leave `headroom`, the space for one more bundle, which only an eviction uses. The node's own
+    submissions also leave `inbound_charge`, to reassemble those that are addressed to it.
     """
 
-    def __init__(self, node: int, capacity: int, largest_charges: LargestCharges) -> None:
+    def __init__(
+        self, node: int, capacity: int, largest_charges: LargestCharges, inbound_charge: int = 0
+    ) -> None:
         self._node = node
         self.capacity = capacity
         self.quota = max(1, capacity // 200)
         largest_expedited = max(largest_charges.expedited, MIN_EXPEDITED_RESERVE)
         expedited_reserve = max(2 * self.quota, min(largest_expedited, capacity // 16))
-        reserve = max(2 * self.quota, min(largest_charges.ordinary, capacity // 16))
+        reserve = max(2 * self.quota, min(largest_charges.bundle, capacity // 16))
+        reserve += min(inbound_charge, capacity // 4)
         self._expedited_limit = capacity - self.quota
         self.shared_limit = capacity - expedited_reserve - reserve  # of bulk and normal submissions
         self.scarcity_level = self.shared_limit // 2

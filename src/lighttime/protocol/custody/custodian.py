@@ -62,12 +62,18 @@ class Custodian:
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
         self.backlog: LazyBundles | None = None
-        self.budget = self.create_budget(context.node)
+        sizes = [
+            flow.max_size for flow in context.plan.flows if flow.destination.node == context.node
+        ]
+        inbound_charge = (
+            compute_charge(max(sizes), context.settings.max_bundle_size) if sizes else 0
+        )
+        self.budget = self.create_budget(context.node, inbound_charge)
 
-    def create_budget(self, node: int) -> StorageBudget:
+    def create_budget(self, node: int, inbound_charge: int = 0) -> StorageBudget:
         """Return an empty budget with the planned limits of `node`."""
         capacity = self.context.plan.nodes[node].storage_bytes
-        return StorageBudget(node, capacity, self._largest_charges)
+        return StorageBudget(node, capacity, self._largest_charges, inbound_charge)
 
     def choose_fragment_size(self, header: Header) -> int:
         plan = self.context.plan
