@@ -194,7 +194,7 @@ def test_submissions_leave_more_headroom_beside_a_full_stalled_neighbor():
     ("size", "capacity"), [(1400, 3000), (70_000, 100_000), (10**9, 1002 * 10**6)]
 )
 def test_fragments_leave_space_for_one_more_bundle(size, capacity):
-    plan = make_run_config(both_ways("a", "b", 0, 100), storage={"b": capacity}).plan
+    plan = make_run_config(both_ways("a", "b", 0, 100, 1e10), storage={"b": capacity}).plan
     fragment_size = choose_fragment_size(plan, 10**9, 0, 1, size)
     assert compute_charge(size, fragment_size) + fragment_size + BUNDLE_STORAGE_OVERHEAD <= capacity
     assert choose_fragment_size(plan, 10**9, 0, 1, size // 8) == 10**9

@@ -63,7 +63,7 @@ class Simulation:
     def restart_node(self, index: int) -> None:
         """Recover a node from its store after an unscripted death at the current time."""
         node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
-        for peer in node.agent.neighbors:
+        for peer in self._run_config.plan.get_neighbors(index):
             node.set_earliest_send_time(peer, self.now)
         self.schedule_node(index, node.get_next_time())
 

@@ -1,6 +1,8 @@
 """One emulated node: protocol core, channels, traffic and store. Both drivers run this class."""
 
 from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from typing import Final
 
 from lighttime.emulator.channel import Channel, ChannelOutput
@@ -11,6 +13,7 @@ from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
+from lighttime.plan.model import Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -18,8 +21,9 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
+from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
-from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.run_config import PlanRevision, RunConfig
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
 # Events create few reference cycles; at the default thresholds, collection takes 9% of the time.
@@ -90,21 +94,26 @@ class EmulatedNode(ChannelOutput):
         self.committer.needs_snapshot = recovery.restored
         self.committer.max_lag = state.max_lag
         incarnation = self._journal.get_counter("incarnation")
-        plan, settings = run_config.plan, run_config.settings
+        revisions = run_config.list_revisions(index)
+        revision = [known for known in revisions if known.time <= self._start_time][-1]
+        plan, settings = self._revise_plan(revision), run_config.settings
         self.context = Context(
             self._start_time, plan, settings, index, incarnation, self._ledger, self.payloads
         )
-        trackers: dict[int, OvertakingTracker] = {}  # by peer
-        self._channels = [
-            Channel(self.context, run_config, link, self, trackers)
-            for link in plan.get_outbound_links(index)
-        ]
+        for later in revisions:
+            if later.time > self._start_time:
+                self.context.set_timer(
+                    CallbackTimer(partial(self._apply_revision, later)), later.time
+                )
+        self._channels: dict[int, list[Channel]] = {}  # by peer, once used
+        self._earliest_send_times: dict[int, int] = {}  # by peer
+        self._busy_times: dict[int, int] = {}  # by link: the end of a crashed node's last segment
         self.agent = Agent(
             self.context,
             self._journal,
             state.delivered,
-            list(self._channels),
-            run_config.routing_tables,
+            self._create_channels,
+            revision.routing_tables,
             self._commit_now,
         )
         self._traffic = Traffic(self.agent, self.payloads)
@@ -117,9 +126,11 @@ class EmulatedNode(ChannelOutput):
         successor.burst_observer = self.burst_observer
         successor.splits_batches = self.splits_batches
         successor.payloads.inherit_spools(self.payloads)
-        for channel, crashed in zip(successor._channels, self._channels, strict=True):
-            channel.busy_until = crashed.busy_until
-            channel.blocked_until = crashed.blocked_until
+        successor._earliest_send_times = self._earliest_send_times
+        successor._busy_times = self._busy_times
+        for channels in self._channels.values():
+            for channel in channels:
+                successor._busy_times[channel.link] = channel.busy_until
         return successor
 
     def receive_frame(self, peer: int, frame: Frame, data: memoryview | None) -> None:
@@ -130,7 +141,7 @@ class EmulatedNode(ChannelOutput):
                 f"node {self.index} at plan time {self.now} received a frame for plan time "
                 f"{frame.time} from node {peer}"
             )
-        if frame.pieces is not None and data is not None:
+        if frame.pieces is not None:
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
         self._frame_count += 1
         order = link << FRAME_COUNT_BITS | self._frame_count
@@ -138,12 +149,12 @@ class EmulatedNode(ChannelOutput):
 
     def set_earliest_send_time(self, peer: int, time: int) -> None:
         """Start no transmission to `peer` before `time`."""
-        for channel in self._channels:
-            if channel.peer == peer:
-                if time < channel.blocked_until:
-                    span = self.agent.neighbors[peer].span
-                    self.context.set_timer(CallbackTimer(span.request_service), time)
-                channel.blocked_until = time
+        self._earliest_send_times[peer] = time
+        for channel in self._channels.get(peer, []):
+            if time < channel.blocked_until:
+                span = self.agent.neighbors[peer].span
+                self.context.set_timer(CallbackTimer(span.request_service), time)
+            channel.blocked_until = time
 
     def get_next_time(self) -> int:
         if not self.has_started:
@@ -205,6 +216,26 @@ class EmulatedNode(ChannelOutput):
         if self.burst_observer is not None:
             self.burst_observer(link, burst)
 
+    def _create_channels(self, links: list[int]) -> list[Radio]:
+        trackers: dict[int, OvertakingTracker] = {}
+        radios: list[Radio] = []
+        for link in links:
+            channel = Channel(self.context, self._run_config, link, self, trackers)
+            channel.busy_until = self._busy_times.get(link, 0)
+            channel.blocked_until = self._earliest_send_times.get(channel.peer, 0)
+            self._channels.setdefault(channel.peer, []).append(channel)
+            radios.append(channel)
+        return radios
+
+    def _revise_plan(self, revision: PlanRevision) -> Plan:
+        plan = self._run_config.plan
+        return replace(plan, contacts=revision.contacts) if self._run_config.revisions else plan
+
+    def _apply_revision(self, revision: PlanRevision) -> None:
+        self.context.plan = self._revise_plan(revision)
+        self.agent.apply_plan_update(revision.routing_tables)
+        self._traffic.apply_plan_update()
+
     def _get_peak_storage(self) -> int:
         return max(self.agent.custodian.budget.peak, self._journal.get_counter("peak_storage"))
 
@@ -253,7 +284,7 @@ class EmulatedNode(ChannelOutput):
         end: int = frame.end
         arrival: int = frame.arrival
         if is_up and arrival + self._processing_delay > self._last_crash_time:
-            redundant_size = self.agent.receive_batch(link, arrival, frame.batch)
+            redundant_size = self.agent.receive_batch(peer, link, arrival, frame.batch)
             wall_delay = 0
             if self._speed:
                 wall_delay = int((arrival - end) / self._speed) + self.lag - frame.sender_lag

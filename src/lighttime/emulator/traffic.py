@@ -26,7 +26,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.timers import Timer, round_up
+from lighttime.protocol.timers import Scheduler, Timer, round_up
 
 # A flow defers at most this many bytes, or 1/n of the node's backlog if that is more.
 MAX_DISPATCH_SIZE: Final = 16_000_000
@@ -73,8 +73,16 @@ def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions
     return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity)
 
 
+class RouteOutlook:
+    """What the latest decision for a destination and priority permits the flows that share them."""
+
+    def __init__(self) -> None:
+        self.has_route = True
+        self.deadline = 0  # until which a deferral keeps the route
+
+
 class FlowSource(Timer):
-    """One flow. Its timer records the decided submissions and dispatches the accepted ones."""
+    """One flow. Its timer records the decided submissions, for `traffic` to dispatch."""
 
     def __init__(self, traffic: "Traffic", index: int, flow: Flow) -> None:
         super().__init__()
@@ -97,8 +105,8 @@ class FlowSource(Timer):
         self._decisions: list[tuple[int, int]] = []  # (count, _ACCEPTED or REFUSED_*)
         self._is_retrying = False
         self._retry_reason = REFUSED_STORAGE
-        self._has_route = True
-        self._route_deadline = 0  # until which a deferral keeps the latest route
+        key = (flow.destination.node, flow.priority, index if agent.context.plan.policies else -1)
+        self._outlook: RouteOutlook = traffic.outlooks.setdefault(key, RouteOutlook())
         self._schedule_dispatch()
 
     def get_next_time(self) -> int:
@@ -154,8 +162,8 @@ class FlowSource(Timer):
         self._schedule_dispatch()
 
     def apply_plan_update(self) -> None:
-        self._route_deadline = 0
-        self._agent.context.set_timer(self, self._agent.context.now)
+        self._outlook.deadline = 0
+        self._traffic.schedule_source(self, self._agent.context.now)
 
     def abandon_retries(self, until: int) -> None:
         """Refuse the undecided submissions up to `until` for good."""
@@ -184,10 +192,7 @@ class FlowSource(Timer):
         for fragments, sequence, group_count in self._submissions.list_groups(first, count):
             self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
             ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
-        agent.dispatch_ranges(ranges, QUEUED_NEW)
-        decision = ranges[-1].decision if ranges else None
-        self._has_route = decision is None or decision.has_route()
-        self._route_deadline = NEVER if decision is None else decision.flush_deadline
+        self._traffic.add_ranges(ranges, self._outlook)
 
     def _add_decision(self, count: int, outcome: int) -> None:
         if count:
@@ -202,9 +207,9 @@ class FlowSource(Timer):
         time = min(windows.find_dispatch_time(created, period), created + self._max_deferral)
         size = max(MAX_DISPATCH_SIZE, self._agent.custodian.budget.used // BACKLOG_DIVISOR)
         time = min(time, self._find_accumulation_time(size))
-        if self._has_route:
+        if self._outlook.has_route:
             deadline = min(
-                self._route_deadline, self._find_accumulation_time(windows.dispatch_size)
+                self._outlook.deadline, self._find_accumulation_time(windows.dispatch_size)
             )
             if deadline < time:
                 time = min(time, max(deadline, windows.find_dispatch_time(created, 0)))
@@ -222,15 +227,20 @@ class FlowSource(Timer):
             time = round_up(context.now + 1, RETRY_PERIOD)
         elif created < NEVER and self._is_deferrable:
             time = self._find_deferral_end(created)
-        context.set_timer(self, time)
+        self._traffic.schedule_source(self, time)
 
 
-class Traffic:
-    """All flows that start at one node."""
+class Traffic(Timer):
+    """All flows that start at one node. Its timer dispatches those that are due, together."""
 
     def __init__(self, agent: Agent, payloads: Payloads) -> None:
+        super().__init__()
         context = agent.context
         self.agent = agent
+        self.outlooks: dict[tuple[int, int, int], RouteOutlook] = {}
+        self._source_timers = Scheduler(0)
+        self._ranges: list[BundleRange] = []  # stored, and not yet dispatched
+        self._last_ranges: dict[RouteOutlook, BundleRange] = {}
         self.payloads = payloads
         self.windows = OutboundWindows(context.plan, context.node)
         self.next_time = NEVER  # `submit_due` has no effect before this time
@@ -245,6 +255,21 @@ class Traffic:
         self._index_bits = len(context.plan.flows).bit_length()
         for source in self._sources.values():
             self.watch_source(source)
+
+    def schedule_source(self, source: FlowSource, time: int) -> None:
+        self._source_timers.set_timer(source, time)
+        self.agent.context.advance_timer(self, time)
+
+    def add_ranges(self, ranges: list[BundleRange], outlook: RouteOutlook) -> None:
+        self._ranges += ranges
+        self._last_ranges[outlook] = ranges[-1]
+
+    def fire(self) -> None:
+        context = self.agent.context
+        while self._source_timers.get_next_deadline() <= context.now:
+            self._source_timers.fire_next()
+        context.set_timer(self, self._source_timers.get_next_deadline())
+        self._dispatch_ranges()
 
     def watch_source(self, source: FlowSource) -> None:
         """Make `submit_due` visit `source` from its next submission time on."""
@@ -285,6 +310,7 @@ class Traffic:
             if source.count_due(restart_time - 1):
                 source.refuse_due(restart_time - 1, REFUSED_DOWN)
                 source.record_decisions()
+        self._dispatch_ranges()
 
     def record_decisions(self, is_final: bool) -> None:
         """Record all decided submissions, and with `is_final` refuse those awaiting a retry."""
@@ -292,6 +318,16 @@ class Traffic:
             if is_final:
                 source.abandon_retries(self.agent.context.now)
             source.record_decisions()
+        self._dispatch_ranges()
+
+    def _dispatch_ranges(self) -> None:
+        self.agent.dispatch_ranges(self._ranges, QUEUED_NEW)
+        for outlook, bundle_range in self._last_ranges.items():
+            decision = bundle_range.decision
+            outlook.has_route = decision is None or decision.has_route()
+            outlook.deadline = NEVER if decision is None else decision.flush_deadline
+        self._ranges = []
+        self._last_ranges.clear()
 
 
 def _submit_in_order(sources: list[FlowSource], now: int) -> None:

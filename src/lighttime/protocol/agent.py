@@ -29,8 +29,8 @@ from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.neighbor import Neighbor
+from lighttime.protocol.peer_table import PeerTable
 from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, Router
 from lighttime.protocol.services import NodeServices
@@ -54,6 +54,7 @@ class Agent:
     For each event the driver sets `context.now`, makes one call (`receive_batch`,
     `context.fire_next` or a submission) and then calls `finish_event`. `commit_now` is the
     driver's function that makes a commit point on which later custody signals depend.
+    `create_radios` takes the links to a neighbor, when the node first uses that neighbor.
     """
 
     def __init__(
@@ -61,7 +62,7 @@ class Agent:
         context: Context,
         journal: Journal,
         delivered: dict[int, list[int]],
-        radios: list[Radio],
+        create_radios: Callable[[list[int]], list[Radio]],
         routing_tables: dict[str, IntArray],
         commit_now: Callable[[], None],
     ) -> None:
@@ -73,8 +74,9 @@ class Agent:
         self.custodian: Custodian = Custodian(context, journal, self.expire_bundles)
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.admission = Admission(self.custodian, journal)
-        outbound, inbound = plan.group_links_by_neighbor(context.node)
-        self._states = {peer: NeighborState() for peer in inbound}
+        self._create_radios = create_radios
+        self._outbound_links, self._inbound_links = plan.group_links_by_neighbor(context.node)
+        self._states = {peer: NeighborState() for peer in self._inbound_links}
         router = self._create_router(routing_tables)
         self.forwarder: Forwarder = Forwarder(context, router, self.delivery.receive_range)
         self.forwarder.routes_batches = _routes_batches(context, routing_tables)
@@ -85,21 +87,9 @@ class Agent:
         self._services = NodeServices(
             self.custodian, journal, self.delivery, self.forwarder, division, commit_now
         )
-        radios_by_link = {radio.link: radio for radio in radios}
-        self.neighbors: dict[int, Neighbor] = {}
-        for peer, links in outbound.items():
-            peer_radios = [radios_by_link[link] for link in links]
-            self.neighbors[peer] = Neighbor(
-                self._services,
-                peer,
-                self._states[peer],
-                peer_radios,
-                inbound[peer],
-                self._deliver_signal,
-            )
-        self._spans_by_link: dict[int, Span] = {
-            link: self.neighbors[peer].span for peer in inbound for link in inbound[peer]
-        }
+        self.neighbors: dict[int, Neighbor] = PeerTable(self._connect_peer)
+        self.forwarder.next_hops = PeerTable(self._connect_peer)
+        self._services.signal_relay.spans = PeerTable(self._connect_peer)
 
     def recover_bundles(
         self, table: BacklogTable, restore_placement: Callable[[Placement], None]
@@ -135,9 +125,9 @@ class Agent:
         )
         return deferred_ranges
 
-    def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
+    def receive_batch(self, peer: int, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
-        return self._spans_by_link[link].receive_batch(link, arrival, batch)
+        return self.neighbors[peer].span.receive_batch(link, arrival, batch)
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         self._services.dispatch_range(bundle_range, reason)
@@ -181,7 +171,7 @@ class Agent:
         self._checked_size = used
 
     def stop_transmitters(self) -> None:
-        for neighbor in self.neighbors.values():
+        for neighbor in list(self.neighbors.values()):
             for transmitter in neighbor.span.transmitters:
                 transmitter.preempt()
 
@@ -191,6 +181,17 @@ class Agent:
         records += self.delivery.build_snapshot()
         records.extend(Value(name, numbers) for name, numbers in self.journal.values.items())
         return records
+
+    def _connect_peer(self, peer: int) -> None:
+        radios = self._create_radios(self._outbound_links.pop(peer))
+        self.neighbors[peer] = Neighbor(
+            self._services,
+            peer,
+            self._states[peer],
+            radios,
+            self._inbound_links.pop(peer),
+            self._deliver_signal,
+        )
 
     def _create_router(self, routing_tables: dict[str, IntArray]) -> Router:
         context = self.context

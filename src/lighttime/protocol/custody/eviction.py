@@ -138,6 +138,8 @@ class Evictor(Timer):
         if shortage is None:
             self._duplicate_check_time = NEVER
         else:
+            for node in self._context.plan.get_neighbors(self._context.node):
+                self._forwarder.next_hops[node].request_service()  # adds it to `peers`
             ranges.sort(key=_get_range_precedence, reverse=True)
             check_time = self._context.now + ADVERTISEMENT_TIMEOUT
             self._duplicate_check_time = min(self._duplicate_check_time, check_time)
