@@ -1,8 +1,6 @@
 """In-memory buffer of a node's event records."""
 
-import struct
-from io import BytesIO
-from typing import Final
+from librt.strings import BytesWriter, write_i64_le
 
 from lighttime.ledger.schema import (
     ACCEPT,
@@ -19,14 +17,11 @@ from lighttime.ledger.schema import (
     REPORT,
     RESERVE,
     RESTART,
-    ROW_WIDTH,
+    ROW_BYTES,
     SIGNAL,
     TIMEOUT,
     TRANSMIT,
 )
-
-_ROW: Final = struct.Struct(f"<{ROW_WIDTH}q")
-_pack_row: Final = _ROW.pack
 
 
 class LedgerWriter:
@@ -38,7 +33,7 @@ class LedgerWriter:
 
     def __init__(self) -> None:
         self.row_count = 0
-        self._buffer = BytesIO()  # `getvalue` does not copy it
+        self._buffer = BytesWriter()  # compiled code writes to it without boxing integers
 
     def append(
         self,
@@ -56,22 +51,33 @@ class LedgerWriter:
         f9: int = 0,
     ) -> None:
         """Append a record; `f0` to `f9` are the fields in `schema.FIELDS[kind]`."""
-        self._buffer.write(_pack_row(time, kind, f0, f1, f2, f3, f4, f5, f6, f7, f8, f9))
+        buffer = self._buffer
+        write_i64_le(buffer, time)
+        write_i64_le(buffer, kind)
+        write_i64_le(buffer, f0)
+        write_i64_le(buffer, f1)
+        write_i64_le(buffer, f2)
+        write_i64_le(buffer, f3)
+        write_i64_le(buffer, f4)
+        write_i64_le(buffer, f5)
+        write_i64_le(buffer, f6)
+        write_i64_le(buffer, f7)
+        write_i64_le(buffer, f8)
+        write_i64_le(buffer, f9)
         self.row_count += 1
 
     def append_rows(self, packed_rows: bytes) -> None:
         self._buffer.write(packed_rows)
-        self.row_count += len(packed_rows) // _ROW.size
+        self.row_count += len(packed_rows) // ROW_BYTES
 
     def take_rows(self, row_count: int) -> bytes:
         """Remove and return the oldest `row_count` records."""
-        buffer = self._buffer
-        size = buffer.seek(row_count * _ROW.size)
-        self._buffer = BytesIO()
-        self._buffer.write(buffer.read())
+        rows = self._buffer.getvalue()
+        size = row_count * ROW_BYTES
+        self._buffer = BytesWriter()
+        self._buffer.write(rows[size:])
         self.row_count -= row_count
-        buffer.truncate(size)
-        return buffer.getvalue()
+        return rows[:size]
 
     def record_acceptance(
         self,
