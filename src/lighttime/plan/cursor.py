@@ -3,22 +3,33 @@
 from bisect import bisect_right
 from typing import Final
 
+from mypy_extensions import i64
+
 from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.plan.model import ContactTable
 
 _BYTE_TIME: Final = 8 * SECOND  # at 1 bit/s
+# Compiled code boxes an `int` product with a factor above 2**30. Up to this factor, the product
+# with `_BYTE_TIME` fits an `i64`.
+_MAX_NATIVE_FACTOR: Final = 1 << 30
 _RECENT_CONTACT_COUNT: Final = 8
 
 
 def compute_airtime(size: int, rate: int) -> int:
     """Return the nanoseconds, rounded up, that `size` bytes take at `rate` bit/s."""
+    if size < _MAX_NATIVE_FACTOR and rate < NEVER // 2:
+        native_size: i64 = size
+        return (native_size * _BYTE_TIME + rate - 1) // rate
     return (size * _BYTE_TIME + rate - 1) // rate
 
 
 def compute_volume(duration: int, rate: int) -> int:
     """Return the whole bytes that fit in `duration` nanoseconds at `rate` bit/s."""
-    # Two products, because compiled code is slow beyond 62 bits.
-    return duration // _BYTE_TIME * rate + duration % _BYTE_TIME * rate // _BYTE_TIME
+    if rate < _MAX_NATIVE_FACTOR:
+        native_duration: i64 = duration
+        whole_volume = native_duration // _BYTE_TIME * rate
+        return whole_volume + native_duration % _BYTE_TIME * rate // _BYTE_TIME
+    return duration * rate // _BYTE_TIME
 
 
 class Contact:

@@ -55,6 +55,7 @@ class SignalAggregator(Timer):
         self.first_open_id = 1
         self._query_deadline = 0
         self._query_count = 0  # since the neighbor's latest signal
+        self._next_answer_time = 0  # of a query that misses the current contact
         self._history: list[int] = []  # the signalled acceptances
         # The end of all identifiers up to the latest signal, and up to the one before it.
         self._signalled_end = 0
@@ -124,7 +125,7 @@ class SignalAggregator(Timer):
         return self._query_deadline
 
     def apply_plan_update(self) -> None:
-        self._query_deadline = 0
+        self._query_deadline = self._next_answer_time = 0
         if self.deadline < NEVER:
             self._context.advance_timer(self, self._context.now)
 
@@ -190,7 +191,12 @@ class SignalAggregator(Timer):
             or self._unsignalled_size > self._max_best_effort_size
         ):
             return False
-        return round_trip.find_reply_deadline(now + self._delay + QUERY_TIME) + HOUR < self._expiry
+        answer_time = now + self._delay + QUERY_TIME
+        if answer_time >= min(contact.window_end, round_trip.inbound.find_window(now)[1]):
+            if self._next_answer_time < answer_time:
+                self._next_answer_time = round_trip.find_reply_deadline(answer_time)
+            answer_time = self._next_answer_time
+        return answer_time + HOUR < self._expiry
 
     def _merge_acceptances(self, scope_start: int) -> list[int]:
         """Return the new acceptances, and all accepted ranges that end after `scope_start`."""
