@@ -130,3 +130,11 @@ def test_check_counts_the_airtime_of_every_hop(run_command, lifetime, warning_co
     flow = f'{{source = "a", destination = "c", size = 900, count = 1, lifetime = {lifetime}}}'
     Path("scenario.toml").write_text(f'files.planned_contacts = "contacts.csv"\nflows = [{flow}]')
     assert run_command("check .").count("has a route, but does not arrive") == warning_count
+
+
+@pytest.mark.parametrize("command", ["check .", "run . --payload virtual --in-process"])
+def test_size_with_a_wrong_unit_is_refused(run_command, command):
+    replace_text("scenario.toml", '"64 kB"', '"64 GB"')
+    replace_text("scenario.toml", "^storage.*", "")
+    output = run_command(command, expected_status=2)
+    assert "scenario.toml:25: flow 'science': with a size of 64 GB" in output

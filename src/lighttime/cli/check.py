@@ -84,8 +84,8 @@ def check_command(
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.loader import inspect_scenario
-    from lighttime.scenario.reachability import locate_flow_warnings
     from lighttime.scenario.resolve import resolve_plan
+    from lighttime.scenario.traffic_limit import check_traffic_limit
 
     traffic_end = None if duration is None else parse_duration(duration)
     scenario, problems = inspect_scenario(scenario_path)
@@ -96,7 +96,10 @@ def check_command(
         problems += error.problems
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
-    warnings += locate_flow_warnings(scenario, _check_flows(plan, settings, not problems))
+    problems += check_traffic_limit(scenario, plan, settings)
+    flow_warnings = _check_flows(plan, settings, can_replay=not problems)
+    for flow in plan.flows:
+        warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
     if not problems:
         typer.echo(f"{scenario.name}: {describe_plan(plan)}")
         warnings += _print_capacity(plan, settings) + _print_resources(plan, payload)

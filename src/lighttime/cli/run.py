@@ -80,6 +80,7 @@ def run_command(
 
             resources.enter_context(create_start_marker(run_directory))
 
+        from lighttime.analysis.plan_deviations import list_run_warnings
         from lighttime.cli.launching import launch_and_report
         from lighttime.cluster.launch.launcher import Launcher
         from lighttime.cluster.remote.hosts_file import read_hosts_file
@@ -95,8 +96,6 @@ def run_command(
         settings = load_settings(
             settings_path, assignments or (), base=scenario.settings, plan=scenario.plan
         )
-        for warning in scenario.warnings + describe_unused_patterns(settings, scenario.plan):
-            typer.echo(f"warning: {warning}", err=True)
         epoch = scenario.plan.start_unix_time if scenario.plan.has_epoch else None
         run_config = build_run_config(
             scenario,
@@ -108,6 +107,9 @@ def run_command(
             load=load,
             fast_forward=parse_plan_time(fast_forward, epoch),
         )
+        warnings = scenario.warnings + describe_unused_patterns(settings, scenario.plan)
+        for warning in warnings + list_run_warnings(run_config):
+            typer.echo(f"warning: {warning}", err=True)
         run_config = select_capture(run_config, pcap or (), pcap_start, pcap_end)
         run_config = select_listeners(run_config, tcpcl or (), is_local=hosts_file is None)
         if run_directory is None:

@@ -17,7 +17,7 @@ from lighttime.plan.model import Node, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
-from lighttime.plan.units import describe_duration, parse_duration
+from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
 from lighttime.scenario.antennas import check_antennas
 from lighttime.scenario.contact_checks import (
@@ -32,7 +32,6 @@ from lighttime.scenario.contact_list import (
     ContactList,
     build_actual_table,
     build_contact_list,
-    build_plan,
 )
 from lighttime.scenario.faults import build_faults
 from lighttime.scenario.formats import times
@@ -42,7 +41,8 @@ from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.submission_file import read_submission_table
 from lighttime.scenario.listed_flows import build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
-from lighttime.scenario.nodes import build_nodes, parse_node_number
+from lighttime.scenario.nodes import NodeResolver, build_nodes, parse_node_number
+from lighttime.scenario.revisions import PlanUpdate, build_revised_plan
 from lighttime.scenario.schema import Entry
 from lighttime.scenario.traffic import build_flows, build_policies
 
@@ -190,10 +190,36 @@ class _ScenarioLoader:
         self.warnings += contacts.warnings
         return contacts
 
-    def _find_plan_end(self, contacts: ContactList, flows: list[Entry[schema.FlowTable]]) -> int:
+    def _read_update(
+        self, entry: Entry[schema.PlanUpdateTable], nodes: list[Node]
+    ) -> PlanUpdate | None:
+        table = entry.table
+        contacts = self._read_file(table.planned_contacts, self._read_contacts)
+        if contacts is None:
+            return None
+        self.problems += check_not_empty(contacts)
+        contacts = self._check_contacts(contacts, nodes)
+        try:
+            informed_nodes = [*map(NodeResolver(nodes).find_node, table.nodes or ())]
+        except InputError as error:
+            entry.report_problem("nodes", str(error))
+            return None
+        if not (contacts.end > table.at).any():
+            self.warnings.append(
+                f"{entry.locate_key('at')}: {table.planned_contacts!r} has no contact after "
+                f"{format_duration(table.at)}, so the update cancels all; its times count from the "
+                "plan's start, not from `at`"
+            )
+        return PlanUpdate(table.at, contacts, informed_nodes or None)
+
+    def _find_plan_end(
+        self, contacts: ContactList, updates: list[PlanUpdate], flows: list[Entry[schema.FlowTable]]
+    ) -> int:
         end = self._parse_key("end", lambda value: parse_duration(str(self._replace_date(value))))
         if end is None:
             end = times.find_last_end(contacts)
+            for ends in (update.contacts.end for update in updates):
+                end = int(ends[ends != NEVER].max(initial=end))
             if (contacts.end == NEVER).any():  # permanent contacts can carry later traffic
                 end = max([end, *(entry.table.end or 0 for entry in flows)])
             if (contacts.end == NEVER).all():
@@ -208,6 +234,8 @@ class _ScenarioLoader:
         omissions = describe_omitted_contacts(contacts, end)
         has_contacts = ((contacts.end > 0) & (contacts.start < end)).any()
         (self.warnings if has_contacts else self.problems).extend(omissions)
+        for update in updates:
+            self.warnings += describe_omitted_contacts(update.contacts, end)
         return end
 
     def _read_error_model(self) -> ErrorModel:
@@ -253,11 +281,19 @@ class _ScenarioLoader:
         flow_entries = self._read_entries("flows", schema.FlowTable, files.traffic)
         policy_entries = self._read_entries("policies", schema.PolicyTable, files.policy)
         fault_entries = self._read_entries("faults", schema.FaultTable)
+        update_entries = self._read_entries("plan_updates", schema.PlanUpdateTable)
         error_model = self._read_error_model()
         if planned is None or not nodes:
             raise InputError(*group_messages(self.problems))
 
-        plan = build_plan(nodes, planned, [], self._find_plan_end(planned, flow_entries))
+        updates = [
+            update for entry in update_entries if (update := self._read_update(entry, nodes))
+        ]
+        end = self._find_plan_end(planned, updates, flow_entries)
+        for entry in update_entries:
+            if entry.table.at >= end:
+                entry.report_problem("at", f"the plan has ended by then, at {format_duration(end)}")
+        plan, revisions = build_revised_plan(nodes, planned, updates, end)
         if self.epoch is not None:
             plan = replace(
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True
@@ -290,6 +326,7 @@ class _ScenarioLoader:
             seed=self.table.seed,
             warnings=group_messages(self.warnings),
             flow_locations=flow_locations,
+            revisions=revisions,
         )
 
 

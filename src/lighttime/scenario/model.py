@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, Flow, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.run_config import Crash, PlanRevision
 
@@ -59,3 +59,7 @@ class Scenario:
     warnings: list[str] = field(default_factory=list)  # found while loading
     flow_locations: dict[str, str] = field(default_factory=dict)  # "FILE:LINE" by flow name
     revisions: list[PlanRevision] = field(default_factory=list)  # see `RunConfig.revisions`
+
+    def locate_flow(self, flow: Flow) -> str:
+        """Return the prefix of a message about `flow`."""
+        return f"{self.flow_locations.get(flow.name, self.name)}: flow {flow.name!r}"

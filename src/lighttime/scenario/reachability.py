@@ -9,7 +9,6 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.scenario.model import Scenario
 from lighttime.solvers.arrivals import ArrivalFinder as ArrivalFinder
 from lighttime.solvers.arrivals import FlowArrivals as FlowArrivals
 
@@ -171,12 +170,3 @@ def find_flow_warnings(plan: Plan, settings: Settings) -> dict[str, list[str]]:
         for checker, flows in zip(checkers, groups.values(), strict=True)
         for flow in flows
     }
-
-
-def locate_flow_warnings(scenario: Scenario, warnings: dict[str, list[str]]) -> list[str]:
-    """Prefix each of `warnings` with its flow's file, line and name."""
-    return [
-        f"{scenario.flow_locations.get(flow.name, scenario.name)}: flow {flow.name!r}: {warning}"
-        for flow in scenario.plan.flows
-        for warning in warnings[flow.name]
-    ]

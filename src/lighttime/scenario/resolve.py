@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
@@ -21,6 +22,7 @@ from lighttime.scenario.intervals import (
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
+from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
 
@@ -112,6 +114,7 @@ def build_run_config(
         plan_end = format_duration(scenario.plan.end)
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
     plan = resolve_plan(scenario.plan, settings, duration, load)
+    raise_problems(check_traffic_limit(scenario, plan, settings))
     radio, actual = _resolve_contacts(scenario, seed)
     revisions = [
         structs.replace(

@@ -91,6 +91,12 @@ class FaultTable(msgspec.Struct):
     burst: Annotated[int, Meta(gt=0, le=10**9)] | None = None
 
 
+class PlanUpdateTable(msgspec.Struct):
+    at: PlanTime
+    planned_contacts: str
+    nodes: Annotated[list[NodeReference], Meta(min_length=1)] | None = None
+
+
 class ScenarioTable(msgspec.Struct, kw_only=True):
     """The top level. Tables typed `Any` are converted separately, to report all problems."""
 
@@ -106,6 +112,7 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     flows: list[Any] = []
     policies: list[Any] = []
     faults: list[Any] = []
+    plan_updates: list[Any] = []
 
 
 # CCSDS JSON keys whose names differ from those of the equivalent TOML tables.
