@@ -9,7 +9,8 @@ from tests.support.defects.registry import register_defect
 
 @register_defect(audit_cases.make_relay_run_config, "custody.unsent", "delivery.lost")
 def release_instead_of_routing(patcher):
-    def release_range(agent, bundles, _):
-        agent.custodian.release_range(bundles, schema.RELEASED_CUSTODY, RELAY, 1, bundles.first)
+    def release_range(agent, ranges, _):
+        for bundles in ranges:
+            agent.custodian.release_range(bundles, schema.RELEASED_CUSTODY, RELAY, 1, bundles.first)
 
-    patcher.replace_attribute(Agent, "dispatch_range", release_range)
+    patcher.replace_attribute(Agent, "dispatch_ranges", release_range)

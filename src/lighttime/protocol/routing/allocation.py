@@ -2,9 +2,9 @@
 
 from typing import Final
 
-from lighttime.plan.constants import EXPEDITED, MILLISECOND, NEVER, SECOND
-from lighttime.protocol.routing.busy_periods import BusyPeriods
+from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.decisions import RouteDecision
 from lighttime.protocol.routing.detours import BalancedDetourRule
 from lighttime.protocol.routing.graph import IS_TRANSIT, MIN_HOP_COST
 from lighttime.protocol.routing.holds import HoldRule
@@ -12,76 +12,22 @@ from lighttime.protocol.routing.interface import (
     BASIS_CHEAPEST,
     BASIS_DEADLINE,
     BASIS_FRAGILE,
+    BASIS_RELAY_FULL,
     BASIS_SPARE,
     Decision,
     RouterContext,
     RouteRequest,
 )
 from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.relay_storage import RelayStorage, find_least_storage
 from lighttime.protocol.routing.volume import LEVEL_COUNT, LEVELS_PER_PRIORITY, Window
 
 # A hop cost applies only if the route arrives this many hop costs before the expiry.
 _MIN_SLACK_HOPS: Final = 2
-# Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
-CONNECTION_MARGIN: Final = 30 * SECOND
-# Shorter transmissions at later hops are booked only as volume.
-_MIN_BUSY_TIME: Final = 50 * MILLISECOND
 
 
 def get_base_level(request: RouteRequest) -> int:
     return request.priority * LEVELS_PER_PRIORITY
-
-
-class BookedDecision(Decision):
-    def refund_volume(self, size: int) -> None:
-        raise NotImplementedError
-
-
-class RouteDecision(BookedDecision):
-    """A decision whose volume is booked in `cache` at `level`."""
-
-    def __init__(self, cache: RouteCache, route: Route, count: int, level: int) -> None:
-        self.next_hop = route.next_hop
-        self.count = count
-        self.valid_until = route.find_departure_limit(0)
-        airtime = route.arrival_step * count * len(route.windows)
-        self.flush_deadline = self.valid_until - route.queue_delay - airtime - CONNECTION_MARGIN
-        self.arrival = route.arrival
-        self.contacts = route.contacts
-        self._cache = cache
-        self._route = route
-        self._level = level
-        self._busy_hops: list[tuple[Window, int]] = []  # with their departures
-
-    def book_volume(self, now: int, size: int) -> None:
-        route = self._route
-        self._cache.model.book_volume(route.windows, now, self._level, size)
-        # On the first hop, the backlog gives the delay of all but overtaking bundles.
-        for hop in range(0 if self._level % LEVELS_PER_PRIORITY else 1, len(route.windows)):
-            window, departure = route.windows[hop], route.departures[hop]
-            airtime = int(size * window.byte_time)
-            if airtime >= _MIN_BUSY_TIME:
-                self._busy_hops.append((window, departure))
-                for level in range(self._level + 1):
-                    if level not in window.busy_periods:
-                        window.busy_periods[level] = BusyPeriods()
-                    window.busy_periods[level].add_airtime(now, departure, airtime)
-
-    def limit_block_size(self, expiry: int) -> None:
-        """Keep the rest of a block from using more than half of the route's slack."""
-        route, first = self._route, self._route.windows[0]
-        slack = expiry - route.arrival
-        if len(route.windows) > 1:
-            departure_limit = route.find_departure_limit(route.arrival_step, 1)
-            slack = min(slack, departure_limit - route.departures[0] - first.latency)
-        if slack < 2 * CONNECTION_MARGIN:
-            self.max_block_size = max(1, int(slack / (2 * first.byte_time)))
-
-    def refund_volume(self, size: int) -> None:
-        for window, departure in self._busy_hops:
-            for level in range(self._level + 1):
-                window.busy_periods[level].remove_airtime(departure, int(size * window.byte_time))
-        self._cache.refund_volume(self._route, self._level, size)
 
 
 class Allocator:
@@ -101,7 +47,8 @@ class CheapestAllocator(Allocator):
         self.holds = HoldRule(context.plan, cache)
         self.hop_costs = [*hop_costs, MIN_HOP_COST]
         self._policies = PolicyRestrictions(context.plan, cache.search)
-        self._detours = BalancedDetourRule(cache.search, self._policies, context)
+        self._storage = RelayStorage()
+        self._detours = BalancedDetourRule(cache.search, self._policies, self._storage, context)
         self._plan_end: int = context.plan.end
         self._latest_expiry = [0] * LEVEL_COUNT  # of the booked bundles, by level
 
@@ -141,7 +88,11 @@ class CheapestAllocator(Allocator):
         if hold is not None:
             return hold
         count = route.count_timely_bundles(request)
-        decision = RouteDecision(cache, route, count, self.assign_level(now, request))
+        if count > 1:
+            count = min(count, max(1, find_least_storage(route) // request.charge))
+        decision = RouteDecision(
+            cache, self._storage, request, route, count, self.assign_level(now, request)
+        )
         decision.book_volume(now, count * request.size)
         decision.limit_block_size(request.expiry)
         self.cache.model.detect_overbooking(
@@ -171,7 +122,10 @@ class CheapestAllocator(Allocator):
 
     def is_restricted(self, now: int, request: RouteRequest, route: Route) -> bool:
         restriction = self._detours.find_restriction(now, request, route)
-        return restriction is not None and restriction.basis != BASIS_FRAGILE
+        return restriction is not None and restriction.basis not in (
+            BASIS_FRAGILE,
+            BASIS_RELAY_FULL,
+        )
 
     def find_onward_arrival(self, request: RouteRequest, window: Window, departure: int) -> int:
         """Return the earliest timely arrival of a bundle that leaves on `window`, or NEVER."""

@@ -5,7 +5,7 @@ from typing import Final
 from lighttime.plan.constants import MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.interface import BASIS_UNKNOWN, RouteRequest
-from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.search import RouteSearch, get_node_key
 from lighttime.protocol.routing.volume import VolumeModel, Window
 
 # Shorter queueing delays are passed to the search only if they make a route miss a window.
@@ -236,6 +236,8 @@ class RouteCache:
         for hop, window in enumerate(route.windows):
             if time < window.start:
                 time = window.start
+            if route.restrictions:
+                time = max(time, route.restrictions.get(get_node_key(window.receiver), 0))
             ready_time = self.model.find_ready_time(window, now, level, size)
             if ready_time > time + _MIN_QUEUE_DELAY:
                 self._mark_limiting([window])

@@ -9,12 +9,14 @@ from lighttime.protocol.routing.interface import (
     BASIS_FRAGILE,
     BASIS_NEIGHBOR_FULL,
     BASIS_NEIGHBOR_SILENT,
+    BASIS_RELAY_FULL,
     BASIS_VISITED,
     NeighborState,
     RouterContext,
     RouteRequest,
 )
 from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.relay_storage import RelayStorage
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
 from lighttime.protocol.routing.volume import Window
 from lighttime.protocol.timers import round_up
@@ -50,10 +52,15 @@ class DetourRule:
         """Restrict unsuitable nodes one at a time, as long as an acceptable route remains."""
         deadline = request.get_last_expiry()
         route = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
+        fragile_route: Route | None = None  # replaced only by a detour that needs no restriction
         while route.is_timely(request):
             restriction = self.find_restriction(now, request, route)
-            if restriction is None or (restrictions and restriction.key in restrictions):
+            if restriction is None:
+                return route
+            if restrictions and restriction.key in restrictions:
                 break
+            if restriction.basis == BASIS_FRAGILE and fragile_route is None:
+                fragile_route = route
             restrictions = {**(restrictions or {}), restriction.key: restriction.ready_time}
             deadline = min(restriction.deadline, request.expiry, NEVER - 1)
             detour = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
@@ -61,7 +68,7 @@ class DetourRule:
             if detour.arrival > deadline or not self.accepts_detour(now, request, route, detour):
                 break
             route = detour
-        return route
+        return fragile_route or route
 
     def find_restriction(self, now: int, request: RouteRequest, route: Route) -> Restriction | None:
         if route.next_hop == request.previous_hop:
@@ -88,10 +95,15 @@ class BalancedDetourRule(DetourRule):
     """Avoids visited nodes, full or silent neighbors, and contacts that must not be missed."""
 
     def __init__(
-        self, search: RouteSearch, policies: PolicyRestrictions, context: RouterContext
+        self,
+        search: RouteSearch,
+        policies: PolicyRestrictions,
+        storage: RelayStorage,
+        context: RouterContext,
     ) -> None:
         self._search = search
         self._policies = policies
+        self._storage = storage
         self._node = context.node
         self._neighbors = context.neighbors
         self._plan_end: int = context.plan.end
@@ -112,6 +124,9 @@ class BalancedDetourRule(DetourRule):
             return Restriction(BASIS_NEIGHBOR_SILENT, key, state.unavailable_until)
         if state.is_full(request):
             return Restriction(BASIS_NEIGHBOR_FULL, get_node_key(next_hop), estimate_hold_end(now))
+        relay, ready_time = self._storage.find_full_relay(route, request.priority)
+        if relay >= 0:
+            return Restriction(BASIS_RELAY_FULL, get_node_key(relay), ready_time)
         if route.fragile_hop >= 0 and not self._has_fallback(request, route):
             return Restriction(BASIS_FRAGILE, route.windows[route.fragile_hop].index)
         return None

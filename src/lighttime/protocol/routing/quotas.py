@@ -5,13 +5,12 @@ from typing import Final
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.allocation import (
-    CONNECTION_MARGIN,
     Allocator,
-    BookedDecision,
     CheapestAllocator,
     get_base_level,
 )
 from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.decisions import CONNECTION_MARGIN, BookedDecision
 from lighttime.protocol.routing.graph import TYPE_BIT
 from lighttime.protocol.routing.interface import BASIS_QUOTA, Decision, NeighborState, RouteRequest
 from lighttime.protocol.routing.volume import LEVEL_COUNT, VolumeModel, Window
