@@ -76,6 +76,8 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
                 "flow_schedule": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
+    elif len({flow.source.node for flow in plan.flows}) == 1:
+        return {}  # that node's own bookings cover all contacts
     release_times = find_release_times(graph, residual, windows)
     parts = []
     for destination, load in loads.items():

@@ -49,6 +49,7 @@ class CheapestAllocator(Allocator):
         self._policies = PolicyRestrictions(context.plan, cache.search)
         self._storage = RelayStorage()
         self._detours = BalancedDetourRule(cache.search, self._policies, self._storage, context)
+        self._neighbors = context.neighbors
         self._plan_end: int = context.plan.end
         self._latest_expiry = [0] * LEVEL_COUNT  # of the booked bundles, by level
 
@@ -90,11 +91,13 @@ class CheapestAllocator(Allocator):
         count = route.count_timely_bundles(request)
         if count > 1:
             count = min(count, max(1, find_least_storage(route) // request.charge))
-        decision = RouteDecision(
-            cache, self._storage, request, route, count, self.assign_level(now, request)
-        )
+        level = self.assign_level(now, request)
+        decision = RouteDecision(cache, self._storage, request, route, count, level)
         decision.book_volume(now, count * request.size)
         decision.limit_block_size(request.expiry)
+        if level > get_base_level(request):  # while it waits, the backlog uses up its contact
+            backlog = self._neighbors[route.next_hop].backlog[request.priority]
+            decision.flush_deadline -= int(backlog * route.windows[0].byte_time)
         self.cache.model.detect_overbooking(
             route.windows[0], get_base_level(request), count * request.size
         )

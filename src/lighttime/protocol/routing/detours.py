@@ -4,6 +4,7 @@ from typing import Final, NamedTuple
 
 from lighttime.plan.constants import HOUR, MINUTE, NEVER
 from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.graph import MAX_INBOUND_DELAY
 from lighttime.protocol.routing.holds import DAMPING_DEPTH
 from lighttime.protocol.routing.interface import (
     BASIS_FRAGILE,
@@ -24,6 +25,8 @@ from lighttime.protocol.timers import round_up
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 # The previous hop's backlog is unknown here, so a route through it looks better than it is.
 _MIN_BACKTRACKING_GAIN: Final = 2 * HOUR
+# A node learns that it has missed a contact within this time plus three light times.
+_MIN_LOOKBACK: Final = 10 * MINUTE
 
 
 def estimate_hold_end(now: int) -> int:
@@ -34,7 +37,6 @@ class Restriction(NamedTuple):
     basis: int
     key: int  # of the search's `ready_times`
     ready_time: int = NEVER
-    deadline: int = NEVER  # the latest acceptable arrival of a detour
 
 
 class DetourRule:
@@ -62,10 +64,11 @@ class DetourRule:
             if restriction.basis == BASIS_FRAGILE and fragile_route is None:
                 fragile_route = route
             restrictions = {**(restrictions or {}), restriction.key: restriction.ready_time}
-            deadline = min(restriction.deadline, request.expiry, NEVER - 1)
             detour = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
             detour.detour_basis = restriction.basis
-            if detour.arrival > deadline or not self.accepts_detour(now, request, route, detour):
+            if not detour.is_timely(request) or not self.accepts_detour(
+                now, request, route, detour
+            ):
                 break
             route = detour
         return fragile_route or route
@@ -115,10 +118,7 @@ class BalancedDetourRule(DetourRule):
             request.previous_hop if route.visits_node(request.previous_hop) else request.source
         )
         if route.visits_node(visited):
-            deadline = max(route.arrival, state.unavailable_until) + _MIN_BACKTRACKING_GAIN
-            if request.depth >= DAMPING_DEPTH or state.is_full(request):
-                deadline = NEVER
-            return Restriction(BASIS_VISITED, get_node_key(visited), NEVER, deadline)
+            return Restriction(BASIS_VISITED, get_node_key(visited))
         key = get_first_hop_key(next_hop)
         if state.unavailable_until > now and key not in (route.restrictions or ()):
             return Restriction(BASIS_NEIGHBOR_SILENT, key, state.unavailable_until)
@@ -153,11 +153,37 @@ class BalancedDetourRule(DetourRule):
             deadline = min(request.expiry, self._plan_end)
             if 2 * (max(detour.arrival, estimate_hold_end(now)) - now) < deadline - now:
                 return False
+        if detour.detour_basis == BASIS_VISITED and self._should_return(
+            now, request, route, detour
+        ):
+            return False
         if detour.detour_basis == BASIS_FRAGILE and not route.detour_basis:
             return True  # later nodes avoid that window too
         if detour.is_loop_free is None:
             detour.is_loop_free = self._is_loop_free(request, detour)
         return detour.is_loop_free
+
+    def _should_return(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
+        """Return whether `route`, through a visited node, saves time that a missed contact lost.
+
+        If no contact was missed, the previous hop had a reason to avoid `route`.
+        """
+        state = self._neighbors[route.next_hop]
+        latest_arrival = detour.arrival - _MIN_BACKTRACKING_GAIN
+        if max(route.arrival, state.unavailable_until) >= latest_arrival:
+            return False
+        if request.depth >= DAMPING_DEPTH or state.is_full(request):
+            return False
+        lookback = _MIN_LOOKBACK + 3 * self._search.nodes.item(MAX_INBOUND_DELAY, self._node)
+        arrival, _ = self._search.find_route(
+            self._node,
+            request.destination,
+            max(0, now - lookback),
+            ready_times={get_node_key(request.previous_hop): NEVER},
+            hop_cost=route.hop_cost,
+            deadline=latest_arrival,
+        )
+        return arrival < NEVER
 
     def _is_loop_free(self, request: RouteRequest, route: Route) -> bool:
         """Return whether a bundle reaches its destination hop by hop after the first hop.

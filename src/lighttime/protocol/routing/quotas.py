@@ -126,8 +126,12 @@ class QuotaAllocator(Allocator):
             return None
         while quotas and quotas[-1].end <= now:
             quotas.pop()
+        excess: dict[Window, int] = {}  # by which rounding up has exceeded earlier quotas
         for quota in reversed(quotas):
-            if quota.residual[level] <= 0 or quota.arrival > request.expiry:
+            residual = quota.residual[level] - excess.pop(quota.window, 0)
+            if residual < 0:
+                excess[quota.window] = min(-residual, request.size)
+            if residual <= 0 or quota.arrival > request.expiry:
                 continue
             window = quota.window
             if (
@@ -145,7 +149,7 @@ class QuotaAllocator(Allocator):
             arrival = self._cheapest.find_onward_arrival(request, window, departure)
             if arrival < NEVER:
                 # Rounding up keeps a bottleneck downstream busy.
-                count = -(-quota.residual[level] // request.size)
+                count = -(-residual // request.size)
                 count = min(count, max(1, volume // request.size), request.count)
                 arrival = max(arrival, quota.arrival)
                 decision = QuotaDecision(self._cache.model, quota, now, count, level, arrival)

@@ -9,7 +9,8 @@ from lighttime.protocol.routing.cache import Route
 _TIME_STEP: Final = 2 * MINUTE
 # Bundles below this fraction of a store are not booked.
 _MIN_SHARE_DIVISOR: Final = 1000
-_USABLE_PERCENT: Final = 90
+# Other nodes' bundles and the relay's reserves need the rest.
+_USABLE_PERCENT: Final = 50
 
 Stay = tuple[int, int, int]  # (relay, arrival, release)
 
@@ -28,12 +29,12 @@ def _find_stay(route: Route, hop: int) -> Stay:
 
 
 def find_least_storage(route: Route) -> int:
-    """Return the smallest store among the relays at which the bundles of `route` stay."""
+    """Return the least usable storage among the relays at which the bundles of `route` stay."""
     storage: int = UNLIMITED
     for hop in range(1, len(route.windows)):
         if route.windows[hop - 1].storage < storage and _find_stay(route, hop)[0] >= 0:
             storage = route.windows[hop - 1].storage
-    return storage
+    return storage // 100 * _USABLE_PERCENT
 
 
 class RelayStorage:
