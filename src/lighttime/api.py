@@ -9,6 +9,8 @@ from typing import Final, get_args
 
 import polars as pl
 
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.progress import show_progress
@@ -79,6 +81,10 @@ class Run:
 
     def get_status(self) -> RunStatus:
         return get_run_status(self.directory)
+
+    def read_submissions(self) -> pl.DataFrame:
+        """Return one row per submission, with its times, outcome and path."""
+        return read_submissions(FinishedRun(self.directory))
 
     def scan_records(self, kind: str, nodes: str | Iterable[str] | None = None) -> pl.LazyFrame:
         """Return the ledger records of `kind`, such as "deliver", at `nodes` (default: all).

@@ -21,6 +21,7 @@ def test_ledger_frames_name_nodes_and_agree_with_the_summary(reference_directory
     counts = run.read_records("deliver").group_by("node").sum().select("node", "count")
     assert dict(counts.iter_rows()) == {"operations": 200, "rover": 20}
     assert run.summary.bundles.delivered == run.get_status().delivered_bundles == 220
+    assert run.read_submissions().height == run.summary.bundles.offered
     assert set(run.read_records("store", "rover")["peer"]) == {None, "relay"}
     with pytest.raises(lighttime.InputError, match="did you mean 'deliver'"):
         run.read_records("delivery")

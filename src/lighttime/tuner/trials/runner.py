@@ -25,7 +25,7 @@ from lighttime.tuner.trials.worker import Trial
 
 MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials together
 WORKER_BASE_MEMORY: Final = 400_000_000
-WORKER_MEMORY_PER_CONTACT: Final = 2000
+WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 _T = TypeVar("_T")
 _R = TypeVar("_R")
