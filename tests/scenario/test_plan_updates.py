@@ -85,3 +85,10 @@ def test_link_follows_the_plan_of_its_transmitter(write_scenario):
 def test_invalid_update_is_refused(write_scenario, text, message):
     with pytest.raises(InputError, match=message):
         load_scenario(write_scenario(text))
+
+
+def test_actual_contacts_without_the_added_ones_cause_one_warning(write_scenario):
+    (warning,) = load_scenario(
+        write_scenario(f'files.actual_contacts = "first.csv"\n{UPDATE}')
+    ).warnings
+    assert "first.csv: the file lacks 8.33 min of the 8.33 min" in warning

@@ -13,7 +13,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.samples import Sample, SampleModel
+from lighttime.tuner.trials.samples import Sample, SampleModel
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 
 HOPS = [("a", "b"), ("b", "a"), ("b", "c")]
@@ -137,17 +137,15 @@ def test_permanent_link_need_not_cover_the_idle_time_around_the_contacts():
     assert len(make_run_config(contacts[:1], error_model=model).actual.start) == 0
 
 
-def test_samples_depend_on_the_seed_but_not_on_actual_contacts_or_faults():
+def test_samples_depend_on_the_seed_but_not_on_actual_contacts():
     contacts = [
         row for start in range(0, 5000, 100) for row in both_ways("a", "b", start, start + 50)
     ]
     scenario = make_scenario(contacts, error_model=ErrorModel(lost=0.2, interrupted=0.2))
-    recorded = make_scenario(
-        contacts, actual=[], faults=[make_fault("a", "b")], error_model=scenario.error_model
-    )
+    recorded = make_scenario(contacts, actual=[], error_model=scenario.error_model)
 
     def draw_sample(source, seed):
-        model = SampleModel(source.plan, source.plan.contacts, source.error_model)
+        model = SampleModel(source)
         return list_columns(build_run_config(model.build_scenario(Sample(seed))).actual)
 
     assert draw_sample(scenario, 1) == draw_sample(recorded, 1) != draw_sample(scenario, 2)

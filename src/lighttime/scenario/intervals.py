@@ -65,9 +65,13 @@ def remove_windows(
     return clip_to_windows(table, offsets + np.arange(len(offsets)), gap_start, gap_end)[0]
 
 
+def subtract_contacts(table: ContactTable, other: ContactTable) -> ContactTable:
+    return remove_windows(table, other.offsets, other.start, other.end)
+
+
 def overlay_contacts(base: ContactTable, overlay: ContactTable) -> ContactTable:
     """Return the rows of `overlay` and the parts of `base` that they do not cover."""
-    rest = remove_windows(base, overlay.offsets, overlay.start, overlay.end)
+    rest = subtract_contacts(base, overlay)
     columns = {
         name: np.concatenate((getattr(rest, name), getattr(overlay, name)))
         for name in (*CONTACT_COLUMNS, "link")

@@ -13,7 +13,7 @@ import msgspec
 from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
 from lighttime.plan.errors import InputError, group_messages
-from lighttime.plan.model import Node, Plan
+from lighttime.plan.model import ContactTable, Node, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
@@ -42,7 +42,13 @@ from lighttime.scenario.formats.submission_file import read_submission_table
 from lighttime.scenario.listed_flows import build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.scenario.nodes import NodeResolver, build_nodes, parse_node_number
-from lighttime.scenario.revisions import PlanUpdate, build_revised_plan
+from lighttime.scenario.revisions import (
+    PlanUpdate,
+    build_revised_plan,
+    describe_absent_additions,
+    merge_revisions,
+)
+from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import Entry
 from lighttime.scenario.traffic import build_flows, build_policies
 
@@ -262,6 +268,29 @@ class _ScenarioLoader:
             return build_nodes(entries)
         return derive_nodes(planned, self.problems) if len(self.problems) == problem_count else None
 
+    def _add_traffic(
+        self, plan: Plan, entries: list[Entry[schema.FlowTable]]
+    ) -> tuple[Plan, dict[str, str]]:
+        """Return `plan` with its periodic and listed flows, and their locations by name."""
+        flows = build_flows(entries, plan)
+        plan = replace(plan, flows=[flow for flow, _ in flows])
+        locations = {flow.name: entry.locate_key() for flow, entry in flows}
+        if submissions := self._read_file(self.table.files.submissions, read_submission_table):
+            listed_flows = build_listed_flows(submissions, plan, self.warnings)
+            plan = replace(plan, flows=plan.flows + listed_flows)
+            self.problems += submissions.list_problems()
+            locations |= {flow.name: submissions.path for flow in listed_flows}
+        return plan, locations
+
+    def _build_actual(
+        self, actual: ContactList, plan: Plan, revisions: list[PlanRevision]
+    ) -> ContactTable:
+        table = build_actual_table(plan, actual)
+        self.warnings += describe_unplanned_contacts(actual, merge_revisions(plan, revisions))
+        for warning in describe_absent_additions(plan, revisions, table):
+            self.warnings.append(f"{actual.path}: {warning}")
+        return table
+
     def load_files(self) -> Scenario:
         files = self.table.files
         with ThreadPoolExecutor(1) as executor:  # Polars and NumPy release the GIL
@@ -298,20 +327,11 @@ class _ScenarioLoader:
             plan = replace(
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True
             )
-        flows = build_flows(flow_entries, plan)
-        plan = replace(plan, flows=[flow for flow, _ in flows])
-        flow_locations = {flow.name: entry.locate_key() for flow, entry in flows}
-        if submissions := self._read_file(files.submissions, read_submission_table):
-            listed_flows = build_listed_flows(submissions, plan, self.warnings)
-            plan = replace(plan, flows=plan.flows + listed_flows)
-            self.problems += submissions.list_problems()
-            flow_locations |= {flow.name: submissions.path for flow in listed_flows}
+        plan, flow_locations = self._add_traffic(plan, flow_entries)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan)
         settings = self._read_settings(plan)
-        actual_table = build_actual_table(plan, actual) if actual else None
-        if actual:
-            self.warnings += describe_unplanned_contacts(actual, plan)
+        actual_table = self._build_actual(actual, plan, revisions) if actual else None
         self.warnings += [f"{planned.path}: {conflict}" for conflict in check_antennas(plan)]
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")

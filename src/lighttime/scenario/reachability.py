@@ -9,8 +9,7 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import Flow, IntArray, Plan, Policy
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
-from lighttime.solvers.arrivals import ArrivalFinder as ArrivalFinder
-from lighttime.solvers.arrivals import FlowArrivals as FlowArrivals
+from lighttime.solvers.arrivals import FlowArrivals
 
 _MAX_SEARCH_WORK: Final = 50_000_000  # link visits, shared by all flows
 _NODE_WORK: Final = 8  # the link visits that take as long as a visit to a node

@@ -17,10 +17,11 @@ from lighttime.scenario.damage import apply_fault, sample_actual_contacts
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
-    remove_windows,
     select_rows,
+    subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.solvers.route_samples import limit_fragment_sizes
@@ -71,8 +72,8 @@ def _resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Cont
 def _find_unplanned_time(scenario: Scenario) -> ContactTable | None:
     if scenario.actual is None:
         return None
-    planned = scenario.plan.contacts
-    unplanned = remove_windows(scenario.actual, planned.offsets, planned.start, planned.end)
+    planned = merge_revisions(scenario.plan, scenario.revisions).contacts
+    unplanned = subtract_contacts(scenario.actual, planned)
     return unplanned if len(unplanned.start) else None
 
 

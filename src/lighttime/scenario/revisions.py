@@ -1,12 +1,14 @@
 """Plan updates: the schedule that results from them, and what each node knows of it when."""
 
 from dataclasses import replace
+from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Node, Plan
+from lighttime.plan.units import describe_duration
 from lighttime.scenario.contact_list import (
     ROW_COLUMNS,
     ContactList,
@@ -19,6 +21,7 @@ from lighttime.scenario.intervals import (
     merge_equal_contacts,
     overlay_contacts,
     remove_windows,
+    subtract_contacts,
 )
 from lighttime.scenario.run_config import PlanRevision
 
@@ -64,3 +67,28 @@ def build_revised_plan(
         )
         in_force = _splice_contacts(in_force, table, time, is_revised)
     return replace(plan, contacts=in_force), revisions
+
+
+def merge_revisions(plan: Plan, revisions: list[PlanRevision]) -> Plan:
+    """Return `plan` with all contact time that it or any of `revisions` plans."""
+    tables = (revision.contacts for revision in revisions)
+    return replace(plan, contacts=reduce(overlay_contacts, tables, plan.contacts))
+
+
+def describe_absent_additions(
+    plan: Plan, revisions: list[PlanRevision], actual: ContactTable
+) -> list[str]:
+    """Return a warning if `actual` lacks most of the contact time that the updates add."""
+    if not revisions:
+        return []
+    added = subtract_contacts(plan.contacts, revisions[0].contacts)
+    added_time, absent_time = (
+        (table.end - table.start).sum() for table in (added, subtract_contacts(added, actual))
+    )
+    if 2 * absent_time <= added_time:
+        return []
+    return [
+        f"the file lacks {describe_duration(absent_time)} of the {describe_duration(added_time)} "
+        "of contact time that [[plan_updates]] add, so that time carries nothing; list it here, "
+        "or remove `actual_contacts`"
+    ]

@@ -1,0 +1,51 @@
+# `check` at 1,000 nodes
+
+## Reachability
+
+`check` made about 15 route searches per flow, and the suite's plans have 10,000 flows. Two families took
+over 300 s.
+
+One backward search per destination now gives every node's last departure. That answers exactly, for
+all flows, which submissions have a route, and whether reports and signals can return. Lifetimes are
+tested with forward searches that all flows of a source share: a submission cannot arrive before one
+that was made earlier, so a search at any earlier time gives a sound bound. A search takes 0.6 to 7 ms;
+eight threads share them. The kernel is separate from the routers', so it needs no routing tables, and
+a policy costs a link mask instead of a copy of the contacts.
+
+Under the profiler, on `mars-relay` with seed 1:
+
+| Step | Seconds |
+|---|---|
+| The whole command, after the new searches | 36 |
+| Of which `choose_vertices` | 11.4 |
+| Of which flows | 10.3; 5.2 with threads and half the sample |
+
+The wrong guess was the maximum flow, which took 1.6 s. `choose_vertices` was slow because it called
+`np.unique`, which hashes since NumPy 2.3, on three million times in every round. It now sorts once.
+
+## Load bound
+
+Fixed factors gave "between 1 and 2 times". Bisection to 3% would need eight solutions per group. Each
+minimum cut gives the exact multiple that it admits, so the solver tries 3% below that until nothing is
+cut: 7 to 12 solutions in all on three families, for three groups each.
+
+## Silent, yet nothing arrives
+
+Of 600 random plans of two to five nodes, 143 passed every static test with a bound of 100%. Sixteen of
+them delivered nothing. The bounds ignore headers, repairs and store-and-forward airtime, and a rule for
+each would repeat the protocol badly. `check` now replays each flow's first submission instead. It warns
+of all 16, and of none of the other 127.
+
+## First command after installation
+
+A first `run` of the example took 14.7 s, and a later one 3.2 s; the difference is Numba's compiler.
+
+| Option | Result |
+|---|---|
+| Compile in `make install` | Misses `pip install` |
+| Interpret the kernels on small plans | Not built: two execution modes, and the kernels use intrinsics |
+| Ship Numba's cache in the wheel | 1.8, 2.0 and 3.2 s for `init`, `check` and `run`, the same as later commands |
+
+Numba identifies a source file by its content, so its cache survives installation. It is also keyed by
+processor and Numba version; a wheel that was built elsewhere compiles at first use, as before. These
+figures are from a loaded machine, without mypyc.
