@@ -1,6 +1,6 @@
 """`lighttime check`."""
 
-from dataclasses import replace
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -12,40 +12,6 @@ from lighttime.plan.units import describe_size, parse_duration
 
 if TYPE_CHECKING:
     from lighttime.plan.model import Plan
-    from lighttime.plan.settings import Settings
-
-
-def _check_flows(plan: "Plan", settings: "Settings", can_replay: bool) -> dict[str, list[str]]:
-    """Return the warnings about each flow, by name."""
-    from lighttime.emulator.smoke_test import find_undelivered_flows
-    from lighttime.scenario.reachability import find_flow_warnings
-
-    warnings = find_flow_warnings(plan, settings)
-    flows = [flow for flow in plan.flows if can_replay and not warnings[flow.name]]
-    for flow in find_undelivered_flows(replace(plan, flows=flows), settings):
-        warnings[flow.name].append(
-            f"its first submission ({describe_size(flow.size)}) has a route, but does not arrive "
-            "in a replay without faults or later traffic; compare its lifetime, the contacts and "
-            "the stores with its airtime and size, headers and repairs included"
-        )
-    return warnings
-
-
-def _print_capacity(plan: "Plan", settings: "Settings") -> list[str]:
-    """Print the capacity bound and its bottleneck; return a warning if traffic exceeds it."""
-    from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
-    from lighttime.solvers.path_bound import tighten_bound
-
-    bound = compute_capacity_bound(plan, settings)
-    deliverable_bytes = tighten_bound(plan, settings, bound)
-    typer.echo(
-        f"Capacity bound: at most {describe_size(deliverable_bytes)} of "
-        f"{describe_size(bound.offered_bytes)} can be delivered"
-    )
-    typer.echo(f"Bottleneck:     {describe_bottleneck(plan, bound)}")
-    if shortfall := bound.offered_bytes - deliverable_bytes:
-        return [f"at least {describe_size(shortfall)} cannot be delivered by any routing"]
-    return []
 
 
 def _print_resources(plan: "Plan", payload_mode: Literal["real", "virtual"]) -> list[str]:
@@ -80,6 +46,7 @@ def check_command(
     assignments: AssignmentsOption = None,
 ) -> None:
     """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
+    from lighttime.cli.feasibility import check_flows, describe_capacity
     from lighttime.plan.document import raise_problems
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
@@ -97,12 +64,15 @@ def check_command(
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
-    flow_warnings = _check_flows(plan, settings, can_replay=not problems)
+    with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
+        capacity = None if problems else executor.submit(describe_capacity, plan, settings)
+        flow_warnings = check_flows(plan, settings, can_replay=not problems)
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
-    if not problems:
-        typer.echo(f"{scenario.name}: {describe_plan(plan)}")
-        warnings += _print_capacity(plan, settings) + _print_resources(plan, payload)
+    if capacity:
+        text, capacity_warnings = capacity.result()
+        typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
+        warnings += capacity_warnings + _print_resources(plan, payload)
     for warning in group_messages(warnings):
         typer.echo(f"warning: {warning}", err=True)
     raise_problems(problems)

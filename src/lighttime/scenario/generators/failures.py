@@ -174,7 +174,7 @@ def generate_timer_storm(
 def generate_short_contact(seed: int = 0, *, scale: float = 1.0) -> Scenario:
     """An orbiter holds 7.2 GB; its direct track carries 5.4 GB and silently ends an hour early.
 
-    The next direct track follows the expiry. A path through a relay has half the rate and room
+    The next direct track follows the expiry. A path through a relay has half the rate and space
     for the rest. `scale` multiplies the volume and the rates toward Earth.
     """
     builder = _PlanBuilder({"orbiter": RELAY_STORAGE, "relay": RELAY_STORAGE, "station": UNLIMITED})
