@@ -66,6 +66,24 @@ def test_settings_disable_each_mechanism(disabled, early_count, timely_count, re
     assert run.sum_field(schema.FORWARD, node="orbiter") == BUNDLE_COUNT + resent_count
 
 
+def test_outage_causes_no_resend_of_blocks_whose_reports_it_destroyed():
+    contacts = [
+        *both_ways("orbiter", "first", 0, 5000, 1e6, DELAY),
+        *both_ways("orbiter", "second", 5000, 20_000, 1e6, DELAY),
+        *both_ways("orbiter", "first", 90_000, 99_000, 1e6, DELAY),
+        *both_ways("first", "center", 0, 400_000, 1e8, 0.1),
+        *both_ways("second", "center", 0, 400_000, 1e8, 0.1),
+    ]
+    faults = [
+        make_fault("orbiter", "first", 2990, 5000),
+        make_fault("first", "orbiter", 2990, 5000),
+    ]
+    flows = [make_flow("orbiter", "center", count=40, interval=120)]
+    run = run_audited(contacts, flows, faults=faults)
+    assert (count_delivered(run, 5000), count_delivered(run, 7000)) == (25, 40)
+    assert run.sum_field(schema.DUPLICATE) == 0
+
+
 def test_signal_over_a_one_way_link_shows_the_missing_bundle_without_a_query():
     contacts = [("a", "b", 120, 9000), ("b", "c", 0, 9000), ("c", "a", 0, 9000)]
     flows = [make_flow("a", "b", count=8, size=10_000)]

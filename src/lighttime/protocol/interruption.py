@@ -7,6 +7,7 @@ from lighttime.plan.constants import BULK, EXPEDITED, MAX_SHORT_DELAY, MINUTE, N
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable
 from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.timers import CallbackTimer, round_up
@@ -17,6 +18,8 @@ MAX_AVOIDANCE: Final = 30 * MINUTE
 LIFETIME_RESERVE_DIVISOR: Final = 4
 # A bundle that could wait for its session leaves it only for a route that saves this much time.
 MIN_RESEND_GAIN: Final = 5 * MINUTE
+# An outage may have begun this long after the last segment from the peer.
+OUTAGE_START_ERROR: Final = MINUTE
 SILENCE_REVIEW_PERIOD: Final = 120 * SECOND
 
 
@@ -139,26 +142,48 @@ class InterruptionMonitor(TransferObserver):
         if span.round_trip.inbound.get_delay() <= MAX_SHORT_DELAY:
             has_ended_silent = span.prober.is_probing()
         unanswered: list[Transfer] = []
-        last_arrival = 0
+        signal_time = 0
         for transfer in self._transfers.transfers.copy():
             export = transfer.export
-            if export is not None and (has_ended_silent or export.needs_link()):
+            if export is None:
+                continue
+            arrival = export.get_arrival()
+            is_overdue = has_ended_silent or export.needs_link()
+            if is_overdue and not self._is_report_lost(export):
                 self._review_transfer(transfer, True, 0)
-            elif export is not None:
-                unanswered.append(transfer)
-                last_arrival = max(last_arrival, export.get_arrival())
+                continue
+            unanswered.append(transfer)
+            signal_time = max(signal_time, arrival + span.parameters.signal_delay)
+            window_start, window_end = span.round_trip.inbound.find_window(arrival)
+            if is_overdue and window_start == arrival:
+                # The signal is lost too, and the peer reroutes it when that contact ends.
+                signal_time = max(signal_time, window_end)
         if not unanswered:
             return
         # The peer signals what has arrived. Whatever is left at the deadline is missing.
         signal_deadline = NEVER
         if span.parameters.has_selective_resend:
-            signal_time = last_arrival + span.parameters.signal_delay
             signal_deadline = self._transfers.signals.find_signal_deadline(signal_time)
         for transfer in unanswered:
             self._review_transfer(transfer, signal_deadline <= context.now, signal_deadline)
         for time in (self._last_report_time, signal_deadline):
             if context.now < time < self._resume_time:
                 context.advance_timer(self._review_timer, time)
+
+    def _is_report_lost(self, export: ExportSession) -> bool:
+        """Return whether the peer fell silent while the block was on its way.
+
+        An outage usually affects both directions at once, so such a block has probably arrived.
+        """
+        round_trip = self._span.round_trip
+        arrival = export.get_data_arrival()
+        delay = round_trip.inbound.get_delay()
+        last_heard = round_trip.inbound.last_departure
+        return (
+            delay > MAX_SHORT_DELAY
+            and arrival - delay < last_heard + OUTAGE_START_ERROR
+            and last_heard < arrival + round_trip.turnaround
+        )
 
     def _review_transfer(self, transfer: Transfer, is_missing: bool, signal_deadline: int) -> None:
         export = transfer.export
@@ -206,7 +231,9 @@ class InterruptionMonitor(TransferObserver):
 
     def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
         max_wait = (LIFETIME_RESERVE_DIVISOR - 1) * self._measure_reserve(bundle_range)
-        return arrival < self._context.now + max_wait and bundle_range.holding.priority < EXPEDITED
+        return arrival < self._context.now + max_wait and (
+            bundle_range.holding.priority < EXPEDITED or self._span.parameters.has_selective_resend
+        )
 
     def _has_urgent_route(
         self, bundle_range: BundleRange, arrival: int, signal_deadline: int
@@ -217,7 +244,7 @@ class InterruptionMonitor(TransferObserver):
             return False
         now = self._context.now
         last_time = min(decision.valid_until, now + self._measure_reserve(bundle_range))
-        return bundle_range.holding.priority == EXPEDITED or not now < signal_deadline < last_time
+        return not now < signal_deadline < last_time
 
     def _has_faster_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         holding = bundle_range.holding
@@ -226,7 +253,8 @@ class InterruptionMonitor(TransferObserver):
         if key in self._waiting_classes:
             return False
         decision = self._forwarder.estimate_route(bundle_range)
-        if decision.next_hop != self._span.peer and decision.arrival + MIN_RESEND_GAIN < arrival:
+        min_gain = MIN_RESEND_GAIN if holding.priority < EXPEDITED else 0
+        if decision.next_hop != self._span.peer and decision.arrival + min_gain < arrival:
             return True
         self._waiting_classes.add(key)
         return False

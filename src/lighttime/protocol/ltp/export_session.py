@@ -139,6 +139,7 @@ class ExportSession(DataSender):
         self._report_serials: list[int] | None = None
         self._initial_count = 0  # pending transmissions that carry data for the first time
         self._planned_arrival = 0  # the latest of all radiated segments
+        self._data_arrival = 0  # the same, without resent checkpoints
 
     def start(self, use: int) -> None:
         """Queue the block's first transmission, whose airtime counts as `use`."""
@@ -161,6 +162,13 @@ class ExportSession(DataSender):
     def get_arrival(self) -> int:
         """Return when the segments that have left reach the peer."""
         return self._planned_arrival + self.hop.round_trip.outbound.excess_delay
+
+    def get_data_arrival(self) -> int:
+        """As `get_arrival`, without resent checkpoints; NEVER if other data has yet to leave."""
+        for transmission in self.pending:
+            if transmission.use != USE_CHECKPOINT_RESEND:
+                return NEVER
+        return self._data_arrival + self.hop.round_trip.outbound.excess_delay
 
     def needs_link(self) -> bool:
         """Return whether data is unsent, reported missing, or unanswered after its deadline."""
@@ -191,6 +199,8 @@ class ExportSession(DataSender):
             return
         self._planned_arrival = max(self._planned_arrival, arrival)
         transmission = self.pending[0]
+        if transmission.use != USE_CHECKPOINT_RESEND:
+            self._data_arrival = self._planned_arrival
         is_finished = False
         if transmission.sent_count == transmission.count:
             self.pending.pop(0)
