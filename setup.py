@@ -24,29 +24,43 @@ COMPILED_PATTERNS = [
     "ledger/schema.py",
     "ledger/writer.py",
     "protocol/**/*.py",
-    *(f"store/{name}.py" for name in ["extents", "payload_buffer", "payload_file", "pieces"]),
-    "transport/event_loop.py",
+    *(
+        f"store/{name}.py"
+        for name in ["disk", "extents", "payload_buffer", "payload_file", "pieces"]
+    ),
+    *(f"transport/{name}.py" for name in ["connection", "event_loop", "local_sockets"]),
     *(
         f"emulator/{name}.py"
         for name in [
             "application",
             "block_layout",
             "channel",
+            "client_upload",
             "committer",
-            "group_clock",
+            "deferred_commits",
             "horizon",
             "in_process",
             "loss",
+            "mailbox_reader",
             "node",
             "node_loop",
+            "node_status",
             "overtaking",
             "pacing",
             "pattern",
             "payload_index",
+            "payload_verifier",
             "payloads",
-            "peer_link",
-            "synchronizer",
+            "recomputation",
+            "sync/frame_log",
+            "sync/frame_message",
+            "sync/frame_relay",
+            "sync/inbox",
+            "sync/node_clock",
+            "sync/outbox",
+            "sync/synchronizer",
             "traffic",
+            "unpaced_loop",
         ]
     ),
 ]

@@ -91,7 +91,7 @@ def test_nodes_recover_from_kills_but_never_from_an_unusable_store(testbed, scen
         status = get_run_status(run_directory)
         assert (status.state, set(get_node_pids(status).values())) == ("failed", {None})
         shutil.rmtree(store)
-    assert (run_directory / "logs" / "rover.log").read_text().count("Traceback") >= 9
+    assert (run_directory / "logs" / "rover.log").read_text().count("StoreError: ") >= 9
 
     # Errors count even if the disk is too full for their tracebacks.
     (log_path := run_directory / "logs" / "rover.log").unlink()

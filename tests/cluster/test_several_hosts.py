@@ -133,12 +133,16 @@ def test_status_names_a_failing_mirror_and_prints_stacks(testbed, scenario_direc
     (log_directory,) = daemons[rover.host].directory.glob("runs/*/logs")
     assert "Is a directory" in (log_directory / "rover.log").read_text()
     assert "restarting node rover" in (log_directory / "supervisor.txt").read_text()
-    (relay_log,) = testbed.directory.glob("*/runs/*/logs/relay.log")
-    wait_until(lambda: "connecting to node 0 has failed" in relay_log.read_text(), "relay logs")
 
     def collect_all_stacks():
         output = capture_command(capsys, "status", run_directory, "--stacks")[1]
-        functions = ("supervise_children", "serve_mirrors", "catch_up", "_replicate_frames")
+        functions = (
+            "supervise_children",
+            "schedule_nodes",
+            "serve_mirrors",
+            "catch_up",
+            "_replicate_frames",
+        )
         return all(f" in {function}\n" in output for function in functions) and output
 
     output = wait_until(collect_all_stacks, "each kind of process dumps its stack")

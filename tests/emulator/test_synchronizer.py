@@ -1,109 +1,153 @@
-from lighttime.emulator.frame import Frame, carries_signal
-from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.peer_link import MAX_COALESCED_SIZE
-from lighttime.emulator.peer_message import GREETING, Message, decode_message, encode_message
-from lighttime.emulator.synchronizer import Synchronizer
-from lighttime.ledger import schema
+"""The nodes a, b and c form a line with 2 s of latency per link."""
+
+import os
+import threading
+from dataclasses import replace
+
+import pytest
+
+from lighttime.emulator.deferred_commits import DeferredCommits
+from lighttime.emulator.frame import Frame
+from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix
+from lighttime.emulator.node_loop import NodeLoop
+from lighttime.emulator.node_status import StatusWriter
+from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
 from lighttime.plan.constants import BULK, CONTROL, SECOND
-from lighttime.protocol.custody.signaling import EARLY_COMMIT_LEAD
 from lighttime.protocol.ltp.messages import Batch
-from lighttime.store.memory import MemoryStore
-from tests.support.records import RecordedRun
+from tests.support.local_nodes import run_until_output, start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
-
-class Sender:
-    """A synchronizer with one neighbor, and the mesh that records its messages."""
-
-    def __init__(self, delay, flows=()):
-        run_config = make_run_config(both_ways("a", "b", 0, 100_000, 1e6, delay), flows)
-        self.latency = (delay + 1) * SECOND
-        self.node = EmulatedNode(run_config, 0, MemoryStore())
-        self.sync = Synchronizer(run_config, self.node, None, self.write_commit)
-        self.sync.mesh = self
-        self.messages = []
-        self.sync.on_connect(1)
-        self.advance_clock(0)
-
-    def write_commit(self):
-        self.node.committer.write_commit(0, False)
-
-    def send(self, _peer, header, *_payloads):
-        message, _ = decode_message(memoryview(header))
-        self.horizon = message.horizon
-        if message.frames:
-            self.messages.append(message)
-
-    def receive_greeting(self, seconds):
-        greeting = Message(seconds * SECOND, GREETING, [])
-        self.sync.on_message(1, memoryview(encode_message(greeting)))
-
-    def advance_clock(self, seconds):
-        self.sync.publish(seconds * SECOND, seconds * SECOND)
-
-    def emit_frame(self, seconds, priority=BULK, size=1):
-        batch = Batch(1, priority, 0, [0, size], None)
-        frame = Frame(seconds * SECOND + self.latency, 0, 0, 0, 0, 0, size, batch)
-        self.node.outbox.append((1, frame, memoryview(bytes(size))))
-        self.sync.collect_frames()
-        self.advance_clock(seconds)
+LATENCY = 2 * SECOND
 
 
-def test_frames_on_a_long_delay_link_share_the_message_of_the_next_horizon():
-    sender = Sender(delay=900)
-    for seconds in (10, 20, 30):
-        sender.emit_frame(seconds)
-    assert not sender.messages
-    sender.advance_clock(500)
-    (message,) = sender.messages
-    assert len(message.frames) == 3
-    assert message.horizon == 500 * SECOND + sender.latency
+def start_line(**options):
+    contacts = both_ways("a", "b", 0, 1000, 1e6, 1) + both_ways("b", "c", 0, 1000, 1e6, 1)
+    return start_local_nodes(replace(make_run_config(contacts, [make_flow("a", "c")]), **options))
 
 
-def test_large_frames_do_not_wait_for_a_horizon():
-    sender = Sender(delay=900)
-    sender.emit_frame(10, size=MAX_COALESCED_SIZE)
-    assert len(sender.messages) == 1
+def emit_frame(sync, time_s, priority=BULK):
+    batch = Batch(1, priority, 0, [0, 1], None)
+    sync.node.outbox.append((1, Frame(time_s * SECOND, 0, 0, 0, 0, 0, 1, batch), None))
+    sync.collect_frames()
 
 
-def test_waiting_frames_are_not_sent_to_the_next_incarnation_of_the_peer():
-    sender = Sender(delay=900)
-    sender.emit_frame(10)
-    sender.sync.on_disconnect(1)
-    sender.sync.on_connect(1)
-    sender.advance_clock(500)
-    assert not sender.messages
+def report_times(host, *times_s):
+    for _ in range(3):
+        for node, time_s in enumerate(times_s):
+            if time_s is not None:
+                host.report_time(node, time_s * SECOND)
 
 
-def test_lower_greeting_of_a_restarted_peer_does_not_break_a_promised_horizon():
-    sender = Sender(delay=900, flows=[make_flow("a", "b")])
-    sender.receive_greeting(3000)
-    sender.sync.on_disconnect(1)
-    sender.sync.on_connect(1)
-    sender.advance_clock(0)
-    assert sender.horizon == 3000 * SECOND
-    sender.receive_greeting(2000)
-    while not sender.node.outbox:
-        sender.node.run_event(sender.node.get_next_time())
-    _, frame, _ = sender.node.outbox[0]
-    assert frame.time >= sender.horizon
+def test_frame_limits_the_safe_time_until_its_receiver_has_reported_it():
+    with start_line() as host:
+        report_times(host, 20, 500, 400)
+        emit_frame(host.syncs[0], 22)
+        host.syncs[0].send_numbered_messages()
+        report_times(host, 500, None, 400)
+        assert host.syncs[2].clock.safe_time == 22 * SECOND + LATENCY
+        report_times(host, 500, 500, 400)
+        assert host.syncs[2].clock.safe_time == 400 * SECOND + 2 * LATENCY
 
 
-def test_only_a_custody_signal_waits_for_the_commit_of_an_acceptance():
-    sender = Sender(delay=1)
-    committer = sender.node.committer
-    sender.node.agent.commit_now()
-    sender.emit_frame(10)
-    sender.emit_frame(20, CONTROL)
-    sender.sync.release_messages(committer.signal_ticket - 1)
-    assert len(sender.messages) == 1
-    sender.sync.release_messages(committer.signal_ticket)
-    assert [carries_signal(message.frames[0]) for message in sender.messages] == [False, True]
+def test_restarted_receiver_gets_the_unlogged_frames_and_no_node_gets_one_twice():
+    with start_line() as host:
+        emit_frame(host.syncs[0], 22)
+        host.syncs[0].send_numbered_messages()
+        report_times(host, 20, 0, 0)
+        log = host.syncs[1].inbox.log
+        size = log.buffered_size
+        sender = host.start_node(0)
+        emit_frame(sender, 22)
+        sender.send_numbered_messages()
+        report_times(host, 20, 0, 0)
+        assert log.buffered_size == size > 0
+
+        sender.outbox.sender.connections[1].abort(None)
+        receiver = host.start_node(1)
+        report_times(host, 20, 0, 0)
+        assert receiver.inbox.log.buffered_size == size
+        host.table.logged_times[1] = 22 * SECOND + 1
+        sender.outbox.drop_logged_messages()
+        assert not sender.outbox.retained
 
 
-def test_acceptances_on_a_low_delay_link_are_committed_before_the_signal_is_due():
-    flows = [make_flow("a", "b", start=1)]
-    run = RecordedRun(make_run_config(both_ways("a", "b", 0, 10_000), flows))
-    (signal,) = run.select_records(schema.SIGNAL, node="b")
-    assert run.select_records(schema.COMMIT, node="b", time=signal.time - EARLY_COMMIT_LEAD)
-    assert not run.select_records(schema.COMMIT, node="b", time=signal.time)
+def create_paced_loop(host):
+    context, sync = host.contexts[0], host.syncs[0]
+    return NodeLoop(context, sync, StatusWriter(context, sync))
+
+
+def test_node_that_restarts_from_its_store_causes_no_frame_in_the_past_of_another():
+    with start_line(speed=1.0) as host:
+        report_times(host, 100, 500, 500)
+        safe_time = host.syncs[2].clock.safe_time
+        assert safe_time == 100 * SECOND + 2 * LATENCY
+        node = host.start_node(0).node
+        thread = threading.Thread(target=create_paced_loop(host).limit_transmissions)
+        thread.start()
+        while thread.is_alive():
+            report_times(host, None, 500, 500)
+        run_until_output(node)
+        assert safe_time <= node.outbox[0][1].time + LATENCY < safe_time + SECOND
+
+
+def test_in_a_paced_run_only_a_custody_signal_waits_for_the_commit_of_an_acceptance(monkeypatch):
+    with start_line(speed=1.0) as host:
+        loop, sync = create_paced_loop(host), host.syncs[0]
+        can_sync = threading.Event()
+        monkeypatch.setattr(os, "fdatasync", lambda _: can_sync.wait())
+        sync.node.committer.needs_signal_sync = True
+        receiver = host.syncs[1]
+        receiver.node.run_event(0)
+
+        def send_frame(time_s, priority):
+            emit_frame(sync, time_s, priority)
+            loop._publish_output()
+            receiver.loop.poll(0), receiver.loop.poll(0)
+            return receiver.node.get_next_time() / SECOND
+
+        next_times = [send_frame(30, BULK), send_frame(20, CONTROL)]
+        can_sync.set()
+        assert next_times == [30, 30]
+        sync.node.committer.write_commit(0, True)
+        loop._handle_durability()
+        assert send_frame(40, BULK) == 20
+
+
+def test_in_an_unpaced_run_released_bytes_stay_until_the_neighbors_have_synced():
+    with start_line() as host:
+        node = host.syncs[0].node
+        store = node.committer.store
+        commits = DeferredCommits(host.contexts[0], host.syncs[0])
+        commits.attach_node()
+        size = 1 << 20
+        position = store.allocate_extent(size)
+        node.payloads.index.retired_extents.append((position, size))
+        node.now = 50 * SECOND
+        node.committer.add_commit_point(node.agent)
+        for neighbor_time_s, is_reused in [(49, False), (50, True)]:
+            host.table.unsynced_times[1] = neighbor_time_s * SECOND
+            commits.write_commit(True)
+            assert (store.allocate_extent(size) == position) == is_reused
+
+
+def test_frame_log_keeps_its_whole_chunks_after_any_truncation(tmp_path):
+    path = tmp_path / "log"
+    log = FrameLog(path, 0)
+    log.write_chunk(10)
+    first_size = path.stat().st_size
+    log.write_chunk(20)
+    data = path.read_bytes()
+    for size in range(0, len(data), 7):
+        path.write_bytes(data[:size] + bytes(len(data) - size))
+        assert FrameLog(path, 0).end_time == (10 if size >= first_size else 0)
+    with pytest.raises(LostFramesError, match="ends at plan time 10; expected 20"):
+        FrameLog(path, 20)
+
+
+def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_written_again():
+    prefix = LedgerPrefix()
+    prefix.read_stored_rows([b"abc", b"de"])
+    assert [prefix.remove_stored_rows(rows) for rows in (b"ab", b"cdef", b"g")] == [b"", b"f", b"g"]
+    prefix.read_stored_rows([b"abcdefgh"])
+    with pytest.raises(LedgerMismatchError):
+        prefix.remove_stored_rows(b"x")

@@ -1,55 +1,26 @@
 """Frames whose payload bytes stay in the sender's file until the receiver reads them."""
 
 import os
-import tempfile
-from contextlib import ExitStack, closing
-from pathlib import Path
 
 import pytest
 
-from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.pattern import generate_payloads
-from lighttime.emulator.synchronizer import Synchronizer
-from lighttime.store.disk import DiskStore
-from lighttime.transport.event_loop import EventLoop
-from lighttime.transport.mesh import Mesh, MeshConfig
-from tests.support.cluster import wait_until
+from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
-PAYLOAD_SIZE = 100_000
+PAYLOAD_SIZE = 900_000
 
 
 @pytest.fixture
-def loop():
-    with closing(EventLoop()) as loop:
-        yield loop
-
-
-@pytest.fixture
-def pair(loop):
-    """Two connected synchronizers. The first has emitted a block: one segment, then the rest."""
+def pair():
+    """Two synchronizers. The first has emitted a block: one segment, then the rest."""
     flow = make_flow("a", "b", size=PAYLOAD_SIZE, start=10)
-    run_config = make_run_config(both_ways("a", "b", 0, 1000), [flow])
-    with ExitStack() as resources:
-        directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
-        pair = []
-        for index in range(2):
-            store = resources.enter_context(closing(DiskStore(directory / str(index))))
-            sync = Synchronizer(
-                run_config, EmulatedNode(run_config, index, store), None, lambda: None
-            )
-            mesh = Mesh(loop, sync, MeshConfig(index, [1 - index], directory))
-            sync.mesh = resources.enter_context(closing(mesh))
-            sync.zero_copy_peers = sync.node.payloads.zero_copy_peers = mesh.get_local_peers()
-            pair.append(sync)
-        wait_until(
-            lambda: loop.poll(0) or not any(sync.ungreeted_count for sync in pair),
-            "both nodes are connected",
-        )
-        node = pair[0].node
+    with start_local_nodes(make_run_config(both_ways("a", "b", 0, 1000), [flow])) as host:
+        node = host.syncs[0].node
+        node.payloads.zero_copy_peers = {1}
         while len(node.outbox) < 2:
             node.run_event(node.get_next_time())
-        yield pair
+        yield host.syncs[0], host.syncs[1]
 
 
 def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
@@ -68,14 +39,20 @@ def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
 
 
 @pytest.mark.parametrize("is_sender_alive", [True, False])
-def test_frame_is_received_only_while_its_sender_is_alive(loop, pair, is_sender_alive):
+def test_payload_is_used_only_while_its_sender_is_alive(pair, monkeypatch, is_sender_alive):
     sender, receiver = pair
     receiver.node.run_event(0)
     frame_time = sender.node.outbox[0][1].time
+    sizes = []
+    store = receiver.node.committer.store
+    monkeypatch.setattr(store, "write_payload", lambda _, data, **__: sizes.append(len(data)))
     assert sender.collect_frames() == PAYLOAD_SIZE
-    sender.publish(frame_time, frame_time)
-    assert not sender.mesh.unsent_size
+    sender.send_numbered_messages()
+    while sender.is_blocked():
+        receiver.loop.poll(0)
+        sender.loop.poll(0)
     if not is_sender_alive:
-        sender.mesh.close()
-    loop.poll(0)
-    assert (receiver.node.get_next_time() == frame_time) == is_sender_alive
+        sender.outbox.sender.connections[1].close()
+    receiver.read_input()
+    assert receiver.node.get_next_time() == frame_time
+    assert sum(sizes) == PAYLOAD_SIZE * is_sender_alive

@@ -77,7 +77,8 @@ def find_local_hosts(directory):
     """Return a handle on each host's part of each run under `directory`."""
     return [
         LocalHost(path.parents[1], read_record(path, Assignment).layout.run_id)
-        for path in sorted(directory.rglob("control/assignment.json"))
+        for prefix in ("", "*/", "runs/*/", "*/runs/*/")
+        for path in sorted(directory.glob(f"{prefix}control/assignment.json"))
     ]
 
 

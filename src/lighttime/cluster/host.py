@@ -17,6 +17,7 @@ class HostStatus(msgspec.Struct):
     has_supervisor: bool = False
     is_supervisor_paused: bool = False
     is_mirror_server_paused: bool = False
+    is_coordinator_paused: bool = False
     is_stopping: bool = False
     is_removed: bool = False  # a launcher has collected the results and deleted the stores
     # Paced runs, once started: wall nanoseconds since plan time 0, at `sample_time`. Hosts exchange

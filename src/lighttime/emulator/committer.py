@@ -1,12 +1,15 @@
 """Carries a node's commit points to its store."""
 
+from collections import deque
 from typing import Final
 
 import msgspec
 
+from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
 from lighttime.ledger.schema import COMMIT
 from lighttime.ledger.writer import LedgerWriter
+from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Clock, Record, SnapshotItem
@@ -46,6 +49,32 @@ class Committer:
         self.paced_time = 0  # paced runs: the earliest plan time at which the node may restart
         self.sync_ticket = 0  # the store commit that outputs must wait for
         self.signal_ticket = 0  # the store commit that custody signals must wait for
+        self.ledger_prefix: LedgerPrefix | None = None
+        # The next hops have synced their copies of all bundles released up to this plan time.
+        self._confirmed_time = NEVER
+        self._snapshot_time = -1
+        self._released_extents: deque[tuple[int, list[tuple[int, int]]]] = deque()
+
+    def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
+        """Make the first commit of a recomputed node supersede its store's records."""
+        self.ledger_prefix = ledger_prefix
+        self._is_snapshot = True
+
+    def free_released_space(self, confirmed_time: int) -> None:
+        """Let the store reuse the extents and log segments released up to `confirmed_time`."""
+        self._confirmed_time = confirmed_time
+        while self._released_extents and self._released_extents[0][0] <= confirmed_time:
+            for position, size in self._released_extents.popleft()[1]:
+                self.store.free_extent(position, size)
+
+    def request_snapshot(self) -> None:
+        """Make the next commit point a snapshot, unless it would overwrite unconfirmed releases."""
+        if self._snapshot_time <= self._confirmed_time:
+            self.needs_snapshot = True
+
+    def has_snapshot(self) -> bool:
+        """Return whether the next store commit supersedes all stored records."""
+        return self._is_snapshot
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
@@ -70,32 +99,35 @@ class Committer:
         row_count = self._row_count if self._journal.records else self._ledger.row_count
         return row_count > MAX_BUFFERED_ROWS or self._retired_size > MAX_RETIRED_SIZE
 
-    def is_signal_imminent(self) -> bool:
-        """Return whether a custody signal will soon depend on the unwritten commit points."""
-        return self.needs_signal_sync and self._journal.needs_write
-
     def is_signal_blocked(self, durable_ticket: int) -> bool:
         """Return whether a custody signal depends on commits after `durable_ticket`."""
         return self.needs_signal_sync or self.signal_ticket > durable_ticket
 
-    def write_commit(self, now: int, wait: bool) -> None:
-        """Write all commit points so far; with `wait`, they are durable on return."""
+    def write_commit(self, now: int, wait: bool) -> int:
+        """Write all commit points so far, and return the ticket. With `wait`, it is durable."""
         if not self._journal.records:
             self._row_count = self._ledger.row_count
             self._time = now
         self._records.append(Clock(self._time, self.max_lag, self.paced_time))
         rows = self._ledger.take_rows(self._row_count)
+        if self.ledger_prefix is not None:
+            rows = self.ledger_prefix.remove_stored_rows(rows)
         store = self.store
         ticket = store.commit(_encode(self._records), rows, snapshot=self._is_snapshot, wait=wait)
         if self.needs_sync:
             self.sync_ticket = ticket
         if self.needs_sync or self.needs_signal_sync:
             self.signal_ticket = ticket
-        for position, size in merge_extents(self._retired_extents):
-            store.free_extent(position, size)
+        if self._retired_extents:
+            self._released_extents.append((now, merge_extents(self._retired_extents)))
+            self.free_released_space(self._confirmed_time)
+        if self._is_snapshot:
+            self._snapshot_time = now
         self._records = []
         self._retired_extents = []
         self._row_count = self._retired_size = 0
         self._is_snapshot = self.needs_sync = self.needs_signal_sync = False
         self._journal.needs_write = False
-        self.needs_snapshot = store.needs_snapshot()
+        if store.needs_snapshot():
+            self.request_snapshot()
+        return ticket

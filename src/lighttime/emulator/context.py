@@ -1,10 +1,11 @@
-"""What a host daemon gives to a node process."""
+"""What a host daemon gives to its node processes and its coordinator."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
+from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import Store
 from lighttime.transport.event_loop import EventLoop
@@ -14,7 +15,7 @@ from lighttime.transport.mesh import Mesh, MeshHandler
 STATUS_PID: Final = 0
 STATUS_PHASE: Final = 1
 STATUS_PLAN_TIME: Final = 2
-STATUS_WAITING_FOR: Final = 3  # the node whose horizon or connection blocks this one, or -1
+STATUS_WAITING_FOR: Final = 3  # the node that is furthest behind, or -1 for this one
 STATUS_DELIVERED_COUNT: Final = 4
 STATUS_DELIVERED_BYTES: Final = 5
 STATUS_STORED_BYTES: Final = 6
@@ -25,6 +26,7 @@ STATUS_WALL_ORIGIN: Final = 9  # paced runs: `time.monotonic_ns()` at plan time 
 STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time and exit
 # `time.monotonic_ns()` at the node's fork, or at the last change of its phase or plan time.
 STATUS_PROGRESS_TIME: Final = 11
+STATUS_CHECKPOINT_PID: Final = 12  # the process that takes over if the node dies, or 0
 STATUS_WIDTH: Final = 16
 # In STATUS_WAITING_FOR, from a scripted crash until the successor has recovered.
 WAITING_FOR_STORE: Final = -2
@@ -49,11 +51,25 @@ class NodeContext:
 
     run_config: RunConfig
     node: int
-    # The nodes of this node's `groups.find_groups` group that run on this host, ascending.
-    group: list[int]
+    table: SyncTable
+    routes: list[int]  # by node: itself if it runs on this host, else `table.coordinator`
     # Private to the user, short enough for socket paths, and empty when the host's nodes start.
     runtime_directory: Path
     capture_directory: Path
+    store_directory: Path
+    frame_directory: Path
     status: memoryview  # STATUS_WIDTH int64 values shared with the daemon
     open_store: Callable[[], Store]
-    open_mesh: Callable[[EventLoop, MeshHandler], Mesh]
+
+
+@dataclass(frozen=True)
+class CoordinatorContext:
+    """The arguments of `sync.coordinator.Coordinator`."""
+
+    run_config: RunConfig
+    host: int
+    node_hosts: list[int]
+    table: SyncTable
+    frame_directory: Path
+    status: memoryview
+    open_mesh: Callable[[EventLoop, MeshHandler], Mesh]  # whose peers are the other hosts

@@ -1,118 +1,96 @@
-"""The main loop of a node process."""
+"""The main loop of a node process in a paced run, which also serves clients."""
 
-import os
 from collections import deque
 from collections.abc import Callable
-from time import monotonic, monotonic_ns
+from time import monotonic
 from typing import Final
 
 from lighttime.emulator.context import (
-    PHASE_CONNECTING,
     PHASE_FINISHED,
     PHASE_RUNNING,
-    STATUS_DELIVERED_BYTES,
-    STATUS_DELIVERED_COUNT,
     STATUS_LAG,
     STATUS_MAX_LAG,
-    STATUS_PHASE,
     STATUS_PLAN_TIME,
-    STATUS_PROGRESS_TIME,
     STATUS_STOP,
-    STATUS_STORED_BYTES,
-    STATUS_WAITING_FOR,
     STATUS_WALL_ORIGIN,
     NodeContext,
 )
-from lighttime.emulator.group_clock import GroupClock
 from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pacing import Pacer
-from lighttime.emulator.synchronizer import Synchronizer
-from lighttime.plan.constants import NEVER
-from lighttime.transport.event_loop import EventLoop
+from lighttime.emulator.sync.frame_message import OutboundMessage
+from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
+from lighttime.plan.constants import NEVER, SECOND
 
-# Outputs are sent after at most this many events or payload bytes, to keep the neighbors busy.
-MAX_STEP_EVENTS: Final = 64
-MAX_STEP_BYTES: Final = 2_000_000
-# No event runs while this many bytes wait for a socket or a commit. Sockets are always read.
-MAX_UNSENT_BYTES: Final = 32_000_000
+# No event runs while this many payload bytes wait for a commit. Sockets are always read.
+MAX_HELD_BYTES: Final = 32_000_000
 STATUS_PERIOD_SECONDS: Final = 0.1
 IDLE_TIMEOUT_SECONDS: Final = 1.0
-# A node with a core to itself polls this long before it sleeps (journal/synchronization.md).
-SPIN_SECONDS: Final = 0.005
 
 
 class NodeLoop:
-    """Runs the events that are safe, publishes the results, and waits for input."""
+    """Runs the events that are safe and due, sends their frames once synced, and waits."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, sync: Synchronizer, status: StatusWriter) -> None:
         run_config = context.run_config
-        self._status = context.status
+        assert run_config.speed is not None
+        self.loop = sync.loop
+        self.after_events: Callable[[], None] | None = None
+        self._context = context
+        self._sync = sync
+        self._status = status
         self._plan_end: int = run_config.plan.end
-        self.loop = EventLoop()
-        self.node = EmulatedNode(run_config, context.node, context.open_store())
-        self._pacer = (
-            None
-            if run_config.speed is None
-            else Pacer(run_config.speed, len(run_config.plan.nodes))
-        )
-        # A small commit is faster inline than through the store's thread.
-        self._commits_inline: bool = (
-            run_config.speed is None and run_config.payload_mode == "virtual"
-        )
-        has_spare_cores = 2 * len(run_config.plan.nodes) <= len(os.sched_getaffinity(0))
-        self._spins: bool = run_config.speed is None and has_spare_cores
-        group = None
-        if len(context.group) > 1:
-            directory = context.runtime_directory
-            group = GroupClock(run_config, context.group, context.node, directory, self.loop)
-        self._sync = Synchronizer(run_config, self.node, group, self._write_commit)
-        self._sync.mesh = context.open_mesh(self.loop, self._sync)
-        if run_config.speed is None and run_config.payload_mode == "real":
-            self._sync.zero_copy_peers = self._sync.mesh.get_local_peers()
-            # Frames in flight must survive a scripted crash, which frees the sender's extents.
-            if not any(crash.node == context.node for crash in run_config.crashes):
-                self.node.payloads.zero_copy_peers = self._sync.zero_copy_peers
+        self._pacer = Pacer(run_config.speed, len(run_config.plan.nodes))
+        self._earliest_send_time = 0
+        self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
+        self._held_size = 0
         self._durable_ticket = 0
         self._durable_callbacks: deque[tuple[int, Callable[[], None]]] = deque()
         self._uncommitted_callbacks: list[Callable[[], None]] = []
-        self._client_time_limit = 0
+        self._refresh_time = -1  # the admission time when the safe time last grew
         self._status_time = 0.0
-        self._phase = PHASE_CONNECTING
-        self.after_events: Callable[[], None] | None = None
-        self._watch_store()
-        self._update_status()
+
+    @property
+    def node(self) -> EmulatedNode:
+        return self._sync.node
+
+    def limit_transmissions(self) -> None:
+        """After a recovery from the store, send nothing that a neighbor could no longer accept."""
+        sync = self._sync
+        node = self.node
+        while not self._status.row[STATUS_STOP]:
+            sync.read_input()
+            if sync.clock.safe_time:
+                break
+            sync.report_times(node.now, -1)
+            self._status.write_status(node.now)
+            sync.wait_for_input(SECOND)
+        table, run_config = self._context.table, self._context.run_config
+        self._earliest_send_time = int(table.promised_times[node.index])
+        for peer in run_config.plan.get_neighbors(node.index):
+            peer_time = int(table.start_times[peer]) + 1 - run_config.settings.processing_delay
+            if time := max(self._earliest_send_time, peer_time):
+                node.set_earliest_send_time(peer, time)
 
     def run_until_stop(self) -> None:
         """Return after a scripted crash, or when the daemon asks the node to stop."""
         sync = self._sync
-        while sync.ungreeted_count and not self._status[STATUS_STOP]:
-            self._wait_for_input(IDLE_TIMEOUT_SECONDS)
-        self._set_phase(PHASE_RUNNING)
-        is_due = True
-        while not self._status[STATUS_STOP] and not self.node.has_crashed:
-            if is_due or self._has_new_input():
-                is_due = self._publish()
-                if is_due or sync.held_size or sync.mesh.unsent_size:
-                    self.loop.poll(0)
-                    is_due = is_due or self._has_new_input()
-            if self._run_events():
-                is_due = True
-            elif not is_due:
-                is_due = self._wait_for_progress()
-        if self.node.has_crashed:
-            self._publish()
-
-    def replace_node(self, node: EmulatedNode) -> None:
-        """Continue with the incarnation that follows a scripted crash."""
-        self.node = self._sync.node = node
-        self._watch_store()
-
-    def release_store(self) -> None:
-        """Send what waits for the crashed node's store, and close it."""
-        store = self.node.committer.store
+        descriptor = self.node.committer.store.get_notification_descriptor()
+        self.loop.add_reader(descriptor, self._handle_durability)
         self._handle_durability()
-        self.loop.remove_reader(store.get_notification_descriptor())
-        store.close()
+        self._set_phase(PHASE_RUNNING)
+        while not self._status.row[STATUS_STOP] and not self.node.has_crashed:
+            self._read_times()
+            has_run = self._run_events()
+            self._publish_output()
+            if has_run:
+                sync.wait_for_input(0)
+            else:
+                self._wait_for_progress()
+            if monotonic() >= self._status_time + STATUS_PERIOD_SECONDS:
+                self._run_periodic_tasks()
+        self._handle_durability()
+        self.loop.remove_reader(descriptor)
 
     def close(self) -> None:
         """Answer the pending client requests and close the node."""
@@ -121,18 +99,18 @@ class NodeLoop:
             self._release_callbacks(NEVER)
             for callback in self._uncommitted_callbacks:
                 callback()
-        is_finished = self._phase == PHASE_FINISHED
+        is_finished = self._status.phase == PHASE_FINISHED
         self.node.close(self._plan_end if is_finished else self._find_client_time())
         self._update_status()
 
     def begin_client_event(self) -> int:
-        """Advance the node's clock for a client request of a paced run.
+        """Advance the node's clock for a client request.
 
         Return the admission time, before which the request must cause no transmission, or -1 if
         the node is down or the plan has ended.
         """
         node = self.node
-        if self._pacer is None or not node.has_started or self._phase == PHASE_FINISHED:
+        if not node.has_started or self._status.phase == PHASE_FINISHED:
             return -1
         node.advance_clock(self._find_client_time())
         self._pacer.record_client_activity()
@@ -143,28 +121,30 @@ class NodeLoop:
         self.node.commit_if_requested()
         self._uncommitted_callbacks.append(callback)
 
-    def _has_new_input(self) -> bool:
-        return self._sync.needs_publishing() or len(self._uncommitted_callbacks) > 0
+    def _read_times(self) -> None:
+        clock = self._sync.clock
+        safe_time = clock.safe_time
+        self._sync.read_input()
+        self._pacer.origin = self._status.row[STATUS_WALL_ORIGIN]
+        self._pacer.update()
+        if clock.safe_time > safe_time:
+            self._refresh_time = self._pacer.admission_time
 
     def _find_client_time(self) -> int:
-        if self._pacer is None:
-            return self.node.now
         self._pacer.update()
-        limit = min(self._client_time_limit, self.node.get_next_time()) - 1
+        limit = min(self._sync.clock.safe_time, self._sync.inbox.get_next_time()) - 1
         return max(self.node.now, min(self._pacer.wall_time, min(limit, self._plan_end)))
 
-    def _watch_store(self) -> None:
-        descriptor = self.node.committer.store.get_notification_descriptor()
-        self.loop.add_reader(descriptor, self._handle_durability)
-        self._handle_durability()
-
     def _handle_durability(self) -> None:
-        self._release_durable(self.node.committer.store.get_durable_ticket())
+        self._durable_ticket = self.node.committer.store.get_durable_ticket()
+        self._release_durable()
 
-    def _release_durable(self, ticket: int) -> None:
-        self._durable_ticket = ticket
-        self._sync.release_messages(ticket)
-        self._release_callbacks(ticket)
+    def _release_durable(self) -> None:
+        while self._held_messages and self._held_messages[0][0] <= self._durable_ticket:
+            message = self._held_messages.popleft()[1]
+            self._held_size -= message.payload_size
+            self._sync.send_unnumbered_message(message)
+        self._release_callbacks(self._durable_ticket)
 
     def _release_callbacks(self, ticket: int) -> None:
         while self._durable_callbacks and self._durable_callbacks[0][0] <= ticket:
@@ -173,98 +153,89 @@ class NodeLoop:
     def _run_events(self) -> bool:
         node = self.node
         sync = self._sync
-        pacer = self._pacer
-        if sync.held_size + sync.mesh.unsent_size > MAX_UNSENT_BYTES:
+        if sync.is_blocked() or self._held_size > MAX_HELD_BYTES:
             return False
-        limit = self._plan_end if pacer is None else min(self._plan_end, pacer.wall_time)
+        limit = min(self._plan_end, self._pacer.wall_time)
         event_count = size = 0
         while event_count < MAX_STEP_EVENTS and size < MAX_STEP_BYTES and not node.has_crashed:
-            time = node.get_next_time()
-            if time > limit or (time >= sync.get_safe_time() and not node.is_restart_due()):
+            time = sync.inbox.get_next_time()
+            if time > limit or (time >= sync.clock.safe_time and not node.is_restart_due()):
                 break
-            if pacer is not None:
-                node.lag = pacer.measure_lag(time)
-                node.committer.max_lag = max(node.committer.max_lag, node.lag)
+            node.lag = self._pacer.measure_lag(time)
+            node.committer.max_lag = max(node.committer.max_lag, node.lag)
             node.run_event(time)
             event_count += 1
             if node.outbox:
                 size += sync.collect_frames()
         if event_count and self.after_events is not None:
-            self._client_time_limit = 0
             self.after_events()
         return event_count > 0
 
-    def _write_commit(self) -> None:
-        committer = self.node.committer
-        committer.write_commit(self.node.now, self._commits_inline)
-        if self._commits_inline:
-            self._release_durable(committer.signal_ticket)
-
-    def _publish(self) -> bool:
+    def _publish_output(self) -> None:
         node = self.node
         committer = node.committer
-        has_output = self._sync.has_new_frames or len(self._uncommitted_callbacks) > 0
+        messages = self._sync.take_messages()
         # Each start is committed at once, so that the next one is recorded as a restart.
-        is_urgent = has_output or not committer.sync_ticket
-        starts_early = not self._commits_inline and committer.is_signal_imminent()
-        if (is_urgent and committer.needs_sync) or starts_early or committer.is_write_due():
-            self._write_commit()
-        if self._uncommitted_callbacks:
-            for callback in self._uncommitted_callbacks:
-                self._durable_callbacks.append((committer.sync_ticket, callback))
-            self._uncommitted_callbacks = []
-            self._release_durable(self._durable_ticket)
-        event_time = node.now if node.has_crashed else node.get_next_time()
-        if event_time > self._plan_end:
-            event_time = NEVER
-        event_bound = event_time
-        if self._pacer is not None:
-            self._pacer.origin = self._status[STATUS_WALL_ORIGIN]
-            self._pacer.update()
-            event_bound = min(event_time, max(node.now, self._pacer.admission_time))
-        has_mail = self._sync.publish(event_time, event_bound)
-        self._client_time_limit = 0 if has_mail else self._sync.get_safe_time()
-        return has_mail
+        is_urgent = bool(messages or self._uncommitted_callbacks) or not committer.sync_ticket
+        if (is_urgent and committer.needs_sync) or committer.is_write_due():
+            committer.write_commit(node.now, False)
+        for message in messages:
+            self._held_messages.append((self._commit_dependencies(message), message))
+            self._held_size += message.payload_size
+        for callback in self._uncommitted_callbacks:
+            self._durable_callbacks.append((committer.sync_ticket, callback))
+        self._uncommitted_callbacks = []
+        self._release_durable()
+        self._report_times()
 
-    def _wait_for_progress(self) -> bool:
-        """Block until there is input. Return True if publishing is due regardless of it."""
+    def _commit_dependencies(self, message: OutboundMessage) -> int:
+        """Return the store commit that `message` waits for, and start it if needed."""
+        committer = self.node.committer
+        if not committer.is_signal_blocked(self._durable_ticket) or not message.has_signal():
+            return committer.sync_ticket
+        if committer.needs_signal_sync:
+            committer.write_commit(self.node.now, False)
+        return committer.signal_ticket
+
+    def _report_times(self) -> None:
+        node = self.node
+        sync = self._sync
+        safe_time = sync.clock.safe_time
+        admission_time = self._pacer.admission_time
+        event_time = node.now if node.has_crashed else sync.inbox.get_next_time()
+        bound = max(min(event_time, max(node.now, admission_time)), self._earliest_send_time)
+        if self._held_messages:
+            bound = min(bound, self._held_messages[0][1].emission_time)
+        wake_time = max(safe_time, min(event_time, self._plan_end))
+        if safe_time < admission_time != self._refresh_time:
+            wake_time = safe_time  # so that the clock of an idle node can follow the wall clock
+        sync.report_times(bound, wake_time if safe_time <= self._plan_end else NEVER)
+
+    def _wait_for_progress(self) -> None:
         sync = self._sync
         pacer = self._pacer
-        event_time = self.node.get_next_time()
-        safe_time = sync.get_safe_time()
-        if min(event_time, safe_time) > self._plan_end and (
-            pacer is None or pacer.wall_time >= self._plan_end
-        ):
+        event_time = sync.inbox.get_next_time()
+        safe_time = sync.clock.safe_time
+        if min(event_time, safe_time) > self._plan_end and pacer.wall_time >= self._plan_end:
             self._set_phase(PHASE_FINISHED)
-        timeout = IDLE_TIMEOUT_SECONDS
-        if pacer is not None:
-            timeout = min(
-                timeout, pacer.get_timeout(event_time if event_time < safe_time else NEVER)
-            )
-        return self._wait_for_input(timeout) or pacer is not None
+        can_run = event_time < safe_time and self._held_size <= MAX_HELD_BYTES
+        timeout = pacer.get_timeout(event_time if can_run and not sync.is_blocked() else NEVER)
+        if self._uncommitted_callbacks:
+            timeout = 0.0
+        sync.wait_for_input(int(min(IDLE_TIMEOUT_SECONDS, timeout) * SECOND))
 
-    def _wait_for_input(self, timeout: float) -> bool:
-        if self._spins:
-            self.loop.spin(SPIN_SECONDS)
-        self.loop.poll(timeout)
-        now = monotonic()
-        if now < self._status_time + STATUS_PERIOD_SECONDS:
-            return False
-        self._status_time = now
+    def _run_periodic_tasks(self) -> None:
+        self._status_time = monotonic()
         self._record_blocked_lag()
         self._update_status()
         self.node.lag = 0
         self._commit_paced_time()
-        if self._sync.group is not None:
-            # The member that should have signalled this one may have been killed.
-            self._sync.group.is_signalled = True
-        return True
 
     def _record_blocked_lag(self) -> None:
         """Measure and store the lag of a node that runs no event because it waits for a peer."""
         node = self.node
-        safe_time = self._sync.get_safe_time()
-        if self._pacer is None or safe_time > self._plan_end:
+        safe_time = self._sync.clock.safe_time
+        if safe_time > self._plan_end or node.has_crashed:
             return
         lag = self._pacer.measure_blocked_lag(max(safe_time, node.now))
         node.lag = max(node.lag, lag)
@@ -274,36 +245,24 @@ class NodeLoop:
 
     def _commit_paced_time(self) -> None:
         """Store the plan time periodically, so that an idle node restarts near the wall clock."""
-        if self._pacer is None or not self.node.has_started or self.node.has_crashed:
+        if not self.node.has_started or self.node.has_crashed:
             return
         committer = self.node.committer
-        time: int = self._status[STATUS_PLAN_TIME]
+        time: int = self._status.row[STATUS_PLAN_TIME]
         period = self._pacer.get_clock_commit_period(time - self.node.now)
         if time >= committer.paced_time + period:
             committer.paced_time = time
             committer.write_commit(self.node.now, False)
 
     def _set_phase(self, phase: int) -> None:
-        if phase > self._phase:
+        if phase > self._status.phase:
             if phase == PHASE_FINISHED:
                 self.node.committer.write_commit(self.node.now, True)
-            self._phase = phase
+            self._status.phase = phase
             self._update_status()
 
     def _update_status(self) -> None:
-        status = self._status
-        node = self.node
-        time = min(node.get_next_time(), min(self._sync.get_safe_time(), self._plan_end))
-        if self._pacer is not None:
-            time = min(time, self._pacer.wall_time)
-            status[STATUS_LAG] = node.lag
-            status[STATUS_MAX_LAG] = max(status[STATUS_MAX_LAG], node.committer.max_lag)
-        time = max(node.now, time)
-        if time != status[STATUS_PLAN_TIME] or self._phase != status[STATUS_PHASE]:
-            status[STATUS_PROGRESS_TIME] = monotonic_ns()
-        status[STATUS_PLAN_TIME] = time
-        status[STATUS_WAITING_FOR] = self._sync.find_blocking_peer()
-        status[STATUS_DELIVERED_COUNT] = node.agent.delivery.delivered_count
-        status[STATUS_DELIVERED_BYTES] = node.agent.delivery.delivered_size
-        status[STATUS_STORED_BYTES] = node.agent.custodian.budget.used
-        status[STATUS_PHASE] = self._phase
+        row = self._status.row
+        row[STATUS_LAG] = self.node.lag
+        row[STATUS_MAX_LAG] = max(row[STATUS_MAX_LAG], self.node.committer.max_lag)
+        self._status.write_status(min(self._plan_end, self._pacer.wall_time))

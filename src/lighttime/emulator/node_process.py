@@ -9,9 +9,9 @@ import time
 from contextlib import suppress
 from typing import Final
 
-from lighttime.emulator import group_kernels
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node
+from lighttime.emulator.checkpoints import Checkpoints
 from lighttime.emulator.client_protocol import get_client_socket_path
 from lighttime.emulator.client_service import ClientService
 from lighttime.emulator.context import (
@@ -19,14 +19,32 @@ from lighttime.emulator.context import (
     STATUS_PHASE,
     STATUS_PID,
     STATUS_WAITING_FOR,
+    STATUS_WALL_ORIGIN,
     WAITING_FOR_STORE,
     NodeContext,
 )
-from lighttime.emulator.node import GC_THRESHOLDS
+from lighttime.emulator.ledger_prefix import LedgerMismatchError
+from lighttime.emulator.node import GC_THRESHOLDS, EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
+from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pattern import get_pad
+from lighttime.emulator.recomputation import (
+    create_initial_node,
+    discard_store,
+    list_captured_links,
+    open_disposable_store,
+    open_frame_log,
+    open_successor,
+    replay_frame_log,
+    resume_checkpoint,
+)
+from lighttime.emulator.sync import scheduler, wakeup
+from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService
+from lighttime.emulator.unpaced_loop import UnpacedLoop
+from lighttime.plan.constants import NEVER
 from lighttime.protocol.custody import record_index
+from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.routing import factory
 from lighttime.transport.event_loop import EventLoop
 
@@ -42,7 +60,8 @@ _logger: Final = logging.getLogger(__name__)
 def warm_up() -> None:
     """Prepare, in the parent of the node processes, all that they can share."""
     factory.warm_up()
-    group_kernels.warm_up()
+    wakeup.warm_up()
+    scheduler.warm_up()
     record_index.warm_up()
     get_pad()
 
@@ -60,7 +79,7 @@ def _disable_wakeup_preemption() -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
-def _retain_freed_memory() -> None:
+def retain_freed_memory() -> None:
     """Make malloc reuse payload buffers instead of mapping new pages for each one."""
     with suppress(AttributeError):  # the C library is not glibc
         for option, value in _MALLOC_OPTIONS.items():
@@ -104,26 +123,103 @@ def _continue_in_successor(context: NodeContext) -> None:
         os._exit(1)
 
 
+def _create_synchronizer(context: NodeContext) -> Synchronizer:
+    """Recover the node from its store if pacing has begun, and else create it anew."""
+    run_config = context.run_config
+    log = None
+    if run_config.speed is None or (
+        run_config.fast_forward and not context.status[STATUS_WALL_ORIGIN]
+    ):
+        log = open_frame_log(context)
+    if log is not None and run_config.speed is None:
+        store, state = open_disposable_store(context, log)
+    else:
+        store = context.open_store()
+        recovery = store.recover()
+        state = DurableState([] if log is None else recovery.records)
+        if log is None or state.time >= run_config.fast_forward or "closed" in state.values:
+            node = EmulatedNode(run_config, context.node, store, recovery)
+            context.table.start_times[context.node] = node.now
+            return Synchronizer(context, node, None)
+    context.table.reached_times[context.node] = state.time + 1
+    return Synchronizer(context, create_initial_node(context, store), log)
+
+
+def _run_incarnations(
+    context: NodeContext, sync: Synchronizer, loop: UnpacedLoop | NodeLoop
+) -> None:
+    loop.run_until_stop()
+    while sync.node.has_crashed:
+        context.status[STATUS_WAITING_FOR] = WAITING_FOR_STORE
+        sync.node.committer.store.close()
+        _continue_in_successor(context)
+        open_successor(context, sync)
+        context.status[STATUS_WAITING_FOR] = -1
+        loop.run_until_stop()
+
+
+def _run_unpaced(
+    context: NodeContext, sync: Synchronizer, status: StatusWriter, checkpoints: Checkpoints
+) -> bool:
+    """Return True if the node has closed, and False if pacing begins."""
+    run_config = context.run_config
+    replay_frame_log(context, sync, 0)
+    # Frames in flight must survive a scripted crash, which frees the sender's extents.
+    if run_config.speed is None and all(crash.node != context.node for crash in run_config.crashes):
+        sync.node.payloads.zero_copy_peers = {
+            peer
+            for peer in run_config.plan.get_neighbors(context.node)
+            if context.routes[peer] == peer
+        }
+    while True:
+        sync.join_host()
+        loop = UnpacedLoop(context, sync, status, checkpoints)
+        _run_incarnations(context, sync, loop)
+        if not loop.has_taken_over:
+            break
+        resume_checkpoint(context, sync)
+    if not context.status[STATUS_WALL_ORIGIN]:
+        loop.close()
+        return True
+    committer = sync.node.committer
+    committer.free_released_space(NEVER)
+    committer.paced_time = run_config.fast_forward
+    committer.write_commit(sync.node.now, True)
+    return False
+
+
+def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -> None:
+    loop = NodeLoop(context, sync, status)
+    tcpcl = _serve_applications(context, loop)
+    if sync.inbox.log is None:
+        sync.join_host()
+        loop.limit_transmissions()
+    _run_incarnations(context, sync, loop)
+    loop.close()
+    if tcpcl is not None:
+        tcpcl.close()
+
+
 def run_node(context: NodeContext) -> None:
     gc.set_threshold(*GC_THRESHOLDS)
     context.status[STATUS_PID] = os.getpid()
     if context.run_config.speed is None:
         _disable_wakeup_preemption()
     if context.run_config.payload_mode == "real":
-        _retain_freed_memory()
-    node_loop = NodeLoop(context)
-    _wake_on_signal(node_loop.loop)
-    capture_node(lambda: node_loop.node, context.run_config, context.capture_directory)
-    tcpcl = None if context.run_config.speed is None else _serve_applications(context, node_loop)
-    node_loop.run_until_stop()
-    while node_loop.node.has_crashed:
-        context.status[STATUS_WAITING_FOR] = WAITING_FOR_STORE
-        node_loop.release_store()
-        _continue_in_successor(context)
-        node_loop.replace_node(node_loop.node.create_successor(context.open_store()))
-        context.status[STATUS_WAITING_FOR] = -1
-        node_loop.run_until_stop()
-    node_loop.close()
-    if tcpcl is not None:
-        tcpcl.close()
+        retain_freed_memory()
+    can_checkpoint = context.run_config.speed is None and not list_captured_links(context)
+    checkpoints = Checkpoints(context.status, len(context.routes), can_checkpoint)
+    sync = _create_synchronizer(context)
+    if context.run_config.speed is not None:
+        _wake_on_signal(sync.loop)
+    capture_node(lambda: sync.node, context.run_config, context.capture_directory)
+    status = StatusWriter(context, sync)
+    try:
+        if sync.inbox.log is None or not _run_unpaced(context, sync, status, checkpoints):
+            _run_paced(context, sync, status)
+    except LedgerMismatchError:
+        discard_store(context)
+        raise
+    finally:
+        checkpoints.discard_checkpoint()
     context.status[STATUS_PHASE] = PHASE_CLOSED

@@ -6,6 +6,8 @@ from collections import deque
 from itertools import islice
 from typing import Final, cast
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.store.interface import Buffer, MessagePart, PayloadRange
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.framing import (
@@ -35,6 +37,7 @@ _pack_header: Final = HEADER.pack
 _unpack_header: Final = HEADER.unpack_from
 
 
+@mypyc_attr(allow_interpreted_subclasses=True)
 class Connection:
     """Owns `stream` and exchanges messages on it. Subclasses override the `on_` methods.
 

@@ -1,7 +1,6 @@
 """A single-threaded epoll event loop."""
 
 import heapq
-import os
 import select
 import time
 from collections.abc import Callable
@@ -76,11 +75,12 @@ class EventLoop:
             while timers and timers[0][0] <= now:
                 heapq.heappop(timers)[2]()
 
-    def spin(self, seconds: float) -> None:
-        """Keep the core until a descriptor is ready, for at most `seconds`; dispatch nothing."""
-        deadline = time.monotonic() + seconds
-        while not self._epoll.poll(0, 1) and time.monotonic() < deadline:
-            os.sched_yield()
+    def fileno(self) -> int:
+        """Return a descriptor that is readable while one of the loop's descriptors is ready."""
+        return self._epoll.fileno()
+
+    def has_timers(self) -> bool:
+        return len(self._timers) > 0
 
     def close(self) -> None:
         self._epoll.close()

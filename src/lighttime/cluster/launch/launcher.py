@@ -1,6 +1,7 @@
 """Starts, resumes and stops runs. A launcher is on neither the data path nor the time path."""
 
 import contextlib
+import shutil
 import subprocess
 import threading
 import time
@@ -19,6 +20,7 @@ from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import Monitor, StatusCallback
 from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.manifest import (
@@ -177,10 +179,12 @@ class Launcher:
                 )
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
+        frame_directory = HostState(self.run_directory, manifest.layout.run_id).frame_directory
+        shutil.rmtree(frame_directory, ignore_errors=True)
         write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
         if self._audit_run() and monitor is not None:
             monitor.deployment.notify_hosts(
-                lambda _, host: host.remove_range() if isinstance(host, RemoteHost) else None
+                lambda _, host: host.remove_run() if isinstance(host, RemoteHost) else None
             )
 
     def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:

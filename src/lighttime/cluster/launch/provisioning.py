@@ -58,7 +58,7 @@ def create_layout(
         run_config.settings.processing_delay,
         weights,
     )
-    if hosts_file.mirror and len(hosts) > 1:
+    if hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None:
         node_hosts, mirror_hosts = place_mirrored_nodes(*arguments)
     else:
         node_hosts, mirror_hosts = place_nodes(*arguments), []
@@ -138,15 +138,17 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
         statuses = deployment.map_hosts(lambda _, host: host.get_status())
     if takeover := describe_takeover(layout, statuses):
         raise InputError(f"{run_directory}: {takeover}")
+    # A host of an unpaced run can lose its disk without the others restarting.
+    epochs = (layout.epoch, -1) if layout.speed is None else (layout.epoch,)
     if (
         {host.get_identity() for host in hosts} == {host.get_identity() for host in layout.hosts}
         and key_file == manifest.key_file
         and not manifest.failure
-        and all(status.epoch == layout.epoch and not status.failure for status in statuses)
+        and all(status.epoch in epochs and not status.failure for status in statuses)
     ):
         return manifest
     lost_names = {layout.get_host_name(h) for h in layout.node_hosts} - {h.name for h in hosts}
-    if layout.hosts and lost_names and not layout.mirror_hosts:
+    if layout.hosts and lost_names and not layout.mirror_hosts and layout.speed is not None:
         raise InputError(
             f"the hosts file omits {', '.join(sorted(lost_names))}, whose nodes cannot move "
             "because the run has no mirrors"

@@ -64,7 +64,7 @@ def fetch_run(
     holdings = []
     for entry in hosts_file.hosts:
         client = resources.enter_context(contextlib.closing(DaemonClient(entry, key)))
-        holdings += [(run, client) for run in client.list_ranges()]
+        holdings += [(run, client) for run in client.list_runs()]
     selected = select_run([run for run, _ in holdings], run_directory, run_id)
     layout = selected.layout
     client = next(client for run, client in holdings if run is selected)

@@ -92,6 +92,8 @@ def _describe_obstacles(
             obstacles.append(f"{host}, whose disk lacks this run or is old; `resume` restores it")
         elif partition := _describe_partition(layout, statuses, index):
             obstacles.append(f"{host}, which is {partition}")
+        elif status.is_coordinator_paused:
+            obstacles.append(f"the coordinator on {host}, which is paused")
         elif status.is_mirror_server_paused:
             obstacles.append(f"the mirror server on {host}, which is paused")
     for node in merge_node_statuses(layout, statuses):

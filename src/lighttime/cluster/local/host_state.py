@@ -11,7 +11,6 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
-from urllib.parse import quote
 
 import msgspec
 
@@ -21,6 +20,7 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.store.layout import encode_file_name, get_store_directory
 
 # A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
 STATUS_ERROR_COUNT: Final = context.STATUS_WIDTH
@@ -29,7 +29,7 @@ _SHARED_MEMORY_DIRECTORY: Final = "/dev/shm"
 _PROGRESS_FIELDS: Final = ("plan_time", "delivered_count", "delivered_bytes", "stored_bytes")
 CONTROL_DIRECTORY_NAME: Final = "control"
 # What a launcher collects from each host.
-RESULT_DIRECTORY_NAMES: Final = ("ledger", "logs", "pcap")
+RESULT_DIRECTORY_NAMES: Final = ("ledger", "logs", "pcap", "held")
 
 
 class NodeStatus(msgspec.Struct, array_like=True):
@@ -45,12 +45,6 @@ class NodeStatus(msgspec.Struct, array_like=True):
     max_lag: int = 0
     error_count: int = 0  # exceptions after which the node was restarted
     is_paused: bool = False
-
-
-def get_file_name(node_name: str) -> str:
-    """Return `node_name` as a single path component."""
-    name = quote(node_name, safe="")
-    return f"%2E{name[1:]}" if name.startswith(".") else name
 
 
 class StatusTable:
@@ -91,6 +85,7 @@ class HostState:
         self.log_directory = directory / "logs"
         self.mirror_directory = directory / "mirrors"
         self.capture_directory = directory / "pcap"
+        self.frame_directory = directory / "frames"
         self.control_directory = directory / CONTROL_DIRECTORY_NAME
         self.assignment_path = self.control_directory / "assignment.json"
         self.active_path = self.control_directory / "active"  # exists while nodes should run
@@ -100,6 +95,7 @@ class HostState:
         self.snapshot_path = self.control_directory / "status.json"
         self.supervisor_log_path = self.log_directory / "supervisor.txt"
         self.mirror_log_path = self.log_directory / "mirror-server.txt"
+        self.coordinator_log_path = self.log_directory / "coordinator.txt"
         self.supervisor_lock = ProcessLock(self.control_directory / "supervisor.lock")
         # Held while the run's processes are killed, so that no new supervisor starts meanwhile.
         self.startup_lock_path = self.control_directory / "startup.lock"
@@ -110,15 +106,18 @@ class HostState:
         self.runtime_directory = Path(root, name)
         self.table_path = self.runtime_directory / "status"
         self.mirror_lock = ProcessLock(self.runtime_directory / "mirror.process")
+        self.coordinator_lock = ProcessLock(self.runtime_directory / "coordinator.process")
+        # Exists if all processes of the host must start again, with new shared memory.
+        self.restart_path = self.runtime_directory / "restart"
 
     def get_node_lock(self, node: int) -> ProcessLock:
         return ProcessLock(self.runtime_directory / f"node-{node}.process")
 
     def get_store_directory(self, node_name: str) -> Path:
-        return self.directory / "nodes" / get_file_name(node_name)
+        return get_store_directory(self.directory, node_name)
 
     def get_log_path(self, node_name: str) -> Path:
-        return self.log_directory / f"{get_file_name(node_name)}.log"
+        return self.log_directory / f"{encode_file_name(node_name)}.log"
 
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment)
@@ -206,7 +205,7 @@ class HostState:
         return True
 
     def kill_processes(self) -> None:
-        """Kill the nodes and the mirror server."""
+        """Kill the nodes, the coordinator and the mirror server."""
         if self.has_runtime_directory():
             kill_holders([ProcessLock(path) for path in self.runtime_directory.glob("*.process")])
 

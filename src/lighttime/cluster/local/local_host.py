@@ -13,7 +13,12 @@ import msgspec
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
-from lighttime.cluster.local.process_lock import hold_file_lock, is_process_paused, kill_holders
+from lighttime.cluster.local.process_lock import (
+    get_process_state,
+    hold_file_lock,
+    is_process_paused,
+    kill_holders,
+)
 from lighttime.cluster.local.stack_dumps import collect_stacks
 from lighttime.cluster.local.subprocesses import (
     SupervisorRequest,
@@ -67,6 +72,7 @@ class LocalHost:
         if inspect_processes:
             status.is_supervisor_paused = is_process_paused(supervisor_pid)
             status.is_mirror_server_paused = is_process_paused(state.mirror_lock.get_holder())
+            status.is_coordinator_paused = is_process_paused(state.coordinator_lock.get_holder())
             for node in status.nodes:
                 if state.get_node_lock(node.node).get_holder() is None:
                     node.pid = 0
@@ -81,6 +87,10 @@ class LocalHost:
             times = (table.get_row(node.node)[STATUS_PROGRESS_TIME] for node in status.nodes)
             if progress_time := max(times, default=0):
                 status.stall_time = status.sample_time - progress_time
+        # The node that is furthest behind may be computing one long event.
+        slowest_pids = (node.pid for node in status.nodes if node.waiting_for < 0)
+        if inspect_processes and any(get_process_state(pid) == "R" for pid in slowest_pids):
+            status.stall_time = 0
         return status
 
     def collect_stacks(self) -> str:

@@ -1,14 +1,16 @@
-"""The bodies of the processes that a supervisor forks: nodes and the mirror server."""
+"""The bodies of the processes that a supervisor forks: nodes, coordinator and mirror server."""
 
 from functools import partial
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment
-from lighttime.emulator.context import NodeContext
-from lighttime.emulator.groups import find_groups
+from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
-from lighttime.emulator.node_process import run_node
+from lighttime.emulator.node_process import retain_freed_memory, run_node
+from lighttime.emulator.shared_cost_tables import share_cost_tables
+from lighttime.emulator.sync.coordinator import Coordinator
+from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.interface import Store
@@ -24,41 +26,55 @@ class HostServices:
         self._host = assignment.host
         self._key = key
         self._run_config = load_run_config(state.input_directory)
-        self._groups: dict[int, list[int]] = {}
-        for group in find_groups(self._run_config):
-            members = [node for node in group if self._layout.node_hosts[node] == self._host]
-            self._groups |= dict.fromkeys(members, members)
+        share_cost_tables(self._run_config.routing_tables)
+        self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
+        self._routes = [
+            node if host == self._host else self._table.coordinator
+            for node, host in enumerate(self._layout.node_hosts)
+        ]
         self._witness_directory = state.control_directory / "witnesses"
-        self._witness_directory.mkdir(exist_ok=True)
+        if self._run_config.speed is None or self._run_config.fast_forward:
+            state.frame_directory.mkdir(exist_ok=True)
 
     def run_node(self, node: int, status: memoryview) -> None:
-        layout = self._layout
-        peers = self._run_config.plan.get_neighbors(node)
-        mesh_config = MeshConfig(
-            node=node,
-            peers=peers,
-            socket_directory=self._state.runtime_directory,
-            run_id=layout.run_id,
-            epoch=layout.epoch,
-            key=self._key,
-            remote_addresses={
-                peer: layout.get_address(layout.node_hosts[peer])
-                for peer in peers
-                if layout.node_hosts[peer] != self._host
-            },
-        )
         run_node(
             NodeContext(
                 run_config=self._run_config,
                 node=node,
-                group=self._groups[node],
+                table=self._table,
+                routes=self._routes,
                 runtime_directory=self._state.runtime_directory,
                 capture_directory=self._state.capture_directory,
+                store_directory=self._state.get_store_directory(self._layout.node_names[node]),
+                frame_directory=self._state.frame_directory,
                 status=status,
                 open_store=partial(self._open_store, node),
-                open_mesh=partial(Mesh, config=mesh_config),
             )
         )
+
+    def run_coordinator(self, status: memoryview) -> None:
+        layout = self._layout
+        hosts = sorted(set(layout.node_hosts) - {self._host})
+        mesh_config = MeshConfig(
+            node=self._host,
+            peers=hosts,
+            socket_directory=self._state.runtime_directory,
+            run_id=layout.run_id,
+            epoch=layout.epoch,
+            key=self._key,
+            remote_addresses={host: layout.get_address(host) for host in hosts},
+        )
+        context = CoordinatorContext(
+            run_config=self._run_config,
+            host=self._host,
+            node_hosts=layout.node_hosts,
+            table=self._table,
+            frame_directory=self._state.frame_directory,
+            status=status,
+            open_mesh=partial(Mesh, config=mesh_config),
+        )
+        retain_freed_memory()
+        Coordinator(context).schedule_nodes()
 
     def run_mirror_server(self) -> None:
         assert self._key is not None
@@ -69,6 +85,9 @@ class HostServices:
 
     def _open_store(self, node: int) -> Store:
         layout = self._layout
+        directory = self._state.get_store_directory(layout.node_names[node])
+        if layout.speed is None:  # all its content can be recomputed
+            return DiskStore(directory)
         replicator = None
         if layout.mirror_hosts:
             assert self._key is not None
@@ -82,7 +101,7 @@ class HostServices:
                 report_error=partial(self._state.record_mirror_error, node),
             )
         return DiskStore(
-            self._state.get_store_directory(layout.node_names[node]),
+            directory,
             witness_path=self._witness_directory / str(node),
             expect_existing=layout.has_stores,
             replicator=replicator,

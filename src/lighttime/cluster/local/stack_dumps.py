@@ -66,7 +66,7 @@ def _request_dump(pid: int, log_path: Path) -> str:
 
 
 def collect_stacks(state: HostState) -> str:
-    """Return the stacks of the supervisor, the mirror server and the nodes of one host."""
+    """Return the stacks of all processes of the run on one host."""
     assignment = state.read_assignment()
     if assignment is None:
         return ""
@@ -82,6 +82,7 @@ def collect_stacks(state: HostState) -> str:
 
     services = [
         ("supervisor", state.supervisor_lock, state.supervisor_log_path),
+        ("coordinator", state.coordinator_lock, state.coordinator_log_path),
         ("mirror server", state.mirror_lock, state.mirror_log_path),
     ]
     for node in assignment.get_nodes():

@@ -23,7 +23,12 @@ from typing import Final, NoReturn
 import msgspec
 
 from lighttime.cluster.local.host_state import STATUS_ERROR_COUNT, HostState, StatusTable
-from lighttime.cluster.local.process_lock import ProcessLock, hold_file_lock, is_process_alive
+from lighttime.cluster.local.process_lock import (
+    ProcessLock,
+    hold_file_lock,
+    is_process_alive,
+    kill_holders,
+)
 from lighttime.cluster.local.resources import raise_soft_limits
 from lighttime.cluster.local.services import HostServices
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
@@ -33,6 +38,7 @@ from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
     PHASE_STARTING,
+    STATUS_CHECKPOINT_PID,
     STATUS_PHASE,
     STATUS_PID,
     STATUS_PROGRESS_TIME,
@@ -40,7 +46,8 @@ from lighttime.emulator.context import (
     STATUS_WIDTH,
 )
 from lighttime.emulator.node_process import warm_up
-from lighttime.store.errors import FencedError
+from lighttime.emulator.sync.frame_log import LostFramesError
+from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 
 MAX_ERROR_COUNT: Final = 3
 _POLL_INTERVAL_S: Final = 0.05
@@ -89,11 +96,22 @@ class Supervisor:
         node_count = len(self._layout.node_names)
         if not (state.has_runtime_directory() and self._has_live_processes()):
             state.remove_runtime_directory()
-            state.create_runtime_directory(node_count + 1)  # the last row is the mirror server's
+            state.create_runtime_directory(node_count + 2)  # with mirror server and coordinator
         self._table = StatusTable(state.table_path)
         services = HostServices(state, assignment, key)
         self._nodes = [self._describe_node(services, node) for node in self._node_indexes]
         self._children = list(self._nodes)
+        row = self._table.get_row(node_count + 1)
+        self._coordinator = Child(
+            name="coordinator",
+            description="the coordinator",
+            lock=state.coordinator_lock,
+            row=row,
+            log_path=state.coordinator_log_path,
+            main=partial(services.run_coordinator, row[:STATUS_WIDTH]),
+        )
+        if self._nodes:
+            self._children.insert(0, self._coordinator)
         if self._layout.mirror_hosts:
             mirror_server = Child(
                 name="mirror-server",
@@ -106,7 +124,7 @@ class Supervisor:
             self._children.insert(0, mirror_server)
 
     def supervise_children(self) -> bool:
-        """Keep the children running. Return True if the run is over, or False on SIGTERM."""
+        """Keep the children running. Return True if the run is over, else False."""
         state = self._state
         gc.collect()
         gc.freeze()
@@ -116,6 +134,8 @@ class Supervisor:
                 if state.stop_path.exists() or self._has_run_reached(PHASE_FINISHED):
                     self._stop_nodes()
                 self._reap_children()
+                if state.restart_path.exists():
+                    return False
                 for child in self._children:
                     if not child.is_forked and not child.has_closed:
                         self._restart_if_dead(child)
@@ -133,7 +153,7 @@ class Supervisor:
 
     def _has_live_processes(self) -> bool:
         locks = [*map(self._state.get_node_lock, self._node_indexes), self._state.mirror_lock]
-        return any(lock.get_holder() for lock in locks)
+        return any(lock.get_holder() for lock in [*locks, self._state.coordinator_lock])
 
     def _describe_node(self, services: HostServices, node: int) -> Child:
         name = self._layout.node_names[node]
@@ -155,6 +175,7 @@ class Supervisor:
         self._state.write_snapshot(self._state.read_statuses(self._node_indexes))
 
     def _stop_nodes(self) -> None:
+        self._coordinator.row[STATUS_STOP] = 1
         nodes = [node for node in self._nodes if not node.row[STATUS_STOP]]
         for node in nodes:
             node.row[STATUS_STOP] = 1
@@ -182,13 +203,24 @@ class Supervisor:
             if not child.has_closed and not (pid and self._state.read_failure()):
                 if pid:
                     _logger.warning("restarting %s, whose pid %d died", child.description, pid)
+                if pid and child is self._coordinator and self._relays_paced_frames():
+                    # The frames that it lost change the result, so the nodes must record a restart.
+                    kill_holders([node.lock for node in self._nodes])
                 self._fork_child(child)
-        elif not is_process_alive(pid) and child.row[STATUS_PID] == pid:
+        elif (
+            not is_process_alive(pid)
+            and not is_process_alive(child.row[STATUS_CHECKPOINT_PID])
+            and child.row[STATUS_PID] == pid
+        ):
             # The main process died without naming a successor, and left others of its group.
             child.lock.signal_holder(signal.SIGKILL)
 
+    def _relays_paced_frames(self) -> bool:
+        return self._layout.speed is not None and len(self._nodes) < len(self._layout.node_names)
+
     def _fork_child(self, child: Child) -> None:
         child.row[STATUS_PHASE] = PHASE_STARTING
+        child.row[STATUS_CHECKPOINT_PID] = 0
         child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
         pid = os.fork()
         if not pid:
@@ -209,9 +241,17 @@ class Supervisor:
                 signal.signal(signal.SIGUSR1, signal.SIG_IGN)
                 signal.pthread_sigmask(signal.SIG_SETMASK, ())
                 child.main()
-        except FencedError as error:
-            self._state.record_failure(f"{child.description}: {error}")
-            traceback.print_exc()
+        except LostFramesError as error:
+            self._state.restart_path.touch()
+            _logger.warning("restarting all nodes of the host: %s", error)
+        except StoreError as error:
+            if isinstance(error, FencedError | DiskFullError):
+                self._state.record_failure(f"{child.description}: {error}")
+            elif child.row[STATUS_PHASE] == PHASE_STARTING or not isinstance(
+                error, CorruptStoreError
+            ):
+                self._count_error(child, f"{type(error).__name__}: {error}")
+            _logger.error("%s: %s", type(error).__name__, error)
         except Exception as error:
             self._count_error(child, f"{type(error).__name__}: {error}")
             traceback.print_exc()  # last, because it raises on a full disk
@@ -245,6 +285,9 @@ def supervise_host(request: SupervisorRequest) -> None:
         raise_soft_limits()
         _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         is_over = Supervisor(state, assignment, request.key).supervise_children()
+        while not is_over and state.restart_path.exists():
+            state.remove_runtime_directory()
+            is_over = Supervisor(state, assignment, request.key).supervise_children()
     except Exception as error:
         state.record_failure(f"the supervisor failed: {error}; see {state.supervisor_log_path}")
         raise

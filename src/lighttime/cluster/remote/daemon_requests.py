@@ -127,7 +127,7 @@ class RequestServer:
                     )
                 return describe_machine(self._registry.directory)
             case messages.ListRuns():
-                return self._registry.list_ranges()
+                return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):
                 return self._registry.get_status(run_id, inspect_processes=inspect_processes)
             case messages.CollectStacks(run_id):

@@ -35,7 +35,7 @@ class DaemonClient:
         reply = self.send_request(messages.DescribeMachine(messages.PROTOCOL_VERSION))
         return msgspec.msgpack.decode(reply, type=Machine)
 
-    def list_ranges(self) -> list[messages.StoredRun]:
+    def list_runs(self) -> list[messages.StoredRun]:
         reply = self.send_request(messages.ListRuns())
         return msgspec.msgpack.decode(reply, type=list[messages.StoredRun])
 
@@ -144,5 +144,5 @@ class RemoteHost(DaemonClient):
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
 
-    def remove_range(self) -> None:
+    def remove_run(self) -> None:
         self.send_request(messages.RemoveRun(self._run_id))

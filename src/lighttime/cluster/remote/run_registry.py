@@ -58,7 +58,7 @@ class RunRegistry:
         status.peer_errors = peer_errors
         return status
 
-    def list_ranges(self) -> list[StoredRun]:
+    def list_runs(self) -> list[StoredRun]:
         runs = []
         for state in [host.state for host in self._hosts.copy().values()]:
             try:

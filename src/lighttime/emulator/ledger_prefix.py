@@ -1,0 +1,54 @@
+"""The ledger rows that a store has from an earlier computation of its node."""
+
+from collections.abc import Iterable
+
+from xxhash import xxh3_64
+
+
+class LedgerMismatchError(Exception):
+    """The stored rows are not a prefix of the recomputed ones, so the store must be discarded."""
+
+
+class LedgerPrefix:
+    def __init__(self) -> None:
+        self._computed_size = 0
+        self._computed_hash = xxh3_64()
+        self._stored_size = 0
+        self._stored_digest = 0
+
+    def read_stored_rows(self, chunks: Iterable[bytes]) -> None:
+        """Expect `chunks`, which must include all rows that were computed so far."""
+        stored_hash = xxh3_64()
+        self._stored_size = 0
+        for chunk in chunks:
+            stored_hash.update(chunk)
+            self._stored_size += len(chunk)
+        self._stored_digest = stored_hash.intdigest()
+        if self._stored_size <= self._computed_size:
+            self._compare_digests()
+
+    def remove_stored_rows(self, rows: bytes) -> bytes:
+        """Return those of the next computed `rows` that the store does not have yet."""
+        size = min(len(rows), self._stored_size - self._computed_size)
+        if size > 0:
+            self._add_rows(rows[:size])
+            rows = rows[size:]
+            if self._computed_size == self._stored_size:
+                self._compare_digests()
+        self._add_rows(rows)
+        return rows
+
+    def check_complete(self) -> None:
+        if self._computed_size < self._stored_size:
+            self._compare_digests()
+
+    def _add_rows(self, rows: bytes) -> None:
+        self._computed_hash.update(rows)
+        self._computed_size += len(rows)
+
+    def _compare_digests(self) -> None:
+        if self._computed_hash.intdigest() != self._stored_digest:
+            raise LedgerMismatchError(
+                f"the stored ledger of {self._stored_size} bytes differs from the first "
+                f"{self._computed_size} recomputed bytes"
+            )

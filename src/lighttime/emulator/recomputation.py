@@ -1,0 +1,127 @@
+"""Brings a node of an unpaced run back to an earlier incarnation's state, from its frame log."""
+
+import logging
+import shutil
+from time import monotonic_ns
+
+from lighttime.emulator.capture.recorder import get_capture_name
+from lighttime.emulator.context import (
+    PHASE_STARTING,
+    STATUS_PHASE,
+    STATUS_PROGRESS_TIME,
+    NodeContext,
+)
+from lighttime.emulator.ledger_prefix import LedgerPrefix
+from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
+from lighttime.emulator.sync.frame_message import MessageHeader
+from lighttime.emulator.sync.synchronizer import Synchronizer
+from lighttime.protocol.custody.records import Hold
+from lighttime.protocol.custody.recovery import DurableState
+from lighttime.store.errors import CorruptStoreError
+from lighttime.store.interface import Recovery, Store
+from lighttime.store.ledger_archive import read_ledger_chunks
+
+_logger = logging.getLogger(__name__)
+
+
+def discard_store(context: NodeContext) -> None:
+    shutil.rmtree(context.store_directory, ignore_errors=True)
+
+
+def open_disposable_store(context: NodeContext, log: FrameLog) -> tuple[Store, DurableState]:
+    """Open a store without client data, or replace it if its ledger cannot be continued."""
+    if log.end_time:
+        store = context.open_store()
+        try:
+            state = DurableState(store.recover().records)
+            if "closed" not in state.values:
+                return store, state
+            store.close()
+        except CorruptStoreError as error:
+            _logger.warning("recomputing the store: %s", error)
+    discard_store(context)
+    store = context.open_store()
+    return store, DurableState(store.recover().records)
+
+
+def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
+    """Return the node as at plan time 0. It appends to the ledger of the opened `store`."""
+    node = EmulatedNode(context.run_config, context.node, store, Recovery([]))
+    prefix = LedgerPrefix()
+    prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
+    node.committer.replace_stored_records(prefix)
+    for link in list_captured_links(context):
+        name = get_capture_name(context.run_config.plan, link)
+        (context.capture_directory / name).unlink(missing_ok=True)
+    return node
+
+
+def list_captured_links(context: NodeContext) -> list[int]:
+    capture = context.run_config.capture
+    links = context.run_config.plan.get_outbound_links(context.node)
+    return [] if capture is None else sorted(set(links).intersection(capture.links))
+
+
+def open_successor(context: NodeContext, sync: Synchronizer) -> None:
+    """Recover the node after a scripted crash. Its store must have been closed."""
+    crashed = sync.node
+    sync.replace_node(crashed.create_successor(context.open_store()))
+    sync.node.committer.ledger_prefix = crashed.committer.ledger_prefix
+
+
+def resume_checkpoint(context: NodeContext, sync: Synchronizer) -> None:
+    """In a checkpoint that takes over, reopen the node's files and replay the rest of the log."""
+    assert sync.inbox.log is not None
+    start_time = sync.inbox.log.end_time
+    context.status[STATUS_PHASE] = PHASE_STARTING
+    _logger.warning("continuing from the checkpoint at plan time %d", start_time)
+    sync.reopen(context, open_frame_log(context))
+    committer = sync.node.committer
+    committer.store.reopen()
+    assert committer.ledger_prefix is not None
+    committer.ledger_prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
+    replay_frame_log(context, sync, start_time)
+
+
+def open_frame_log(context: NodeContext) -> FrameLog:
+    logged_times = context.table.logged_times
+    log = FrameLog(context.frame_directory / str(context.node), int(logged_times[context.node]))
+    logged_times[context.node] = log.end_time
+    return log
+
+
+def replay_frame_log(context: NodeContext, sync: Synchronizer, start_time: int) -> None:
+    """Run the logged events from `start_time` on. The frames that they emit are only retained."""
+    plan_end: int = context.run_config.plan.end
+    log = sync.inbox.log
+    if log is None or not log.end_time:
+        return
+    sync.node.payloads.is_recomputing = not list_captured_links(context)
+    for chunk in log.read_chunks():
+        if chunk.end_time < start_time:
+            continue
+        for descriptor in decode_chunk(chunk.data):
+            sync.inbox.accept_message(MessageHeader(descriptor), descriptor)
+        _run_events(context, sync, min(chunk.end_time, plan_end + 1))
+        for message in sync.take_messages():
+            sync.outbox.retain_message(sync.number_message(message))
+        context.status[STATUS_PROGRESS_TIME] = monotonic_ns()
+    sync.clock.safe_time = log.end_time
+    holds = [record for record in sync.node.agent.build_snapshot() if isinstance(record, Hold)]
+    sync.node.payloads.finish_recomputing(holds)
+
+
+def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:
+    time = sync.inbox.get_next_time()
+    while time < end_time:
+        node = sync.node
+        node.run_event(time)
+        if node.outbox:
+            sync.collect_frames()
+        if node.has_crashed:
+            node.committer.store.close()
+            open_successor(context, sync)
+        elif node.committer.is_write_due():
+            node.committer.write_commit(node.now, False)
+        time = sync.inbox.get_next_time()

@@ -1,0 +1,1 @@
+"""Conservative time synchronization of node processes, on one host and between hosts."""

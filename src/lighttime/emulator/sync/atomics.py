@@ -1,0 +1,56 @@
+"""Sequentially consistent operations on int64 words in shared memory, for Numba kernels."""
+
+from collections.abc import Callable
+from typing import Any, Final, cast
+
+from numba import types
+from numba.extending import intrinsic
+
+_ORDERING: Final = "seq_cst"
+_WORD: Final = types.int64
+
+
+def _build_pointer(context: Any, builder: Any, address: Any) -> Any:
+    return builder.inttoptr(address, context.get_value_type(_WORD).as_pointer())
+
+
+def _define_load(_typing: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.load_atomic(_build_pointer(context, builder, arguments[0]), _ORDERING, 8)
+
+    return _WORD(_WORD), generate_code
+
+
+def _define_store(_typing: Any, address: Any, value: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
+        pointer = _build_pointer(context, builder, arguments[0])
+        builder.store_atomic(arguments[1], pointer, "release", 8)
+
+    return types.void(_WORD, _WORD), generate_code
+
+
+def _define_exchange(_typing: Any, address: Any, value: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        pointer = _build_pointer(context, builder, arguments[0])
+        return builder.atomic_rmw("xchg", pointer, arguments[1], _ORDERING)
+
+    return _WORD(_WORD, _WORD), generate_code
+
+
+def _define_compare_exchange(_typing: Any, address: Any, expected: Any, value: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        pointer = _build_pointer(context, builder, arguments[0])
+        result = builder.cmpxchg(pointer, arguments[1], arguments[2], _ORDERING, _ORDERING)
+        return builder.extract_value(result, 0)
+
+    return _WORD(_WORD, _WORD, _WORD), generate_code
+
+
+load_word: Final = cast("Callable[[int], int]", intrinsic(_define_load))
+# A release store: a later load of another word may precede it.
+store_word: Final = cast("Callable[[int, int], None]", intrinsic(_define_store))
+# These two return the previous value.
+exchange_word: Final = cast("Callable[[int, int], int]", intrinsic(_define_exchange))
+compare_exchange_word: Final = cast(
+    "Callable[[int, int, int], int]", intrinsic(_define_compare_exchange)
+)

@@ -1,0 +1,125 @@
+"""The process that schedules the nodes of one host, and connects them to the other hosts."""
+
+import os
+import time
+from typing import Final, NoReturn
+
+import numpy as np
+
+from lighttime.emulator.context import STATUS_STOP, CoordinatorContext
+from lighttime.emulator.sync.host_exchange import HostExchange
+from lighttime.emulator.sync.lookahead import build_contact_graph
+from lighttime.emulator.sync.node_clock import Sleeper
+from lighttime.emulator.sync.scheduler import (
+    BUSY_COUNT,
+    OPEN_GENERATION,
+    UNREPORTED_COUNT,
+    create_schedule,
+    run_scheduler,
+)
+from lighttime.emulator.sync.synchronizer import MIN_SPIN_CORE_COUNT
+from lighttime.emulator.sync.table import (
+    GENERATION,
+    HALTED_GENERATION,
+    HAS_INPUT,
+    IS_CLOSING,
+    SLOWEST_NODE,
+)
+from lighttime.plan.constants import MILLISECOND, SECOND
+from lighttime.transport.event_loop import EventLoop
+
+# All in wall nanoseconds.
+_STATUS_PERIOD: Final = 20 * MILLISECOND
+_SPIN_TIME: Final = 200_000
+_NETWORK_POLL_PERIOD: Final = 100_000
+_SETTLING_TIME: Final = SECOND // 2
+
+
+class Coordinator:
+    """It keeps no state that a successor cannot rebuild from the nodes and the other hosts."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        table = self._table = context.table
+        self._status = context.status
+        loop = EventLoop()
+        self._sleeper = Sleeper(table, table.coordinator, loop)
+        is_local = np.array(context.node_hosts) == context.host
+        self._schedule = create_schedule(table, np.flatnonzero(is_local).tolist())
+        self._graph = build_contact_graph(context.run_config, is_local)
+        self._exchange = (
+            None if is_local.all() else HostExchange(context, self._schedule, loop, self._sleeper)
+        )
+        can_spin = len(os.sched_getaffinity(0)) >= MIN_SPIN_CORE_COUNT
+        self._spin_time = _SPIN_TIME if can_spin and context.run_config.speed is None else 0
+        self._activity_time = 0
+        table.header[GENERATION] += 1
+
+    def schedule_nodes(self) -> NoReturn:
+        status_time = 0
+        while True:
+            if self._exchange is None:
+                self._run_scheduler(_STATUS_PERIOD if self._is_open() else MILLISECOND)
+                self._open_generation()
+            else:
+                self._serve_hosts(self._exchange)
+            if time.monotonic_ns() >= status_time:
+                status_time = time.monotonic_ns() + _STATUS_PERIOD
+                self._publish_progress()
+                if self._status[STATUS_STOP]:
+                    self._stop_nodes()
+
+    def _run_scheduler(self, duration: int) -> None:
+        descriptor = self._sleeper.wake_descriptor
+        spin_time = self._spin_time if self._is_open() else 0
+        run_scheduler(self._schedule, self._graph, descriptor, spin_time, duration)
+
+    def _is_open(self) -> bool:
+        return bool(self._schedule.counters[OPEN_GENERATION] == self._table.header[GENERATION])
+
+    def _open_generation(self) -> None:
+        header = self._table.header
+        if header[GENERATION] != header[HALTED_GENERATION] and not header[IS_CLOSING]:
+            self._schedule.counters[OPEN_GENERATION] = header[GENERATION]
+
+    def _serve_hosts(self, exchange: HostExchange) -> None:
+        counters = self._schedule.counters
+        if exchange.deliver_input():
+            self._open_generation()
+        self._run_scheduler(_NETWORK_POLL_PERIOD if counters[BUSY_COUNT] else 0)
+        is_busy = bool(counters[BUSY_COUNT])
+        has_sent = exchange.send_output(is_busy, self._graph.bounds)
+        self._sleeper.poll_loop(0 if is_busy or has_sent else _STATUS_PERIOD)
+
+    def _publish_progress(self) -> None:
+        schedule = self._schedule
+        self._table.progress_times[:] = self._graph.bounds
+        is_unreported = schedule.generations[schedule.nodes] != schedule.header[GENERATION]
+        schedule.header[SLOWEST_NODE] = (
+            schedule.nodes[is_unreported.argmax()]
+            if is_unreported.any()
+            else schedule.event_times.argmin()
+        )
+
+    def _stop_nodes(self) -> None:
+        """Halt the unpaced nodes, and let them close once all have written their frame logs."""
+        header = self._table.header
+        if header[IS_CLOSING] or self._schedule.counters[UNREPORTED_COUNT]:
+            return
+        if header[GENERATION] == header[HALTED_GENERATION]:
+            header[IS_CLOSING] = 1
+            for node in self._schedule.nodes.tolist():
+                self._sleeper.wake_process(node, HAS_INPUT)
+        elif self._is_open() and self._has_caught_up():
+            header[HALTED_GENERATION] = header[GENERATION] + 1
+            header[GENERATION] += 1
+
+    def _has_caught_up(self) -> bool:
+        """Return whether recomputed nodes have emitted every frame that another has processed."""
+        nodes = self._schedule.nodes
+        if self._graph.bounds[nodes].min() >= self._table.reached_times.max():
+            return True
+        now = time.monotonic_ns()
+        is_settled = self._exchange is None or self._exchange.is_settled()
+        if self._schedule.counters[BUSY_COUNT] or not is_settled or not self._activity_time:
+            self._activity_time = now
+        return now > self._activity_time + _SETTLING_TIME  # the other hosts have halted

@@ -1,0 +1,81 @@
+"""The coordinator's path for frames: batches those for each other host, and unpacks theirs."""
+
+from lighttime.emulator.sync.frame_log import FrameLog
+from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
+from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
+from lighttime.transport.connection import Connection
+from lighttime.transport.framing import HEADER, HEADER_SIZE
+
+
+class HostLink:
+    """The frames for one other host. `log` has all numbered ones, so that it can be recomputed."""
+
+    def __init__(self, log: FrameLog | None) -> None:
+        self.log = log
+        self.is_ready = False  # connected, and the log has been resent
+        self.logged_time = 0  # the host's nodes have logged all earlier frames
+        self.batch: list[bytes] = []  # sizes and messages
+        self.batch_size = 0
+
+    def take_batch(self, max_size: int) -> bytes:
+        """Remove and return the first messages, until they reach `max_size` bytes."""
+        end, size = len(self.batch), self.batch_size
+        if size > max_size:
+            end = size = 0
+            while size < max_size:
+                size += len(self.batch[end + 1])
+                end += 2
+        batch = b"".join(self.batch[:end])
+        del self.batch[:end]
+        self.batch_size -= size
+        return batch
+
+
+class FrameRelay:
+    def __init__(
+        self,
+        links: dict[int, HostLink],
+        node_hosts: list[int],
+        outbox: Outbox,
+        logged_times: memoryview,
+    ) -> None:
+        self._links = links
+        self._node_hosts = node_hosts
+        self._outbox = outbox
+        self._logged_times = logged_times
+
+    def add_outbound_message(self, _connection: Connection, message: memoryview) -> None:
+        header = MessageHeader(message)
+        link = self._links[self._node_hosts[header.receiver]]
+        data = message.tobytes()
+        if header.sequence != UNNUMBERED and link.log is not None:
+            link.log.append_descriptor(data[: header.descriptor_size], header.latest_time)
+            if header.latest_time < link.logged_time:
+                return
+        if link.is_ready:
+            link.batch.append(HEADER.pack(len(data)))
+            link.batch.append(data)
+            link.batch_size += len(data)
+
+    def deliver_batch(self, batch: memoryview) -> None:
+        offset = 0
+        while offset < len(batch):
+            start = offset + HEADER_SIZE
+            size: int = HEADER.unpack_from(batch, offset)[0]
+            offset = start + size
+            self.deliver_message(batch[start:offset])
+
+    def deliver_message(self, message: memoryview) -> None:
+        header = MessageHeader(message)
+        receiver = header.receiver
+        logged_time: int = self._logged_times[receiver]
+        is_numbered = header.sequence != UNNUMBERED
+        if is_numbered and header.latest_time < logged_time:
+            return
+        data = message.tobytes()
+        self._outbox.send_message(receiver, header.active_time, (data,))
+        if is_numbered:
+            descriptor = data[: header.descriptor_size]
+            self._outbox.retain_message(
+                RetainedMessage(receiver, header.active_time, header.latest_time, descriptor)
+            )

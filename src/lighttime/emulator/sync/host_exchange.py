@@ -1,0 +1,234 @@
+"""A coordinator's connections to the coordinators of the other hosts.
+
+A message is the size of a control record, that record (a round, for example) and a batch of frame
+messages. The batch precedes the record in effect, and either may be empty.
+"""
+
+import time
+from functools import partial
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from lighttime.emulator.context import CoordinatorContext
+from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
+from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
+from lighttime.emulator.sync.node_clock import Sleeper
+from lighttime.emulator.sync.outbox import Outbox
+from lighttime.emulator.sync.rounds import Round, Rounds
+from lighttime.emulator.sync.scheduler import Schedule
+from lighttime.emulator.sync.table import GENERATION
+from lighttime.plan.constants import MILLISECOND
+from lighttime.plan.model import IntArray
+from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.framing import HEADER, HEADER_SIZE
+from lighttime.transport.local_sockets import LocalReceiver
+from lighttime.transport.mesh import Mesh, MeshHandler
+
+# A batch of this size leaves before its round.
+_MAX_BATCH_SIZE: Final = 256_000
+# While this many bytes wait for the network or for the nodes, their source is not read.
+_MAX_UNSENT_SIZE: Final = 32_000_000
+# While its nodes are busy, a host starts a round at most once in this time per other host.
+_BUSY_ROUND_PERIOD: Final = MILLISECOND
+_LOG_PERIOD: Final = 250 * MILLISECOND
+
+
+class Hello(msgspec.Struct, array_like=True, tag=1):
+    """The first record of a connection. The times and int64 arrays are those of `SyncTable`."""
+
+    round_number: int
+    reached_time: int
+    logged_times: bytes  # of the sender's nodes
+    start_times: bytes  # of the sender's nodes
+    promised_times: bytes  # of the recipient's nodes
+
+
+class LoggedFrames(msgspec.Struct, array_like=True, tag=2):
+    chunk: bytes
+
+
+Record = Round | Hello | LoggedFrames
+_decode_record: Final = msgspec.msgpack.Decoder(Record).decode
+_NO_RECORD: Final = HEADER.pack(0)
+
+
+def _encode_record(record: Record) -> bytes:
+    data = msgspec.msgpack.encode(record)
+    return HEADER.pack(len(data)) + data
+
+
+class HostExchange(MeshHandler):
+    def __init__(
+        self, context: CoordinatorContext, schedule: Schedule, loop: EventLoop, sleeper: Sleeper
+    ) -> None:
+        table = self._table = context.table
+        self._context = context
+        self._schedule = schedule
+        self._loop = loop
+        node_hosts = np.array(context.node_hosts)
+        hosts = sorted(set(context.node_hosts) - {context.host})
+        self._host_nodes = {host: np.flatnonzero(node_hosts == host) for host in hosts}
+        self._rounds = Rounds(context.run_config, schedule, self._host_nodes)
+        self._links = {host: HostLink(self._open_log(host)) for host in hosts}
+        self._unseen_hosts = set(hosts)
+        self._outbox = Outbox(sleeper, loop, list(range(len(node_hosts))))
+        self._relay = FrameRelay(
+            self._links, context.node_hosts, self._outbox, table.logged_times.data
+        )
+        self._node_loop = EventLoop()
+        self._network_loop = EventLoop()
+        self._watched_loops: set[EventLoop] = set()
+        self._receiver = LocalReceiver(
+            self._node_loop, table.directory, table.coordinator, self._relay.add_outbound_message
+        )
+        self._mesh: Mesh | None = None
+        self._generation = 0
+        self._round_time = self._log_time = 0
+
+    def deliver_input(self) -> bool:
+        """Pass received frames and bounds to the scheduler. Return whether it may grant times."""
+        outbox = self._outbox
+        generation = int(self._table.header[GENERATION])
+        if self._generation != generation:
+            self._generation = generation
+            self._loop.poll(0)
+            outbox.resend_lost_messages()
+        self._watch_loop(self._network_loop, outbox.sender.unsent_size < _MAX_UNSENT_SIZE)
+        if self._network_loop in self._watched_loops and self._network_loop.has_timers():
+            self._network_loop.poll(0)
+        if outbox.sender.unsent_size:
+            outbox.wake_blocking_receivers()
+            return False
+        if outbox.posts:
+            np.minimum.at(self._schedule.posted_times, outbox.posts[::2], outbox.posts[1::2])
+            outbox.posts.clear()
+        self._rounds.apply_round()
+        return not self._unseen_hosts
+
+    def send_output(self, is_busy: bool, bounds: IntArray) -> bool:
+        """Send full batches and a due round; return whether a round began.
+
+        The scheduler has all posts of the frames that were emitted before `bounds`.
+        """
+        mesh = self._mesh
+        self._watch_loop(self._node_loop, mesh is None or mesh.unsent_size < _MAX_UNSENT_SIZE)
+        if mesh is None:
+            if self._schedule.generations[self._schedule.nodes].all():  # `Hello` needs their times
+                self._mesh = self._context.open_mesh(self._network_loop, self)
+            return False
+        now = time.monotonic_ns()
+        if now >= self._log_time and mesh.unsent_size < _MAX_UNSENT_SIZE:
+            self._log_time = now + _LOG_PERIOD
+            self._write_logs(int(bounds[self._schedule.nodes].min()))
+        record = b""
+        is_due = not is_busy or now >= self._round_time
+        if is_due and not self._outbox.posts and self._rounds.can_start_round():
+            self._round_time = now + _BUSY_ROUND_PERIOD * len(self._links)
+            record = self._start_round()
+        for host, link in self._links.items():
+            if link.is_ready and (record or link.batch_size >= _MAX_BATCH_SIZE):
+                while link.batch_size > _MAX_UNSENT_SIZE:
+                    mesh.send(host, _NO_RECORD, link.take_batch(_MAX_UNSENT_SIZE))
+                mesh.send(host, record or _NO_RECORD, link.take_batch(_MAX_UNSENT_SIZE))
+        return bool(record)
+
+    def is_settled(self) -> bool:
+        """Return whether all hosts are connected, and none has new times to send."""
+        is_connected = all(link.is_ready for link in self._links.values())
+        return is_connected and self._rounds.can_start_round() and not self._rounds.is_awaited()
+
+    def on_connect(self, peer: int) -> None:
+        table, nodes = self._table, self._schedule.nodes
+        promised_times = np.maximum(table.promised_times, self._schedule.reported_bounds)
+        hello = Hello(
+            round_number=self._rounds.sent.number,
+            reached_time=int(table.reached_times.max()),
+            logged_times=table.logged_times[nodes].tobytes(),
+            start_times=table.start_times[nodes].tobytes(),
+            promised_times=promised_times[self._host_nodes[peer]].tobytes(),
+        )
+        self._send_record(peer, hello)
+
+    def on_disconnect(self, peer: int) -> None:
+        link = self._links[peer]
+        link.is_ready = False
+        link.batch, link.batch_size = [], 0
+
+    def on_message(self, peer: int, data: memoryview) -> None:
+        end = HEADER_SIZE + HEADER.unpack_from(data)[0]
+        self._relay.deliver_batch(data[end:])
+        if end == HEADER_SIZE:
+            return
+        record = _decode_record(data[HEADER_SIZE:end])
+        if isinstance(record, Round):
+            self._table.unsynced_times[self._host_nodes[peer]] = record.unsynced_time
+            self._rounds.receive_round(peer, record)
+        elif isinstance(record, LoggedFrames):
+            for descriptor in decode_chunk(record.chunk):
+                self._relay.deliver_message(descriptor)
+        else:
+            self._answer_hello(peer, record)
+
+    def _answer_hello(self, host: int, hello: Hello) -> None:
+        table, nodes, link = self._table, self._schedule.nodes, self._links[host]
+        table.start_times[self._host_nodes[host]] = np.frombuffer(hello.start_times, np.int64)
+        promised_times = np.frombuffer(hello.promised_times, np.int64)
+        table.promised_times[nodes] = np.maximum(table.promised_times[nodes], promised_times)
+        # That host has processed no frame that was emitted after these times.
+        table.reached_times[self._host_nodes[host]] = max(hello.reached_time, promised_times.max())
+        logged_times = np.frombuffer(hello.logged_times, np.int64)
+        self._rounds.reconnect_host(host, hello.round_number, logged_times)
+        link.logged_time = int(logged_times.min())
+        if link.log is not None:
+            link.log.write_chunk(0)
+            for chunk in link.log.read_chunks():
+                if chunk.latest_time >= max(1, link.logged_time):
+                    self._send_record(host, LoggedFrames(chunk.data))
+        self._send_record(host, Round(self._rounds.sent.number))
+        link.is_ready = True
+        self._unseen_hosts.discard(host)
+
+    def _send_record(self, host: int, record: Record) -> None:
+        assert self._mesh is not None
+        self._mesh.send(host, _encode_record(record))
+
+    def _start_round(self) -> bytes:
+        table, nodes = self._table, self._schedule.nodes
+        self._receiver.receive_messages()
+        message = self._rounds.start_round(int(table.unsynced_times[nodes].min()))
+        if message is None:
+            return b""
+        if message.event_times and self._context.run_config.speed is not None:
+            event_times = np.frombuffer(message.event_times, np.int64)
+            table.promised_times[nodes] = np.maximum(table.promised_times[nodes], event_times)
+        return _encode_record(message)
+
+    def _open_log(self, host: int) -> FrameLog | None:
+        """The table's `logged_times` of remote nodes are the end time of these logs."""
+        run_config = self._context.run_config
+        if run_config.speed is not None and not run_config.fast_forward:
+            return None
+        path = self._context.frame_directory / f"host-{host}"
+        end_time = int(self._table.logged_times[self._host_nodes[host]].max())
+        if not end_time:  # the nodes will emit all their frames again
+            path.unlink(missing_ok=True)
+        return FrameLog(path, end_time)
+
+    def _write_logs(self, end_time: int) -> None:
+        self._receiver.receive_messages()
+        for host, link in self._links.items():
+            if link.log is not None:
+                link.log.write_chunk(end_time)
+                self._table.logged_times[self._host_nodes[host]] = link.log.end_time
+        self._outbox.drop_logged_messages()
+
+    def _watch_loop(self, loop: EventLoop, is_watched: bool) -> None:
+        if is_watched == (loop in self._watched_loops):
+            return
+        self._watched_loops ^= {loop}
+        if is_watched:
+            self._loop.add_reader(loop.fileno(), partial(loop.poll, 0))
+        else:
+            self._loop.remove_reader(loop.fileno())

@@ -1,0 +1,92 @@
+"""Passes each received frame to a node exactly once, and logs it."""
+
+from heapq import heappop, heappush
+from typing import Final
+
+from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.payloads import MIN_ZERO_COPY_SIZE
+from lighttime.emulator.sync.frame_log import FrameLog
+from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
+from lighttime.plan.constants import HOUR, NEVER
+from lighttime.protocol.ranges import measure_ranges
+from lighttime.transport.connection import Connection
+
+# A recomputed host receives a week of messages at once. Those beyond this lead stay encoded.
+_MAX_DECODED_LEAD: Final = 2 * HOUR
+
+
+class Inbox:
+    """Without a `log`, the node has recovered from its store, and ignores numbered messages."""
+
+    def __init__(self, node: EmulatedNode, log: FrameLog | None, is_paced: bool) -> None:
+        self.node = node
+        self.log = log
+        self._is_paced = is_paced
+        self._frame_counts: dict[int, int] = {}  # by sender
+        # A heap of (earliest time, sequence number, descriptor, number of duplicate frames).
+        self._encoded: list[tuple[int, int, bytes, int]] = []
+        self._encoded_time = NEVER
+
+    def get_next_time(self) -> int:
+        """Return the time of the node's next event."""
+        time = self.node.get_next_time()
+        while time >= self._encoded_time and self._encoded:
+            _, _, descriptor, duplicate_count = heappop(self._encoded)
+            self._encoded_time = self._encoded[0][0] if self._encoded else NEVER
+            message = memoryview(descriptor)
+            self._deliver_frames(MessageHeader(message), message, duplicate_count)
+            time = self.node.get_next_time()
+        return time
+
+    def receive_message(self, connection: Connection, message: memoryview) -> None:
+        header = MessageHeader(message)
+        if header.sequence == UNNUMBERED:
+            self._deliver_frames(header, message, 0)
+            return
+        if self.log is None:
+            return
+        descriptor = message
+        if len(message) > header.descriptor_size:
+            descriptor = message[: header.descriptor_size]
+            # The sender's next incarnation may have overwritten the pages behind the payload.
+            if len(message) >= MIN_ZERO_COPY_SIZE and connection.is_peer_closed():
+                message = descriptor
+        if self.accept_message(header, message):
+            self.log.append_descriptor(descriptor.tobytes(), header.latest_time)
+
+    def accept_message(self, header: MessageHeader, message: memoryview) -> bool:
+        """Take the new frames of a numbered message; return False if it has none."""
+        frame_count = self._frame_counts.get(header.sender, 0)
+        duplicate_count = frame_count - header.sequence
+        if duplicate_count >= header.frame_count:
+            return False
+        if duplicate_count < 0 and not self._is_paced:
+            raise RuntimeError(
+                f"node {header.receiver} received frame {header.sequence} of node "
+                f"{header.sender}; expected frame {frame_count}"
+            )
+        self._frame_counts[header.sender] = header.sequence + header.frame_count
+        time = header.earliest_time
+        if time > self.node.now + _MAX_DECODED_LEAD and len(message) == header.descriptor_size:
+            heappush(self._encoded, (time, header.sequence, message.tobytes(), duplicate_count))
+            self._encoded_time = min(self._encoded_time, time)
+        else:
+            self._deliver_frames(header, message, duplicate_count)
+        return True
+
+    def _deliver_frames(
+        self, header: MessageHeader, message: memoryview, duplicate_count: int
+    ) -> None:
+        offset = header.descriptor_size
+        has_payloads = len(message) > offset
+        for frame in header.decode_frames(message):
+            payload: memoryview | None = None
+            if frame.pieces is not None:
+                size = measure_ranges(frame.pieces.ranges)
+                if has_payloads or not size:
+                    payload = message[offset : offset + size]
+                    offset += size
+            if duplicate_count > 0:
+                duplicate_count -= 1
+            else:
+                self.node.receive_frame(header.sender, frame, payload)

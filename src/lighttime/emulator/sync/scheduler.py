@@ -1,0 +1,187 @@
+"""The coordinator's inner loop: takes the nodes' reports and wakes those with a safe event."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from lighttime.emulator.sync.atomics import exchange_word, load_word, store_word
+from lighttime.emulator.sync.lookahead import ContactGraph, compute_safe_times, create_graph
+from lighttime.emulator.sync.table import (
+    GENERATION,
+    GRANT_NUMBER,
+    GRANT_SAFE_TIME,
+    HAS_INPUT,
+    JOINING,
+    REPORT_AWAITED,
+    REPORT_BOUND,
+    REPORT_EMPTY,
+    REPORT_GENERATION,
+    REPORT_GRANT_NUMBER,
+    REPORT_POST_COUNT,
+    REPORT_POSTS,
+    REPORT_WAKE_TIME,
+    ROW_WIDTH,
+    WORD_SIZE,
+    SyncTable,
+)
+from lighttime.emulator.sync.wakeup import read_monotonic_time, wait_for_wake, wake_process
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import IntArray
+from lighttime.protocol.numba_kernels import compile_kernel
+
+# Indexes into `Schedule.counters`.
+UNREPORTED_COUNT: Final = 0  # the nodes that have not reported in the current generation
+BUSY_COUNT: Final = 1  # the nodes that have a safe event, or a grant to acknowledge
+REPORT_COUNT: Final = 2
+GRANT_COUNT: Final = 3
+PASS_COUNT: Final = 4
+OPEN_GENERATION: Final = 5  # set by the caller: the generation in which times may be granted
+_ANNOUNCED_GENERATION: Final = 6
+_ROW_SIZE: Final = WORD_SIZE * ROW_WIDTH
+
+
+class Schedule(NamedTuple):
+    """Parts of the `SyncTable`, then state that a new coordinator rebuilds from reports."""
+
+    header: IntArray
+    rows: IntArray
+    report_states: IntArray
+    promised_times: IntArray
+    nodes: IntArray  # those of this host
+    counters: IntArray
+    # The remaining arrays are indexed by node.
+    generations: IntArray
+    reported_bounds: IntArray  # for the nodes of other hosts, the result of the last round
+    wake_times: IntArray
+    posted_times: IntArray  # the earliest frame since the last grant or round
+    granted_times: IntArray  # the earliest frame of the unacknowledged grant; else above NEVER
+    event_times: IntArray  # the least of the bound and those two
+
+
+def create_schedule(table: SyncTable, nodes: list[int]) -> Schedule:
+    def create_array(value: int) -> IntArray:
+        return np.full(table.coordinator, value, np.int64)
+
+    return Schedule(
+        header=table.header,
+        rows=table.rows,
+        report_states=table.report_states,
+        promised_times=table.promised_times,
+        nodes=np.array(nodes, np.int64),
+        counters=np.zeros(_ANNOUNCED_GENERATION + 1, np.int64),
+        generations=create_array(0),
+        reported_bounds=create_array(0),
+        wake_times=create_array(NEVER),
+        posted_times=create_array(NEVER),
+        granted_times=create_array(NEVER + 1),
+        event_times=create_array(0),
+    )
+
+
+@compile_kernel
+def _take_reports(schedule: Schedule, wake_descriptor: int) -> int:
+    rows, posted_times = schedule.rows, schedule.posted_times
+    states_address = np.int64(schedule.report_states.ctypes.data)
+    report_count = 0
+    for node in schedule.nodes:
+        state = states_address + WORD_SIZE * node
+        if load_word(state) == REPORT_EMPTY:
+            continue
+        report_count += 1
+        for index in range(REPORT_POSTS, REPORT_POSTS + 2 * rows[node, REPORT_POST_COUNT], 2):
+            receiver = rows[node, index]
+            posted_times[receiver] = min(posted_times[receiver], rows[node, index + 1])
+        schedule.reported_bounds[node] = rows[node, REPORT_BOUND]
+        schedule.wake_times[node] = rows[node, REPORT_WAKE_TIME]
+        schedule.generations[node] = rows[node, REPORT_GENERATION]
+        if rows[node, REPORT_GRANT_NUMBER] == rows[node, GRANT_NUMBER]:
+            schedule.granted_times[node] = NEVER + 1
+        if schedule.generations[node] == JOINING:
+            schedule.header[GENERATION] += 1
+        if exchange_word(state, REPORT_EMPTY) == REPORT_AWAITED:
+            wake_process(np.int64(rows.ctypes.data) + _ROW_SIZE * node, wake_descriptor)
+    schedule.counters[REPORT_COUNT] += report_count
+    return report_count
+
+
+@compile_kernel
+def _await_generation(schedule: Schedule, wake_descriptor: int) -> None:
+    """Count the nodes that have not reported in the current generation, and wake them once."""
+    generation = schedule.header[GENERATION]
+    unreported_count = unseen_count = 0
+    for node in schedule.nodes:
+        unreported_count += schedule.generations[node] != generation
+        unseen_count += schedule.generations[node] == 0
+    counters = schedule.counters
+    counters[UNREPORTED_COUNT] = unreported_count
+    # While the host starts, waking all nodes for each new one would take quadratic time.
+    if counters[_ANNOUNCED_GENERATION] < (1 if unseen_count else generation):
+        counters[_ANNOUNCED_GENERATION] = generation
+        for node in schedule.nodes:
+            wake_process(np.int64(schedule.rows.ctypes.data) + _ROW_SIZE * node, wake_descriptor)
+
+
+@compile_kernel
+def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: int) -> None:
+    rows, event_times, promised_times = schedule.rows, schedule.event_times, schedule.promised_times
+    posted_times, granted_times = schedule.posted_times, schedule.granted_times
+    for node in range(len(event_times)):
+        frame_time = min(posted_times[node], granted_times[node])
+        event_times[node] = min(schedule.reported_bounds[node], frame_time)
+    compute_safe_times(graph, event_times)
+    for node in range(len(event_times)):
+        promised_times[node] = max(promised_times[node], graph.bounds[node])
+    busy_count = 0
+    for node in schedule.nodes:
+        safe_time = graph.safe_times[node]
+        if granted_times[node] <= NEVER:
+            busy_count += 1
+        elif min(schedule.wake_times[node], posted_times[node]) < safe_time:
+            busy_count += 1
+            schedule.counters[GRANT_COUNT] += 1
+            granted_times[node] = posted_times[node]
+            row = np.int64(rows.ctypes.data) + _ROW_SIZE * node
+            if posted_times[node] < NEVER:
+                posted_times[node] = NEVER
+                rows[node, HAS_INPUT] = 1
+            store_word(row + WORD_SIZE * GRANT_SAFE_TIME, safe_time)
+            store_word(row + WORD_SIZE * GRANT_NUMBER, rows[node, GRANT_NUMBER] + 1)
+            wake_process(row, wake_descriptor)
+        elif event_times[node] < safe_time and schedule.wake_times[node] <= safe_time:
+            busy_count += 1
+    schedule.counters[BUSY_COUNT] = busy_count
+    schedule.counters[PASS_COUNT] += 1
+
+
+@compile_kernel
+def run_scheduler(
+    schedule: Schedule, graph: ContactGraph, wake_descriptor: int, spin_time: int, duration: int
+) -> None:
+    """Answer reports for `duration` wall nanoseconds, but at least once."""
+    header, counters = schedule.header, schedule.counters
+    row = int(np.int64(schedule.rows.ctypes.data)) + _ROW_SIZE * (len(schedule.rows) - 1)
+    deadline = read_monotonic_time(row) + duration
+    is_outdated = True
+    while True:
+        if _take_reports(schedule, wake_descriptor) or is_outdated:
+            is_outdated = False
+            if counters[UNREPORTED_COUNT] or counters[_ANNOUNCED_GENERATION] < header[GENERATION]:
+                _await_generation(schedule, wake_descriptor)
+            if not counters[UNREPORTED_COUNT] and header[GENERATION] == counters[OPEN_GENERATION]:
+                _grant_safe_times(schedule, graph, wake_descriptor)
+            else:
+                counters[BUSY_COUNT] = 0
+        timeout = deadline - read_monotonic_time(row)
+        if timeout <= 0:
+            return
+        wait_for_wake(row, spin_time, timeout)
+
+
+def warm_up() -> None:
+    """Load the kernels, so that a forked coordinator starts at once."""
+    words = np.zeros(ROW_WIDTH, np.int64)
+    empty = words[:0]
+    graph = create_graph(np.zeros((0, 0), np.int64), 0)
+    schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, words, *[empty] * 6)
+    compute_safe_times(graph, empty)
+    run_scheduler(schedule, graph, -1, 0, 0)

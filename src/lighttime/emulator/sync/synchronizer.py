@@ -1,0 +1,154 @@
+"""Connects one node to the other processes of its host: frames, reports and grants."""
+
+import os
+from time import monotonic_ns
+from typing import Final
+
+from lighttime.emulator.context import NodeContext
+from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.sync.frame_log import FrameLog
+from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
+from lighttime.emulator.sync.inbox import Inbox
+from lighttime.emulator.sync.node_clock import NodeClock
+from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
+from lighttime.emulator.sync.table import HAS_INPUT, MAX_POST_COUNT
+from lighttime.plan.constants import NEVER
+from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.local_sockets import LocalReceiver
+
+# Frames are sent after this many events or payload bytes, to keep the neighbors busy.
+MAX_STEP_EVENTS: Final = 32
+MAX_STEP_BYTES: Final = 2_000_000
+# The receiver of this many payload bytes writes them to its store before they are due.
+_MIN_EAGER_SIZE: Final = 256_000
+# After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
+_SPIN_TIME: Final = 50_000
+MIN_SPIN_CORE_COUNT: Final = 4
+
+
+class Synchronizer:
+    def __init__(self, context: NodeContext, node: EmulatedNode, log: FrameLog | None) -> None:
+        self.node = node
+        self.loop = EventLoop()
+        self.clock = NodeClock(context.table, context.node, self.loop)
+        self.inbox = Inbox(node, log, context.run_config.speed is not None)
+        self.outbox = Outbox(self.clock, self.loop, context.routes)
+        self._receiver: LocalReceiver | None = None
+        self._messages: dict[int, OutboundMessage] = {}  # by receiver
+        self._frame_counts: dict[int, int] = {}  # by receiver
+        self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
+        self._can_spin = len(os.sched_getaffinity(0)) >= MIN_SPIN_CORE_COUNT
+        self._spin_time = 0
+
+    def replace_node(self, node: EmulatedNode) -> None:
+        """Continue with the incarnation that follows a scripted crash."""
+        self.node = self.inbox.node = node
+
+    def reopen(self, context: NodeContext, log: FrameLog) -> None:
+        """Replace all descriptors in a checkpoint that takes over."""
+        retained = self.outbox.retained
+        self.loop = EventLoop()
+        self.clock = NodeClock(context.table, context.node, self.loop)
+        self.outbox = Outbox(self.clock, self.loop, context.routes)
+        self.outbox.retained = retained
+        self.inbox.log = log
+
+    def join_host(self) -> None:
+        directory = self.clock.table.directory
+        self._receiver = LocalReceiver(
+            self.loop, directory, self.node.index, self.inbox.receive_message
+        )
+        self.clock.join_host()
+
+    def read_input(self) -> bool:
+        """Update `clock.safe_time`, and receive its frames. Return whether a generation began."""
+        is_new_generation = self.clock.take_generation()
+        safe_time = self.clock.take_grant()
+        if self.clock.take_flag(HAS_INPUT) or is_new_generation:
+            assert self._receiver is not None
+            self._receiver.receive_messages()
+        self.clock.safe_time = safe_time
+        if is_new_generation:
+            self.outbox.resend_lost_messages()
+            if self.outbox.posts and self.outbox.retained:
+                self._unposted_time = 0
+        return is_new_generation
+
+    def collect_frames(self) -> int:
+        """Add the node's emitted frames to messages, and return their payload size."""
+        node = self.node
+        size = 0
+        for peer, frame, data in node.outbox:
+            message = self._messages.get(peer)
+            if message is None:
+                message = self._messages[peer] = OutboundMessage(peer, node.now)
+            size += message.add_frame(frame, data)
+        node.outbox = []
+        return size
+
+    def has_messages(self) -> bool:
+        return len(self._messages) > 0
+
+    def take_messages(self) -> list[OutboundMessage]:
+        messages = list(self._messages.values())
+        self._messages.clear()
+        return messages
+
+    def number_message(self, message: OutboundMessage) -> RetainedMessage:
+        sequence = self._frame_counts.get(message.receiver, 0)
+        self._frame_counts[message.receiver] = sequence + len(message.frames)
+        descriptor = message.encode_descriptor(self.node.index, sequence)
+        return RetainedMessage(
+            message.receiver, message.active_time, message.latest_time, descriptor
+        )
+
+    def send_numbered_messages(self) -> None:
+        for message in self.take_messages():
+            retained = self.number_message(message)
+            self._send_message(message, retained.descriptor)
+            self.outbox.retain_message(retained)
+
+    def send_unnumbered_message(self, message: OutboundMessage) -> None:
+        message.active_time = message.earliest_time  # its delay in wall time is measured
+        self._send_message(message, message.encode_descriptor(self.node.index, UNNUMBERED))
+
+    def is_blocked(self) -> bool:
+        """Return whether a full socket holds back messages; no event should run then."""
+        return self.outbox.sender.unsent_size > 0
+
+    def report_times(self, bound: int, wake_time: int) -> None:
+        """Promise no new frame before `bound`, and request a grant beyond `wake_time`."""
+        posts = self.outbox.posts
+        if self.is_blocked():
+            self.clock.write_report(min(bound, self._unposted_time), wake_time, [])
+            return
+        while len(posts) > 2 * MAX_POST_COUNT:
+            held_bound = min(bound, self._unposted_time)
+            if not self.clock.write_report(held_bound, wake_time, posts[: 2 * MAX_POST_COUNT]):
+                return
+            del posts[: 2 * MAX_POST_COUNT]
+        if self.clock.write_report(bound, wake_time, posts):
+            posts.clear()
+            self._unposted_time = NEVER
+
+    def wait_for_grant(self, now: int, timeout: int) -> int:
+        """Sleep without watching the sockets. Take and return `time.monotonic_ns()`."""
+        if self.is_blocked():
+            self.wait_for_input(timeout)
+        else:
+            self.clock.wait_for_wake(self._spin_time, timeout)
+        end = monotonic_ns()
+        self._spin_time = _SPIN_TIME if self._can_spin and end - now < _SPIN_TIME else 0
+        return end
+
+    def wait_for_input(self, timeout: int) -> None:
+        if self.is_blocked():
+            self.outbox.wake_blocking_receivers()
+        self.clock.poll_loop(timeout)
+
+    def _send_message(self, message: OutboundMessage, descriptor: bytes) -> None:
+        self._unposted_time = min(self._unposted_time, message.emission_time)
+        parts = (descriptor, *message.payloads) if message.payloads else (descriptor,)
+        self.outbox.send_message(message.receiver, message.active_time, parts)
+        if message.payload_size >= _MIN_EAGER_SIZE:
+            self.outbox.wake_receiver(message.receiver)

@@ -1,0 +1,87 @@
+"""The shared memory through which the nodes of a host and its coordinator exchange times.
+
+Each node has a row, and the coordinator has the last one. A node writes *reports*: its next event
+time and the frames that it has sent. The coordinator answers with *grants* of a safe time, below
+which the node has all its frames. Any process can be killed at any instruction.
+"""
+
+import mmap
+import os
+import socket
+import struct
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+WORD_SIZE: Final = 8
+
+# The first cache line of a row, which other processes write.
+WAIT_STATE: Final = 0  # one of the states in `wakeup`
+HAS_INPUT: Final = 1  # 1 if the node must read its sockets
+GRANT_NUMBER: Final = 2  # there is at most one grant that no report has acknowledged
+GRANT_SAFE_TIME: Final = 3
+SYNC_REQUEST: Final = 4  # 1 if a neighbor waits until this node has synced its store
+# The report, which belongs to the coordinator unless `report_states` has REPORT_EMPTY.
+REPORT_BOUND: Final = 8  # the node emits no unreported frame earlier, unless a frame causes it
+REPORT_WAKE_TIME: Final = 9  # the node requests a grant once its safe time would exceed this
+REPORT_GRANT_NUMBER: Final = 10
+REPORT_GENERATION: Final = 11  # or JOINING
+REPORT_POST_COUNT: Final = 12
+REPORT_POSTS: Final = 13  # (receiver, active time) of completely written messages
+MAX_POST_COUNT: Final = 113
+SOCKET_ADDRESS: Final = 248  # the `sockaddr_un` of the process's wake-up socket
+SOCKET_ADDRESS_SIZE: Final = 110
+ROW_WIDTH: Final = 264  # an odd number of cache lines, which spreads the rows over the cache sets
+
+JOINING: Final = -1
+REPORT_EMPTY: Final = 0
+REPORT_FULL: Final = 1
+REPORT_AWAITED: Final = 2  # full, and the node must be woken to write the next report
+
+# Indexes into `SyncTable.header`, which only the coordinator writes.
+# A generation begins whenever a process starts. Nothing is granted until every node has resent
+# the messages that this process may have lost, and has reported in the new generation.
+GENERATION: Final = 0
+HALTED_GENERATION: Final = 1  # in this generation, nodes run no event and flush their frame logs
+IS_CLOSING: Final = 2  # 1 once all nodes have halted
+SLOWEST_NODE: Final = 8
+_HEADER_WIDTH: Final = 16
+_ARRAY_COUNT: Final = 7
+
+
+class SyncTable:
+    """Maps the table in `directory`. A new table is filled with zeros."""
+
+    def __init__(self, directory: Path, node_count: int) -> None:
+        self.directory = directory
+        self.coordinator = node_count  # its row index
+        stride = node_count + -node_count % 8
+        rows_start = _HEADER_WIDTH + _ARRAY_COUNT * stride
+        descriptor = os.open(directory / "times", os.O_RDWR | os.O_CREAT, 0o600)
+        os.posix_fallocate(descriptor, 0, WORD_SIZE * (rows_start + ROW_WIDTH * (node_count + 1)))
+        words = np.frombuffer(mmap.mmap(descriptor, 0), np.int64)
+        os.close(descriptor)
+        self.header = words[:_HEADER_WIDTH]
+        self.rows = words[rows_start:].reshape(-1, ROW_WIDTH)
+        arrays = words[_HEADER_WIDTH:rows_start].reshape(-1, stride)[:, :node_count]
+        self.report_states = arrays[0]
+        # Other nodes rely on no incarnation of the node emitting a new frame before this time.
+        self.promised_times = arrays[1]
+        self.start_times = arrays[2]  # where the node last recovered from its store
+        self.reached_times = arrays[3]  # exceeds all its events before the last generation
+        self.logged_times = arrays[4]  # all earlier frames for the node are in a frame log
+        self.unsynced_times = arrays[5]  # the node's earliest commit point that is not synced
+        self.progress_times = arrays[6]  # the node has no earlier event left; for `status` only
+
+    def open_wake_socket(self, row: int) -> socket.socket:
+        """Return the socket that wakes the process of `row`, and with which it wakes others."""
+        path = self.directory / f"wake-{row}.sock"
+        path.unlink(missing_ok=True)
+        wake_socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        wake_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1024 * (len(self.rows) + 256))
+        wake_socket.bind(str(path))
+        self.rows[row, SOCKET_ADDRESS:].data.cast("B")[:SOCKET_ADDRESS_SIZE] = struct.pack(
+            "H108s", socket.AF_UNIX, os.fsencode(path)
+        )
+        return wake_socket

@@ -1,0 +1,120 @@
+"""Numba kernels with which the processes of a host sleep, wake each other and submit reports.
+
+`row` is the address of a process's row in the `SyncTable`. A waker that is killed can lose a
+wake-up, so every sleep has a timeout.
+"""
+
+import platform
+import socket
+import time
+from collections.abc import Callable
+from typing import Final, cast
+
+import numpy as np
+from numba import types
+
+from lighttime.emulator.sync.atomics import (
+    compare_exchange_word,
+    exchange_word,
+    load_word,
+    store_word,
+)
+from lighttime.emulator.sync.table import (
+    GRANT_NUMBER,
+    REPORT_AWAITED,
+    REPORT_EMPTY,
+    REPORT_FULL,
+    ROW_WIDTH,
+    SOCKET_ADDRESS,
+    SOCKET_ADDRESS_SIZE,
+    WORD_SIZE,
+)
+from lighttime.plan.constants import SECOND
+from lighttime.protocol.numba_kernels import compile_kernel
+
+# Values of a row's WAIT_STATE.
+_AWAKE: Final = 0
+_NOTIFIED: Final = 1
+_IN_FUTEX: Final = 2
+_IN_POLL: Final = 3
+
+_TIMESPEC_OFFSET: Final = 6 * WORD_SIZE  # two words of a row that only its process uses
+_SYS_FUTEX: Final = {"x86_64": 202, "ppc64le": 221}.get(platform.machine(), 98)
+_FUTEX_WAIT: Final = 0
+_FUTEX_WAKE: Final = 1
+_CLOCK_MONOTONIC: Final = time.CLOCK_MONOTONIC
+_MSG_DONTWAIT: Final = int(socket.MSG_DONTWAIT)
+
+
+def _declare_function(name: str, argument_count: int) -> Callable[..., int]:
+    signature = types.int64(*[types.int64] * argument_count)
+    return cast("Callable[..., int]", types.ExternalFunction(name, signature))
+
+
+_syscall: Final = _declare_function("syscall", 5)
+_sendto: Final = _declare_function("sendto", 6)
+_clock_gettime: Final = _declare_function("clock_gettime", 2)
+
+
+@compile_kernel
+def read_monotonic_time(row: int) -> int:
+    timespec = row + _TIMESPEC_OFFSET
+    _clock_gettime(_CLOCK_MONOTONIC, timespec)
+    return load_word(timespec) * SECOND + load_word(timespec + WORD_SIZE)
+
+
+@compile_kernel
+def wake_process(row: int, wake_descriptor: int) -> None:
+    """End the current or next wait of the process of `row`."""
+    state = exchange_word(row, _NOTIFIED)
+    if state == _IN_FUTEX:
+        _syscall(_SYS_FUTEX, row, _FUTEX_WAKE, 1, 0)
+    elif state == _IN_POLL:
+        address = row + WORD_SIZE * SOCKET_ADDRESS
+        _sendto(wake_descriptor, row, 1, _MSG_DONTWAIT, address, SOCKET_ADDRESS_SIZE)
+
+
+@compile_kernel
+def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
+    """Poll for `spin_time` and sleep for `timeout` nanoseconds. Return the grant number."""
+    if spin_time and load_word(row) != _NOTIFIED:
+        deadline = read_monotonic_time(row) + spin_time
+        while load_word(row) != _NOTIFIED and read_monotonic_time(row) < deadline:
+            pass  # `sched_yield` would give a whole time slice to any other busy process
+    if timeout and compare_exchange_word(row, _AWAKE, _IN_FUTEX) == _AWAKE:
+        timespec = row + _TIMESPEC_OFFSET
+        store_word(timespec, timeout // SECOND)
+        store_word(timespec + WORD_SIZE, timeout % SECOND)
+        _syscall(_SYS_FUTEX, row, _FUTEX_WAIT, _IN_FUTEX, timespec)
+    exchange_word(row, _AWAKE)
+    return load_word(row + WORD_SIZE * GRANT_NUMBER)
+
+
+@compile_kernel
+def begin_poll(row: int) -> bool:
+    """Request wake-ups on the wake-up socket. Return False if one has occurred already."""
+    return compare_exchange_word(row, _AWAKE, _IN_POLL) == _AWAKE
+
+
+@compile_kernel
+def submit_report(state: int, coordinator_row: int, wake_descriptor: int) -> None:
+    """Hand over the report whose entry of `report_states` has the address `state`."""
+    store_word(state, REPORT_FULL)
+    wake_process(coordinator_row, wake_descriptor)
+
+
+@compile_kernel
+def await_empty_report(state: int) -> bool:
+    """Return whether the next report can be written; if not, a wake-up follows when it can."""
+    return compare_exchange_word(state, REPORT_FULL, REPORT_AWAITED) == REPORT_EMPTY
+
+
+def warm_up() -> None:
+    """Load the kernels, so that forked processes share them."""
+    words = np.zeros(ROW_WIDTH, np.int64)
+    row = words.ctypes.data
+    begin_poll(row)
+    wait_for_wake(row, 0, 0)
+    wake_process(row, -1)
+    submit_report(row + WORD_SIZE, row, -1)
+    await_empty_report(row + WORD_SIZE)

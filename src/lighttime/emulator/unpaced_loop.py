@@ -1,0 +1,199 @@
+"""The main loop of a node process while no wall clock paces it and no client can reach it."""
+
+from time import monotonic_ns
+from typing import Final
+
+from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.context import (
+    PHASE_FINISHED,
+    PHASE_RUNNING,
+    STATUS_WALL_ORIGIN,
+    NodeContext,
+)
+from lighttime.emulator.deferred_commits import DeferredCommits
+from lighttime.emulator.node_status import StatusWriter
+from lighttime.emulator.sync.frame_log import FrameLog
+from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
+from lighttime.emulator.sync.table import HALTED_GENERATION, IS_CLOSING, SYNC_REQUEST
+from lighttime.plan.constants import MILLISECOND, NEVER
+
+_MAX_UNLOGGED_SIZE: Final = 64_000
+# Wall nanoseconds. Nodes commit at the same multiples of the period, so that their delays overlap.
+_MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
+_COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
+_STATUS_PERIOD_DIVISOR: Final = 4
+_SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
+
+
+class UnpacedLoop:
+    """Runs the events up to the plan's end, or before the time at which pacing starts."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        sync: Synchronizer,
+        status: StatusWriter,
+        checkpoints: Checkpoints,
+    ) -> None:
+        run_config = context.run_config
+        self._sync = sync
+        self._status = status
+        assert sync.inbox.log is not None
+        self._log: FrameLog = sync.inbox.log
+        self._checkpoints = checkpoints
+        self.has_taken_over = False  # this process was a checkpoint, and its node has died
+        self._table = context.table
+        self._commits = DeferredCommits(context, sync)
+        self._pacing_time: int = NEVER if run_config.speed is None else run_config.fast_forward
+        self._end_time: int = min(run_config.plan.end, self._pacing_time - 1)
+        node_count = len(context.routes) - context.routes.count(context.table.coordinator)
+        self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
+        self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
+        self._commit_deadline = 0
+        self._status_deadline = 0
+        self._is_halted = False
+        self._is_checkpoint_due = False
+        self._is_sync_requested = False
+        self._has_finished = False
+        if run_config.speed is None:
+            status.phase = PHASE_RUNNING
+
+    def run_until_stop(self) -> None:
+        """Return after a scripted crash or takeover, or when the node must close or be paced."""
+        sync = self._sync
+        clock = sync.clock
+        self._commits.attach_node()
+        now = monotonic_ns()
+        while not clock.header[IS_CLOSING]:
+            if sync.read_input():
+                self._begin_generation()
+            event_time = self._run_events()
+            if sync.has_messages():
+                sync.send_numbered_messages()
+            can_run = self._report_times(event_time)
+            if self._log.buffered_size > _MAX_UNLOGGED_SIZE:
+                self._write_log()
+            if self._is_checkpoint_due and self._replace_checkpoint():
+                return
+            if sync.node.committer.is_write_due():
+                self._commits.write_commit(False)
+            if clock.take_flag(SYNC_REQUEST):
+                self._is_sync_requested = True
+                self._status_deadline = self._commit_deadline = 0
+            if now >= self._status_deadline:
+                self._run_periodic_tasks(now)
+            if can_run:
+                clock.wait_for_wake(0, 0)
+                now = monotonic_ns()
+            elif (sync.node.has_crashed or event_time > self._end_time) and self._is_done():
+                return
+            else:
+                now = sync.wait_for_grant(now, self._status_deadline - now)
+
+    def close(self) -> None:
+        node = self._sync.node
+        is_complete = self._get_completed_time() > self._end_time
+        node.close(self._end_time if is_complete else node.now)
+        if node.committer.ledger_prefix is not None:
+            node.committer.ledger_prefix.check_complete()
+        self._status.write_status(self._end_time)
+
+    def _run_events(self) -> int:
+        """Run one step, which includes all events of its last time. Return the next event time."""
+        sync = self._sync
+        node = sync.node
+        if node.has_crashed:
+            return node.now
+        time = sync.inbox.get_next_time()
+        limit = min(sync.clock.safe_time, self._end_time + 1)
+        if time >= limit or self._is_halted or sync.is_blocked():
+            return time
+        self._commits.begin_step(time)
+        event_count = size = 0
+        while time < limit:
+            node.run_event(time)
+            if node.outbox:
+                size += sync.collect_frames()
+            if node.has_crashed:
+                self._commits.request_neighbor_syncs()
+                self._status_deadline = self._commit_deadline = 0
+                return node.now
+            event_count += 1
+            if event_count >= MAX_STEP_EVENTS or size >= MAX_STEP_BYTES:
+                limit = time + 1
+            time = sync.inbox.get_next_time()
+        return time
+
+    def _report_times(self, event_time: int) -> bool:
+        """Return whether the event at `event_time` can run now."""
+        sync = self._sync
+        safe_time = sync.clock.safe_time
+        end_time = self._end_time
+        bound = event_time if event_time <= end_time else self._pacing_time
+        wake_time = max(safe_time, min(event_time, end_time)) if safe_time <= end_time else NEVER
+        sync.report_times(bound, wake_time)
+        return event_time < min(safe_time, end_time + 1) and not (
+            self._is_halted or sync.node.has_crashed or sync.is_blocked()
+        )
+
+    def _begin_generation(self) -> None:
+        clock = self._sync.clock
+        node = self._sync.node
+        self._is_halted = clock.generation == clock.header[HALTED_GENERATION]
+        if self._is_halted:
+            self._write_log()
+        reached_times = self._table.reached_times
+        reached_times[node.index] = max(int(reached_times[node.index]), node.now + 1)
+
+    def _get_completed_time(self) -> int:
+        """Return the time before which the node has run all its events."""
+        sync = self._sync
+        if sync.node.has_crashed:
+            return sync.node.now + 1
+        return min(sync.clock.safe_time, sync.inbox.get_next_time())
+
+    def _write_log(self) -> None:
+        self._log.write_chunk(min(self._get_completed_time(), self._pacing_time))
+        self._table.logged_times[self._sync.node.index] = self._log.end_time
+
+    def _replace_checkpoint(self) -> bool:
+        """Return `has_taken_over`. The checkpoint has a snapshot with which to reset the store."""
+        committer = self._sync.node.committer
+        if committer.has_snapshot():
+            self._is_checkpoint_due = False
+            self._write_log()
+            self.has_taken_over = self._checkpoints.replace_checkpoint()
+        else:
+            committer.request_snapshot()
+        return self.has_taken_over
+
+    def _run_periodic_tasks(self, now: int) -> None:
+        if now >= self._commit_deadline:
+            self._commit_deadline = now + self._commit_period - now % self._commit_period
+            self._write_log()
+            self._log.start_writeback()
+            self._sync.outbox.drop_logged_messages()
+            self._commits.write_commit(False)
+        if self._commits.release_synced_commits():
+            self._is_sync_requested = False
+        self._is_checkpoint_due = self._checkpoints.is_due()
+        is_urgent = self._is_sync_requested or self._sync.node.has_crashed
+        period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
+        self._status_deadline = now + period - now % period
+        self._status.write_status(self._end_time + (self._pacing_time < NEVER))
+
+    def _is_done(self) -> bool:
+        """Finish a node that has no event left, and return whether the loop must end."""
+        if self._sync.node.has_crashed:
+            # Recovery frees the extents of all released copies.
+            return self._commits.have_neighbors_synced()
+        if not self._has_finished and self._get_completed_time() > self._end_time:
+            self._has_finished = True
+            self._write_log()
+            self._status.phase = PHASE_FINISHED
+            if self._pacing_time < NEVER:
+                self._log.sync_chunks()
+                self._status.phase = PHASE_RUNNING
+            self._commits.write_commit(True)
+            self._run_periodic_tasks(monotonic_ns())
+        return self._has_finished and self._status.row[STATUS_WALL_ORIGIN] != 0

@@ -1,0 +1,88 @@
+"""One-way message connections between the numbered processes of a host, opened on first use."""
+
+import socket
+from collections.abc import Callable
+from pathlib import Path
+
+from lighttime.transport.connection import Connection
+from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.sockets import connect_socket, create_listener
+
+# Takes the connection and a message that is valid during the call only.
+MessageHandler = Callable[[Connection, memoryview], None]
+
+
+def _get_socket_path(directory: Path, process: int) -> Path:
+    return directory / f"frames-{process}.sock"
+
+
+class LocalReceiver:
+    def __init__(
+        self, loop: EventLoop, directory: Path, process: int, handle_message: MessageHandler
+    ) -> None:
+        self._loop = loop
+        self._handle_message = handle_message
+        self._has_new_connection = False
+        self._listener = create_listener(_get_socket_path(directory, process))
+        self._listener.setblocking(False)
+        loop.add_reader(self._listener.fileno(), self._accept_connections)
+
+    def receive_messages(self) -> None:
+        """Poll the loop until every message that was written before the call has been handled."""
+        self._has_new_connection = True
+        while self._has_new_connection:
+            self._has_new_connection = False
+            self._loop.poll(0)
+
+    def _accept_connections(self) -> None:
+        self._has_new_connection = True
+        while True:
+            try:
+                stream = self._listener.accept()[0]
+            except BlockingIOError:
+                return
+            _InboundConnection(self._loop, stream, self._handle_message)
+
+
+class _InboundConnection(Connection):
+    def __init__(
+        self, loop: EventLoop, stream: socket.socket, handle_message: MessageHandler
+    ) -> None:
+        self._handle_message = handle_message
+        super().__init__(loop, stream)
+
+    def on_message(self, data: memoryview) -> None:
+        self._handle_message(self, data)
+
+
+class LocalSender:
+    def __init__(self, loop: EventLoop, directory: Path) -> None:
+        self.connections: dict[int, Connection] = {}
+        self.unsent_size = 0
+        self._loop = loop
+        self._directory = directory
+
+    def connect_process(self, process: int) -> Connection | None:
+        """Return a new connection, or None if `process` is dead.
+
+        Raise BlockingIOError if `process` must first accept earlier connections.
+        """
+        try:
+            stream = connect_socket(_get_socket_path(self._directory, process), 0)
+        except (FileNotFoundError, ConnectionError):
+            return None
+        connection = self.connections[process] = _OutboundConnection(self, stream, process)
+        return connection
+
+
+class _OutboundConnection(Connection):
+    def __init__(self, sender: LocalSender, stream: socket.socket, process: int) -> None:
+        self._sender = sender
+        self._process = process
+        super().__init__(sender._loop, stream)
+
+    def on_close(self, error: OSError | None) -> None:
+        del self._sender.connections[self._process]
+
+    def on_unsent_change(self, delta: int) -> None:
+        self._sender.unsent_size += delta

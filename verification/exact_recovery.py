@@ -1,0 +1,293 @@
+"""Check that no failure changes the result of an unpaced run. See docs/verification.md."""
+
+import argparse
+import contextlib
+import os
+import shutil
+import signal
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+from random import Random
+
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.manifest import read_manifest
+from lighttime.emulator.checkpoints import PERIOD_VARIABLE
+from lighttime.emulator.context import PHASE_RUNNING
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
+from tests.support.cluster import Testbed, find_local_hosts, read_summary, wait_until
+
+NODE_FAULTS = [
+    "kill_process",
+    "kill_node",
+    "kill_neighbors",
+    "kill_during_recovery",
+    "kill_beside_paused_nodes",
+]
+SERVICE_FAULTS = ["kill_coordinator", "kill_supervisor", "kill_launcher"]
+DISK_FAULTS = ["cut_power", "erase_node_files", "restore_old_node_files"]
+CLUSTER_FAULTS = ["lose_host", "replace_disk"]
+MAX_FAULT_INTERVAL_S = 0.3
+
+
+class FaultyRun:
+    """A run in `testbed`, on `host_count` daemons or, with 0, on none. Methods are its faults."""
+
+    def __init__(self, testbed, scenario_directory, host_count, random, *options):
+        self.testbed = testbed
+        self.directory = testbed.directory / "run"
+        self.random = random
+        self.plan = load_scenario(scenario_directory).plan
+        self.daemons = [testbed.start_daemon(f"host{index}") for index in range(host_count)]
+        options = ("--out", "run", *options, *self.list_host_options())
+        self.launcher = testbed.start_command("run", scenario_directory, *options)
+        self.plan_time = 0
+
+    def list_host_options(self):
+        return ["--hosts", self.testbed.write_hosts_file(self.daemons)] if self.daemons else []
+
+    def list_hosts(self):
+        directories = [daemon.directory for daemon in self.daemons] or [self.directory]
+        return [host for directory in directories for host in find_local_hosts(directory)]
+
+    def find_state(self, node):
+        states = [host.state for host in self.list_hosts()]
+        return next(state for state in states if node in state.read_assignment().get_nodes())
+
+    def has_ended(self):
+        if self.launcher.process.poll() is not None:
+            return True
+        return (self.directory / "run.json").exists() and read_manifest(self.directory).is_stopping
+
+    def has_advanced(self):
+        """Return whether all nodes run in the current epoch, and have passed the last fault."""
+        statuses = [host.get_status() for host in self.list_hosts()]
+        if not statuses or {s.epoch for s in statuses} != {
+            read_manifest(self.directory).layout.epoch
+        }:
+            return False
+        nodes = [node for status in statuses for node in status.nodes]
+        if len(nodes) < len(self.plan.nodes) or any(node.phase < PHASE_RUNNING for node in nodes):
+            return False
+        previous_time, self.plan_time = self.plan_time, min(node.plan_time for node in nodes)
+        return self.plan_time > previous_time
+
+    def inject_faults(self, names, max_interval_s=0):
+        """Inject the faults in order while the run lasts, and return those injected."""
+        for index, name in enumerate(names):
+            wait_until(lambda: self.has_ended() or self.has_advanced(), f"{name} can be injected")
+            if self.has_ended():
+                return names[:index]
+            getattr(self, name)()
+            time.sleep(self.random.uniform(0, max_interval_s))
+        return names
+
+    def sleep_randomly(self):
+        time.sleep(self.random.uniform(0, MAX_FAULT_INTERVAL_S))
+
+    def choose_node(self):
+        """Choose a node with a probability that is proportional to its number of links."""
+        return int(self.random.choice(self.plan.link_source.tolist()))
+
+    def choose_neighbors(self, node):
+        neighbors = self.plan.get_neighbors(node)
+        return self.random.sample(neighbors, min(3, len(neighbors)))
+
+    def signal_nodes(self, nodes, number):
+        for lock in [self.find_state(node).get_node_lock(node) for node in nodes]:
+            lock.signal_holder(number)
+
+    def kill_process(self):
+        """Kill a node's process but not its checkpoint, which is in the same process group."""
+        node = self.choose_node()
+        (status,) = self.find_state(node).read_statuses([node])
+        with contextlib.suppress(ProcessLookupError):
+            if status.pid:
+                os.kill(status.pid, signal.SIGKILL)
+
+    def kill_node(self):
+        self.signal_nodes([self.choose_node()], signal.SIGKILL)
+
+    def kill_neighbors(self):
+        node = self.choose_node()
+        self.signal_nodes([node, *self.choose_neighbors(node)], signal.SIGKILL)
+
+    def kill_during_recovery(self):
+        node = self.choose_node()
+        for target in [node, node, *self.choose_neighbors(node), node]:
+            self.signal_nodes([target], signal.SIGKILL)
+            time.sleep(self.random.uniform(0, 0.1))
+        self.find_state(node).coordinator_lock.signal_holder(signal.SIGKILL)
+
+    def kill_beside_paused_nodes(self):
+        """The killed node restarts before its neighbors have read its last frames."""
+        node = self.choose_node()
+        neighbors = self.choose_neighbors(node)
+        self.signal_nodes(neighbors, signal.SIGSTOP)
+        self.signal_nodes([node], signal.SIGKILL)
+        self.sleep_randomly()
+        self.signal_nodes(neighbors, signal.SIGCONT)
+
+    def kill_coordinator(self):
+        self.find_state(self.choose_node()).coordinator_lock.signal_holder(signal.SIGKILL)
+
+    def kill_supervisor(self):
+        node = self.choose_node()
+        self.find_state(node).supervisor_lock.signal_holder(signal.SIGKILL)
+        self.signal_nodes([node], signal.SIGKILL)
+
+    def kill_launcher(self):
+        self.launcher.kill()
+        self.launcher = self.testbed.start_command("resume", "run", *self.list_host_options())
+
+    def cut_power(self):
+        """Frame logs are not synced, so any suffix of them may be lost."""
+        index = self.random.randrange(len(self.list_hosts()))
+        host = self.list_hosts()[index]
+        self.launcher.kill()
+        if self.daemons:
+            self.daemons[index].command.kill()
+        host.kill_processes()
+        for path in host.state.frame_directory.glob("*"):
+            os.truncate(path, int(path.stat().st_size * min(1, self.random.uniform(0.5, 1.5))))
+        if self.daemons:
+            self.restart_daemon(index)
+        self.kill_launcher()
+
+    def restart_daemon(self, index):
+        daemon = self.daemons[index]
+        self.daemons[index] = self.testbed.start_daemon(daemon.directory.name, daemon.port)
+
+    @contextlib.contextmanager
+    def keep_node_dead(self, node):
+        state = self.find_state(node)
+        wait_until(state.supervisor_lock.get_holder, "the supervisor runs")
+        state.supervisor_lock.signal_holder(signal.SIGSTOP)
+        lock = state.get_node_lock(node)
+        wait_until(lambda: not lock.signal_holder(signal.SIGKILL), f"node {node} is dead")
+        yield (
+            state.get_store_directory(self.plan.nodes[node].name),
+            state.frame_directory / str(node),
+        )
+        state.supervisor_lock.signal_holder(signal.SIGCONT)
+
+    def erase_node_files(self):
+        with self.keep_node_dead(self.choose_node()) as (store_directory, log_path):
+            shutil.rmtree(store_directory, ignore_errors=True)
+            if self.random.random() < 0.5:
+                log_path.unlink()
+
+    def restore_old_node_files(self):
+        node = self.choose_node()
+        with self.keep_node_dead(node) as (store_directory, log_path):
+            store_directory.mkdir(exist_ok=True)
+            backup = shutil.copytree(store_directory, self.testbed.directory / "backup")
+            log = log_path.read_bytes()
+        for _ in range(2):
+            wait_until(lambda: self.has_ended() or self.has_advanced(), "the backup is outdated")
+        if not self.has_ended():
+            with self.keep_node_dead(node):
+                shutil.rmtree(store_directory, ignore_errors=True)
+                backup.rename(store_directory)
+                log_path.write_bytes(log)
+
+    def erase_host(self):
+        index = self.random.randrange(len(self.daemons))
+        self.launcher.kill()
+        self.daemons[index].cut_power()
+        shutil.rmtree(self.daemons[index].directory)
+        return index
+
+    def replace_disk(self):
+        self.restart_daemon(self.erase_host())
+        self.kill_launcher()
+
+    def lose_host(self):
+        if len(self.daemons) > 1:
+            del self.daemons[self.erase_host()]
+        else:
+            self.restart_daemon(self.erase_host())
+        self.kill_launcher()
+
+
+def read_result(run_directory):
+    """Return the summary without its wall time."""
+    return read_summary(run_directory) | {"wall_time_s": None}
+
+
+def compute_expected_result(scenario_directory, run_directory):
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
+    Launcher(run_directory).start_run(run_config, in_process=True)
+    return read_result(run_directory)
+
+
+def check_result(run, expected):
+    """Wait for the end of `run`, whose whole summary must be `expected`."""
+    run.launcher.wait_for_exit()
+    result = read_result(run.directory)
+    differences = [key for key in expected if result[key] != expected[key]]
+    assert not differences, f"{run.directory}: the summary differs in {differences}"
+    for path in run.directory.glob("logs/*"):
+        assert "Traceback" not in path.read_text(), f"{path}:\n{path.read_text()}"
+
+
+def run_trial(scenario_directory, expected, seed, fault_count, directory):
+    """Return the injected faults. The directory of a failed trial stays."""
+    random = Random(seed)
+    host_count = random.choice([0, 0, 2, 3])
+    payload_mode = random.choice(["real", "virtual"])
+    names = 2 * NODE_FAULTS + SERVICE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS * bool(host_count)
+    os.environ[PERIOD_VARIABLE] = random.choice(["0.05", "0.3", "1000"])
+    directory.mkdir()
+    with Testbed(directory) as testbed:
+        run = FaultyRun(testbed, scenario_directory, host_count, random, "--payload", payload_mode)
+        injected = run.inject_faults(random.choices(names, k=fault_count), MAX_FAULT_INTERVAL_S)
+        check_result(run, expected | {"payload_mode": payload_mode})
+    shutil.rmtree(directory)
+    return injected
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", type=Path, nargs="+")
+    parser.add_argument("--out", type=Path, required=True, help="new output directory")
+    parser.add_argument("--runs", type=int, default=20)
+    parser.add_argument("--faults", type=int, default=6, help="maximum number of faults per run")
+    parser.add_argument("--seed", type=int, default=0, help="seed of the first run's faults")
+    parser.add_argument("--jobs", type=int, default=1, help="number of concurrent runs")
+    options = parser.parse_args()
+    output_directory = options.out.absolute()
+    output_directory.mkdir(parents=True)
+    cases = [
+        (path.absolute(), compute_expected_result(path, output_directory / f"expected{index}"))
+        for index, path in enumerate(options.scenarios)
+    ]
+    fault_counts, failure_count = Counter(), 0
+    with ProcessPoolExecutor(options.jobs, get_context("spawn")) as executor:
+        futures = {
+            seed: executor.submit(
+                run_trial,
+                *cases[seed % len(cases)],
+                seed,
+                options.faults,
+                output_directory / str(seed),
+            )
+            for seed in range(options.seed, options.seed + options.runs)
+        }
+        for seed, future in futures.items():
+            if error := future.exception():
+                failure_count += 1
+                print(f"seed {seed} FAILED: {error!r}", flush=True)
+            else:
+                fault_counts.update(future.result())
+                print(f"seed {seed}: equal after {', '.join(future.result())}", flush=True)
+    print(f"{failure_count} of {options.runs} runs failed; faults: {dict(fault_counts)}")
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
