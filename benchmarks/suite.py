@@ -21,8 +21,13 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.ledger.schema import DELIVER, ROW_WIDTH
+from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Plan
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -44,7 +49,7 @@ class Workload(NamedTuple):
 
 
 class Result(NamedTuple):
-    """Latencies are the largest p99 of any priority, which is at least the p99 of all bundles."""
+    """The reference has the p99 of all bundles; the baseline, the largest p99 of any priority."""
 
     undelivered_share: float
     hop_ratio: float
@@ -108,6 +113,15 @@ def measure_baseline_latency(executable: str, directory: Path) -> float:
     return float(max(latency["p99"] for latency in latencies))
 
 
+def measure_p99_latency(plan: Plan, ledgers: list[bytes]) -> float:
+    latencies = [np.zeros(1)]
+    for ledger in ledgers:
+        rows = np.frombuffer(ledger, np.int64).reshape(-1, ROW_WIDTH)
+        for delivery_time, _, stream, first, count in rows[rows[:, 1] == DELIVER, :5].tolist():
+            latencies.append(delivery_time - plan.flows[stream].get_times(first + np.arange(count)))
+    return float(np.quantile(np.concatenate(latencies), 0.99)) / SECOND
+
+
 def measure_workload(options: argparse.Namespace, workload: Workload) -> Result:
     directory = generate_workload(options, workload)
     expected = json.loads((directory / "expected.json").read_bytes())
@@ -123,7 +137,7 @@ def measure_workload(options: argparse.Namespace, workload: Workload) -> Result:
         1 - summary.bytes.delivered / expected["offered_bytes"],
         (summary.mean_hops or 0) / expected["reference_mean_hops"],
         summary.revisited_bundles / expected["offered_bundles"],
-        latency / expected["reference_p99_latency_s"],
+        measure_p99_latency(run_config.plan, ledgers) / expected["reference_p99_latency_s"],
         latency / measure_baseline_latency(options.baseline, directory) if options.baseline else 0,
         cpu_time,
         not summary.has_passed,

@@ -114,7 +114,6 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
     run_config = make_run_config(
         contacts, flows, storage={"relay": 300_000}, payload_mode="virtual"
     )
-    assert "flow_schedule" in run_config.routing_tables
     assert run_and_audit(run_config).delivered >= expected
 
 

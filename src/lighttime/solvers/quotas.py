@@ -37,6 +37,8 @@ _MAX_GRID_COUNT: Final = 150
 # A fluid is a poor model of fewer submissions.
 _MIN_SUBMISSIONS_PER_FLOW: Final = 10
 _MIN_CONTENTION: Final = 0.02
+# If this many times the traffic fits, waiting for quotas costs more latency than it saves.
+_MIN_HEADROOM: Final = 2
 _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
 
@@ -59,16 +61,15 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     budgets = [StorageBudget(0, node.storage_bytes, charges).shared_limit for node in plan.nodes]
     graph = expand_plan(plan, windows, delay, vertices, budgets)
 
+    groups = _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(graph.capacity) + 1))
+    if not _solve_commodities(plan, graph, groups, graph.capacity // _MIN_HEADROOM)[1]:
+        return {}
     residual = graph.capacity.copy()
-    loads: dict[int, IntArray] = {}
-    for flows in _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(residual) + 1)):
-        load = _solve_min_cost_flow(graph, residual, flows, plan.end)
-        residual -= load
-        if flows[0].priority != EXPEDITED:
-            loads[flows[0].destination.node] = load
+    loads, truncated_flows = _solve_commodities(plan, graph, groups, residual)
     if not loads:
         return {}
-    if _needs_schedule(plan, graph, residual, loads, commodities):
+    fills_store = not residual[graph.window == STORAGE_ARC].all()
+    if fills_store or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows):
         result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
         if result is not None:
             schedule, residual = result
@@ -76,7 +77,7 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
                 "flow_schedule": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
-    elif len({flow.source.node for flow in plan.flows}) == 1:
+    if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
         return {}  # that node's own bookings cover all contacts
     release_times = find_release_times(graph, residual, windows)
     parts = []
@@ -101,27 +102,26 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     }
 
 
-def _needs_schedule(
-    plan: Plan,
-    graph: TimeExpandedGraph,
-    residual: IntArray,
-    loads: dict[int, IntArray],
-    commodities: list[list[Flow]],
-) -> bool:
-    """Return whether `loads` fill a store, or drop traffic where bundles can expire."""
-    if not residual[graph.window == STORAGE_ARC].all():
-        return True
+def _solve_commodities(
+    plan: Plan, graph: TimeExpandedGraph, groups: list[list[Flow]], residual: IntArray
+) -> tuple[dict[int, IntArray], list[Flow]]:
+    """Subtract each group's load from `residual`.
+
+    Return the loads by destination, and the flows whose group does not fit; both omit expedited
+    traffic.
+    """
     receivers = np.where(graph.window == STORAGE_ARC, -1, graph.vertices.get_nodes(graph.head))
-    for commodity in commodities:
-        flows = [flow for flow in commodity if flow.priority != EXPEDITED]
-        destination = commodity[0].destination.node
-        if (
-            destination in loads
-            and any(flow.start + flow.lifetime < plan.end for flow in flows)
-            and loads[destination][receivers == destination].sum() < count_offered_bytes(flows)
-        ):
-            return True
-    return False
+    loads: dict[int, IntArray] = {}
+    truncated_flows: list[Flow] = []
+    for flows in groups:
+        destination = flows[0].destination.node
+        load = _solve_min_cost_flow(graph, residual, flows, plan.end)
+        residual -= load
+        if flows[0].priority != EXPEDITED:
+            loads[destination] = load
+            if load[receivers == destination].sum() < count_offered_bytes(flows):
+                truncated_flows += flows
+    return loads, truncated_flows
 
 
 def _order_commodities(commodities: list[list[Flow]], max_count: int) -> list[list[Flow]]:

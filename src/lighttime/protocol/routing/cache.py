@@ -35,7 +35,8 @@ class Route:
         self.search_time = 0
         self.search_deadline = NEVER
         self.expiry = NEVER  # of the cache entry
-        self.is_loop_free: bool | None = None  # set by `DetourRule`
+        # Whether it is loop-free, by source and previous hop; set by `DetourRule`.
+        self.loop_checks: dict[tuple[int, int], bool] | None = None
         self.searched_size = size
         self.min_storage: int = min([window.storage for window in windows], default=UNLIMITED)
         self.searched_arrival = arrival  # a lower bound for later searches

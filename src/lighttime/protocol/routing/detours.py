@@ -22,6 +22,7 @@ from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, ge
 from lighttime.protocol.routing.volume import Window
 from lighttime.protocol.timers import round_up
 
+_MAX_DETOUR_NEIGHBORS: Final = 3  # that are tried until a detour is loop-free
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 # The previous hop's backlog is unknown here, so a route through it looks better than it is.
 _MIN_BACKTRACKING_GAIN: Final = 2 * HOUR
@@ -47,31 +48,50 @@ class DetourRule:
         cache: RouteCache,
         now: int,
         request: RouteRequest,
-        priority: int,
+        level: int,
         hop_cost: int,
         restrictions: dict[int, int] | None,
     ) -> Route:
         """Restrict unsuitable nodes one at a time, as long as an acceptable route remains."""
         deadline = request.get_last_expiry()
-        route = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
+        route = cache.find_route(now, request, level, hop_cost, deadline, restrictions)
         fragile_route: Route | None = None  # replaced only by a detour that needs no restriction
         while route.is_timely(request):
             restriction = self.find_restriction(now, request, route)
             if restriction is None:
                 return route
-            if restrictions and restriction.key in restrictions:
+            if route.restrictions and restriction.key in route.restrictions:
                 break
             if restriction.basis == BASIS_FRAGILE and fragile_route is None:
                 fragile_route = route
-            restrictions = {**(restrictions or {}), restriction.key: restriction.ready_time}
-            detour = cache.find_route(now, request, priority, hop_cost, deadline, restrictions)
+            detour = self._find_detour(cache, now, request, level, route, restriction)
+            if detour is None:
+                break
+            route = detour
+        return fragile_route or route
+
+    def _find_detour(
+        self,
+        cache: RouteCache,
+        now: int,
+        request: RouteRequest,
+        level: int,
+        route: Route,
+        restriction: Restriction,
+    ) -> Route | None:
+        restrictions = {**(route.restrictions or {}), restriction.key: restriction.ready_time}
+        deadline = request.get_last_expiry()
+        for _ in range(_MAX_DETOUR_NEIGHBORS):
+            detour = cache.find_route(now, request, level, route.hop_cost, deadline, restrictions)
             detour.detour_basis = restriction.basis
             if not detour.is_timely(request) or not self.accepts_detour(
                 now, request, route, detour
             ):
                 break
-            route = detour
-        return fragile_route or route
+            if self.is_loop_free(request, route, detour):
+                return detour
+            restrictions = {**restrictions, get_first_hop_key(detour.next_hop): NEVER}
+        return None
 
     def find_restriction(self, now: int, request: RouteRequest, route: Route) -> Restriction | None:
         if route.next_hop == request.previous_hop:
@@ -79,6 +99,9 @@ class DetourRule:
         return None
 
     def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
+        return True
+
+    def is_loop_free(self, request: RouteRequest, route: Route, detour: Route) -> bool:
         return True
 
 
@@ -153,15 +176,18 @@ class BalancedDetourRule(DetourRule):
             deadline = min(request.expiry, self._plan_end)
             if 2 * (max(detour.arrival, estimate_hold_end(now)) - now) < deadline - now:
                 return False
-        if detour.detour_basis == BASIS_VISITED and self._should_return(
-            now, request, route, detour
-        ):
-            return False
+        is_visited = detour.detour_basis == BASIS_VISITED
+        return not (is_visited and self._should_return(now, request, route, detour))
+
+    def is_loop_free(self, request: RouteRequest, route: Route, detour: Route) -> bool:
         if detour.detour_basis == BASIS_FRAGILE and not route.detour_basis:
             return True  # later nodes avoid that window too
-        if detour.is_loop_free is None:
-            detour.is_loop_free = self._is_loop_free(request, detour)
-        return detour.is_loop_free
+        if detour.loop_checks is None:
+            detour.loop_checks = {}
+        key = request.source, request.previous_hop
+        if key not in detour.loop_checks:
+            detour.loop_checks[key] = self._reaches_destination(request, detour)
+        return detour.loop_checks[key]
 
     def _should_return(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
         """Return whether `route`, through a visited node, saves time that a missed contact lost.
@@ -185,7 +211,7 @@ class BalancedDetourRule(DetourRule):
         )
         return arrival < NEVER
 
-    def _is_loop_free(self, request: RouteRequest, route: Route) -> bool:
+    def _reaches_destination(self, request: RouteRequest, route: Route) -> bool:
         """Return whether a bundle reaches its destination hop by hop after the first hop.
 
         Later nodes know the plan, the source and their previous hop, not this node's restrictions.
