@@ -1,70 +1,123 @@
-"""Time route searches, cached routing decisions, router construction and the routing tables.
+"""Time the routing tables, and the decisions for all hops of some of a plan's forecast traffic.
 
-python benchmarks/route_search.py
+python benchmarks/route_search.py [SCENARIO]... [--algorithm balanced] [--minutes 60]
+
+A SCENARIO is a path, `halcyon`, `stress:NODES`, or `mesh:NODES` with a link between every two
+nodes. The decision times include the cost tables that the decisions build.
 """
 
+import argparse
+import gc
+import resource
 import time
-from collections.abc import Callable
+from functools import cache
+from heapq import heappop, heappush
+from itertools import permutations
 from random import Random
 
-from lighttime.plan.constants import ALL_LINK_TYPES, DAY, EXPEDITED, NEVER, SECOND
-from lighttime.plan.model import Plan
+import numpy as np
+
+from lighttime.plan.constants import ALL_LINK_TYPES, DAY, HOUR, MILLISECOND, MINUTE, SECOND
+from lighttime.plan.model import Endpoint, Flow, Node, Plan
 from lighttime.plan.settings import RoutingSettings, Settings
 from lighttime.protocol.routing.factory import create_router, warm_up
-from lighttime.protocol.routing.interface import NeighborState, RouteRequest
-from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.interface import NeighborState, Router, RouteRequest
+from lighttime.scenario.contact_list import Contact, build_contact_list, build_plan
 from lighttime.scenario.generators.halcyon import generate_halcyon
 from lighttime.scenario.generators.stress import generate_stress
-from lighttime.solvers.capacity import compute_capacity_bound
+from lighttime.scenario.loader import load_scenario
 from lighttime.solvers.tables import build_routing_tables
 
-SETTINGS = Settings(routing=RoutingSettings("balanced"))
-CALL_COUNT = 5000
-REPEAT_COUNT = 3
 
-
-def time_calls(
-    label: str, function: Callable[..., object], calls: list[tuple[object, ...]]
-) -> None:
-    durations = []
-    for _ in range(REPEAT_COUNT):
-        start = time.process_time()
-        for arguments in calls:
-            function(*arguments)
-        durations.append((time.process_time() - start) / len(calls) * 1e6)
-    print(f"  {label:28}{min(durations):12,.1f} to {max(durations):,.1f} us")
-
-
-def measure_plan(plan: Plan) -> None:
-    print(f"{len(plan.nodes):,} nodes, {len(plan.contacts.start):,} contacts")
+def generate_mesh(node_count: int) -> Plan:
     random = Random(0)
-    time_calls("routing tables", build_routing_tables, [(plan, SETTINGS)])
-    time_calls("capacity bound", compute_capacity_bound, [(plan, SETTINGS)])
-    tables = build_routing_tables(plan, SETTINGS)
-    search = RouteSearch(tables, SETTINGS.processing_delay)
-    for label, is_command in (("search toward Earth", False), ("search toward Mars", True)):
-        flows = [flow for flow in plan.flows if (flow.priority == EXPEDITED) == is_command]
-        calls = [
-            (flow.source.node, flow.destination.node, random.randrange(7 * DAY), flow.size)
-            for flow in random.choices(flows, k=CALL_COUNT)
-        ]
-        time_calls(label, search.find_route, calls)
+    nodes = [Node(f"node{number}", number) for number in range(1, node_count + 1)]
+    contacts = [
+        Contact(source.name, destination.name, start, start + 20 * MINUTE, 10**6, 10 * MILLISECOND)
+        for source, destination in permutations(nodes, 2)
+        for start in range(random.randrange(4 * HOUR), DAY - HOUR, 4 * HOUR)
+    ]
+    flows = []
+    for service in range(1, 10 * node_count):
+        source, destination = (
+            Endpoint(node, service) for node in random.sample(range(node_count), 2)
+        )
+        timing = random.randrange(10 * MINUTE), DAY // 2, 10 * MINUTE
+        flows.append(Flow(f"flow{service}", source, destination, source, *timing, 2000, DAY))
+    return build_plan(nodes, build_contact_list(contacts), flows, DAY)
 
-    flow = plan.flows[0]
-    destination = flow.destination.node
-    node = plan.get_neighbors(destination)[-1]
-    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(node)}
-    time_calls(
-        "router construction", create_router, [(plan, SETTINGS, tables, node, neighbors)] * 100
+
+def load_plan(name: str) -> Plan:
+    kind, _, node_count = name.partition(":")
+    if kind == "mesh":
+        return generate_mesh(int(node_count))
+    if kind == "stress":
+        return generate_stress(0, nodes=int(node_count)).plan
+    return (generate_halcyon() if name == "halcyon" else load_scenario(name)).plan
+
+
+def list_dispatches(plan: Plan, duration: int, period: int) -> list[tuple[int, int, int]]:
+    """Return the (time, flow index, count) of each flow's submissions in each period."""
+    times = np.arange(HOUR, HOUR + duration, period)
+    dispatches = []
+    for index, flow in enumerate(plan.flows):
+        counts = np.diff(flow.count_before(times))
+        dispatches += [(times.item(row), index, counts.item(row)) for row in np.flatnonzero(counts)]
+    return sorted(dispatches)
+
+
+def measure_plan(plan: Plan, settings: Settings, duration: int) -> str:
+    start = time.thread_time()
+    tables = build_routing_tables(plan, settings)
+    table_time = time.thread_time() - start
+
+    @cache
+    def get_router(node: int) -> Router:
+        neighbors = {peer: NeighborState() for peer in plan.get_neighbors(node)}
+        return create_router(plan, settings, tables, node, neighbors)
+
+    durations = []
+    events = [
+        (created, created, index, count, plan.flows[index].source.node, -1, 0)
+        for created, index, count in list_dispatches(plan, duration, settings.ltp.aggregation_time)
+    ]
+    while events:
+        now, created, index, count, node, previous_hop, depth = heappop(events)
+        flow, router = plan.flows[index], get_router(node)
+        size = min(flow.size, settings.max_bundle_size)
+        bundles = (index, flow.destination.node, flow.priority, size, size, count)
+        limits = (created + flow.lifetime, 0, ALL_LINK_TYPES)
+        request = RouteRequest(*bundles, *limits, previous_hop, depth, flow.source.node)
+        start = time.thread_time()
+        decision = router.route(now, request)
+        durations.append(1e6 * (time.thread_time() - start))
+        if decision.next_hop not in (-1, flow.destination.node):
+            row = decision.contacts[0]
+            now = max(now, plan.contacts.start.item(row)) + plan.contacts.delay.item(row) + SECOND
+            heappush(events, (now, created, index, count, decision.next_hop, node, depth + 1))
+    median, p99 = np.quantile(durations, [0.5, 0.99])
+    peak_size = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000
+    return (
+        f"tables {table_time:.2f} s; {len(durations)} decisions: mean {np.mean(durations):.1f}, "
+        f"median {median:.1f}, p99 {p99:.0f} µs; peak memory {peak_size} MB"
     )
-    router = create_router(plan, SETTINGS, tables, node, neighbors)
-    request = RouteRequest(
-        0, destination, 0, flow.size, flow.size, 1, NEVER, 0, ALL_LINK_TYPES, -1, 2
-    )
-    time_calls("cached ground decision", router.route, [(SECOND, request)] * CALL_COUNT)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", default=["halcyon", "stress:1000", "mesh:200"])
+    parser.add_argument("--algorithm", default="balanced")
+    parser.add_argument("--minutes", type=int, default=60)
+    options = parser.parse_args()
+    warm_up()
+    gc.disable()  # a node process has only its own router to traverse
+    settings = Settings(routing=RoutingSettings(options.algorithm))
+    for name in options.scenarios:
+        print(
+            f"{name}: {measure_plan(load_plan(name), settings, options.minutes * MINUTE)}",
+            flush=True,
+        )
 
 
 if __name__ == "__main__":
-    warm_up()
-    measure_plan(generate_halcyon(0).plan)
-    measure_plan(generate_stress(0, nodes=1000).plan)
+    main()

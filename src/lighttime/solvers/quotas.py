@@ -14,7 +14,14 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
-from lighttime.protocol.routing.graph import MAX_VOLUME, compute_window_volumes
+from lighttime.protocol.routing.graph import (
+    DELAY,
+    END,
+    LINK,
+    MAX_VOLUME,
+    START,
+    compute_window_volumes,
+)
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.contention import estimate_contention
 from lighttime.solvers.expansion import (
@@ -62,7 +69,8 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     graph = expand_plan(plan, windows, delay, vertices, budgets)
 
     groups = _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(graph.capacity) + 1))
-    if not _solve_commodities(plan, graph, groups, graph.capacity // _MIN_HEADROOM)[1]:
+    capacity = _limit_by_round_trips(plan, graph, search)
+    if not _solve_commodities(plan, graph, groups, capacity // _MIN_HEADROOM)[1]:
         return {}
     residual = graph.capacity.copy()
     loads, truncated_flows = _solve_commodities(plan, graph, groups, residual)
@@ -100,6 +108,17 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
         "quotas": np.ascontiguousarray(quotas[:, np.lexsort(quotas[::-1])]),
         "forecast": _build_forecast(graph, residual, windows),
     }
+
+
+def _limit_by_round_trips(plan: Plan, graph: TimeExpandedGraph, search: RouteSearch) -> IntArray:
+    """Return the arcs' capacities if a window carries its receiver's store once per round trip."""
+    windows = search.windows
+    budgets = np.array([node.storage_bytes for node in plan.nodes])[plan.link_destination]
+    round_trips = (windows[END] - windows[START]) / (2 * (windows[DELAY] + search.processing_delay))
+    limits = budgets[windows[LINK]] * (1 + round_trips)
+    shares = (limits / compute_window_volumes(windows).clip(1)).clip(max=1)[graph.window]
+    limited = (graph.capacity * shares).astype(np.int64)
+    return np.where(graph.window == STORAGE_ARC, graph.capacity, limited)
 
 
 def _solve_commodities(
