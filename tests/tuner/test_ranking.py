@@ -27,7 +27,9 @@ def make_outcome(latency=1000, rare_latency=1000, late=0, undelivered=0, waste=5
     [
         ({}, {}, False, False),
         ({}, {"waste": 0}, True, False),
-        ({}, {"waste": 0, "latency": 1040}, False, True),
+        ({}, {"waste": 450, "latency": 1040}, False, True),
+        ({}, {"waste": 0, "latency": 1040}, True, False),
+        ({}, {"waste": 0, "latency": 1110}, False, True),
         ({}, {"waste": 900, "latency": 900}, True, False),
         ({}, {"latency": 500, "rare_latency": 1110}, False, True),
         ({}, {"latency": 500, "late": 1}, False, True),

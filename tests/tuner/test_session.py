@@ -31,7 +31,7 @@ def tune(tmp_path, monkeypatch):
         options = TuningOptions(6000, executor=InlineExecutor(), job_count=1, **options)
         return tuning.tune_scenario(scenario, tmp_path, options)
 
-    monkeypatch.setattr(tuning, "confirm_settings", confirm_in_process)
+    monkeypatch.setattr(tuning, "run_confirmation", confirm_in_process)
     return tune_scenario
 
 
@@ -134,6 +134,15 @@ def test_slow_plan_is_tuned_on_periods_and_confirmed_whole(tune, monkeypatch):
     assert 0 < result.validation.outcomes[0].offered_bytes < summary.bytes.offered / 4
     assert result.settings.nodes["rover*"].storage > 1.4 * summary.nodes[0].peak_storage_bytes
     assert "per period" in "".join(list_verdicts(result))
+
+
+def test_miss_that_no_period_shows_is_cured_by_whole_runs(tune, monkeypatch):
+    monkeypatch.setattr(session, "estimate_trial_seconds", lambda *_: (800, 0))
+    scenario = make_products(range(30), settings=["nodes.rover1.storage=8kB"])
+    assert not replay_scenario(scenario, None).is_fully_delivered
+    result = tune(scenario)
+    assert all(outcome.is_on_time for outcome in result.before.outcomes)
+    assert result.get_exit_status() == 0
 
 
 @pytest.mark.parametrize(

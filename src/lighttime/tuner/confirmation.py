@@ -2,9 +2,12 @@
 
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
+
+import msgspec
 
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.cluster.launch.launcher import Launcher
@@ -46,7 +49,26 @@ class Confirmation:
         )
 
 
-def confirm_settings(
+class Confirmer:
+    """Runs each settings once. `run_settings` returns None on a timeout."""
+
+    def __init__(self, run_settings: Callable[[Settings], Confirmation | None]) -> None:
+        self._run_settings = run_settings
+        self._results: dict[bytes, Confirmation | None] = {}
+        self.run_seconds = 0.0  # of the last run
+
+    def get_confirmation(self, settings: Settings) -> Confirmation | None:
+        return self._results.get(msgspec.json.encode(settings))
+
+    def confirm_settings(self, settings: Settings) -> Confirmation | None:
+        if (key := msgspec.json.encode(settings)) not in self._results:
+            start_time = time.monotonic()
+            self._results[key] = self._run_settings(settings)
+            self.run_seconds = time.monotonic() - start_time
+        return self._results[key]
+
+
+def run_confirmation(
     scenario: Scenario, directory: Path, observer: Observer, deadline: float, settings: Settings
 ) -> Confirmation | None:
     """Run the scenario itself on node processes. Return None if `deadline` stops the run."""

@@ -60,6 +60,7 @@ class TuningResult:
     findings: Findings
     format_version: int = 2
     changes: list[MeasuredChange] = field(default_factory=list)
+    tradeoffs: list[MeasuredChange] = field(default_factory=list)  # not adopted
     limits: list[Limit] = field(default_factory=list)
     reasons: dict[str, str] = field(default_factory=dict)  # by dotted key, as is `safe_ranges`
     safe_ranges: dict[str, str] = field(default_factory=dict)

@@ -2,7 +2,6 @@
 
 import statistics
 import time
-from collections.abc import Callable
 from typing import Final
 
 from msgspec import structs
@@ -10,7 +9,7 @@ from msgspec import structs
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
-from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.confirmation import Confirmer
 from lighttime.tuner.remedies.contingencies import list_losses, rank_contingencies
 from lighttime.tuner.remedies.diagnosis import diagnose_misses
 from lighttime.tuner.remedies.sizes import prove_impossible
@@ -41,7 +40,7 @@ Option = tuple[list[MeasuredChange], list[Limit]]
 
 
 class TuningSession:
-    """Fills `result`. `confirm` runs settings on node processes, or returns None on a timeout."""
+    """Fills `result`."""
 
     def __init__(
         self,
@@ -49,14 +48,13 @@ class TuningSession:
         options: TuningOptions,
         fixed_keys: FixedKeys,
         result: TuningResult,
-        confirm: Callable[[Settings], Confirmation | None],
+        confirmer: Confirmer,
         deadline: float,
     ) -> None:
         self._runner = runner
         self._options = options
         self._result = result
-        self._confirm = confirm
-        self._confirmations: list[tuple[Settings, Confirmation | None]] = []
+        self._confirmer = confirmer
         self._start, self._required_changes = result.settings, result.changes
         self._sampler = Sampler(runner.model, options.seed)
         self._unseen_samples: list[Sample] = []
@@ -101,7 +99,9 @@ class TuningSession:
         trial = Trial(self._start, self._sampler.draw_search_samples(1)[0])
         seconds, setup_seconds = estimate_trial_seconds(runner, trial, budget.deadline)
         if seconds + setup_seconds > compute_max_trial_seconds(runner, budget.deadline):
-            self._result.period_count = choose_period_count(runner, seconds, budget.deadline)
+            self._result.period_count = choose_period_count(
+                runner, seconds, setup_seconds, budget.deadline
+            )
         self._sampler = Sampler(runner.model, self._options.seed, self._result.period_count)
         budget.trial_seconds = setup_seconds + seconds / self._result.period_count
         budget.reserved_seconds = min(
@@ -132,7 +132,7 @@ class TuningSession:
             outcomes = self._measure_settings(self._start, samples)
             failures |= self._search_and_validate(outcomes, "revalidation")
             failures = self._list_failures(list(failures))
-        result.tried_count = self._search.tried_count
+        result.tried_count, result.tradeoffs = self._search.tried_count, self._search.tradeoffs
         self._confirm_result()
         if proof and result.settings == self._start:
             return
@@ -146,6 +146,8 @@ class TuningSession:
                 self._diagnose_misses(samples[len(samples) // 2 :][:DIAGNOSIS_SAMPLE_COUNT], proof)
         elif result.has_misses and result.period_count == 1:
             self._diagnose_misses([Sample(self._runner.model.scenario.seed, True)], proof)
+        elif result.has_misses:
+            result.notes.append("Only the whole run misses anything: see its lighttime report.")
 
     def _list_failures(self, samples: list[Sample]) -> Outcomes:
         """Return the finished replays of the result that missed submissions."""
@@ -186,9 +188,8 @@ class TuningSession:
             return []
         if self._result.period_count > 1:
             # A period starts with empty stores, so only a whole run shows slowly growing backlogs.
-            start_time = time.monotonic()
-            confirmation = self._confirm_settings(settings)
-            self._budget.reserved_seconds = 1.2 * (time.monotonic() - start_time)
+            confirmation = self._confirmer.confirm_settings(settings)
+            self._budget.reserved_seconds = 1.2 * self._confirmer.run_seconds
             trial_count = self._budget.count_trials(self._budget.allocate_time(1))
             if (
                 not (confirmation and confirmation.is_on_time)
@@ -203,27 +204,18 @@ class TuningSession:
         )
         return self._search.choose_limits(settings, outcomes, measured)
 
-    def _confirm_settings(self, settings: Settings) -> Confirmation | None:
-        for confirmed_settings, confirmation in self._confirmations:
-            if confirmed_settings == settings:
-                return confirmation
-        self._confirmations.append((settings, self._confirm(settings)))
-        return self._confirmations[-1][1]
-
     def _confirm_result(self) -> None:
         """Confirm the result, while the workers replay a sample with one pass or node lost."""
         runner, result, budget = self._runner, self._result, self._budget
         budget.reserved_seconds = 0
-        sample = self._unseen_samples[0]
-        baseline = (
-            None if result.has_misses else runner.get_result(Trial(result.settings, sample)).outcome
-        )
+        settings, sample = result.settings, self._unseen_samples[0]
+        baseline = None if result.has_misses else runner.get_result(Trial(settings, sample)).outcome
         losses = list_losses(runner.model.scenario.plan, baseline) if baseline else []
-        trials = [Trial(result.settings, sample, (loss,)) for loss in losses]
+        trials = [Trial(settings, sample, (loss,)) for loss in losses]
         runner.start_trials(trials[: runner.worker_count // 2], budget.deadline, budget.timeout)
-        result.confirmation = self._confirm_settings(result.settings)
-        if result.limits and not self._confirms_limits():
-            result.notes.append("The derived lifetimes and budgets failed the confirming run.")
+        self._choose_confirmed_option()
+        if result.settings != settings:
+            result.notes.append("The search's result failed its confirming run, and was replaced.")
             validator = Validator(runner, self._unseen_samples, budget.deadline)
             validator.replay_samples(result.settings)
             result.validation = validator.get_validation(result.settings)
@@ -232,21 +224,37 @@ class TuningSession:
             outcomes = runner.run_trials(label, trials, budget.deadline, budget.timeout)
             result.contingencies = rank_contingencies(baseline, losses, outcomes)
 
-    def _confirms_limits(self) -> bool:
-        """Return whether the confirming run supports the result's limits; if not, remove them."""
-        result, confirmation = self._result, self._result.confirmation
-        earlier = [item for _, item in self._confirmations[:-1] if item]
-        if confirmation is None and not earlier:
-            return True
-        if (
-            confirmation
-            and confirmation.is_on_time
-            and not any(map(confirmation.is_worse_than, earlier))
-        ):
-            return True
+    def _choose_confirmed_option(self) -> None:
+        """Run the result on node processes. If that misses anything, run its fallbacks too."""
+        result, confirmer = self._result, self._confirmer
+        limits, confirmation = result.limits, confirmer.confirm_settings(result.settings)
         result.set_changes(result.changes)
-        result.confirmation = self._confirm_settings(result.settings)
-        return False
+        unlimited = confirmer.get_confirmation(result.settings)
+        if confirmation:
+            is_rejected = not confirmation.is_on_time or confirmation.is_worse_than(
+                unlimited or confirmation
+            )
+        else:
+            is_rejected = unlimited is not None
+        result.set_changes(result.changes, [] if is_rejected else limits)
+        result.confirmation = confirmer.confirm_settings(result.settings)
+        if result.period_count == 1:
+            return
+        # Periods can hide congestion, so the search may have missed its cure, or caused it.
+        corrections = list(map(MeasuredChange, self._search.list_corrections(self._start)))
+        for changes in self._required_changes + corrections, self._required_changes:
+            best, best_changes = result.confirmation, result.changes
+            if (
+                not best
+                or best.is_on_time
+                or self._budget.remaining_seconds < confirmer.run_seconds
+            ):
+                return
+            result.set_changes(changes)
+            result.confirmation = confirmer.confirm_settings(result.settings)
+            if not (result.confirmation and best.is_worse_than(result.confirmation)):
+                result.set_changes(best_changes)
+                result.confirmation = best
 
     def _diagnose_misses(self, samples: list[Sample], proof: CapacityBound | None) -> None:
         result, search = self._result, self._search

@@ -13,7 +13,7 @@ from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner.confirmation import confirm_settings
+from lighttime.tuner.confirmation import Confirmer, run_confirmation
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
@@ -105,11 +105,13 @@ def tune_scenario(
     with claim_directory(directory, "tune", OUTPUT_NAMES):
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
-            confirm = partial(confirm_settings, scenario, directory, observer, deadline)
+            confirmer = Confirmer(
+                partial(run_confirmation, scenario, directory, observer, deadline)
+            )
             with open_runner(
                 model, directory, observer, options.job_count, options.hosts_path, options.executor
             ) as runner:
-                TuningSession(runner, options, fixed_keys, result, confirm, deadline).run_stages()
+                TuningSession(runner, options, fixed_keys, result, confirmer, deadline).run_stages()
             result.replay_count = runner.replay_count
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, scenario, options.target, result)

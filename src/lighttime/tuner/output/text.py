@@ -9,6 +9,7 @@ from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_size, format_count
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.output import tables
+from lighttime.tuner.remedies.plan_changes import join_names
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.validation import CONFIDENCE, Validation
 
@@ -79,6 +80,11 @@ def list_verdicts(result: TuningResult) -> list[str]:
             f"Keep your settings: no better ones were found among {result.tried_count} tried."
             + " The recommended lifetimes and budgets do as well." * bool(result.limits)
         )
+    lines += [
+        f"Not adopted: {join_names(list(item.change.assignments))} gives {item.gain}, "
+        f"but {item.cost or 'slows a class of flows'}."
+        for item in result.tradeoffs
+    ]
     if result.validation:
         lines.append(_describe_validation(result.validation, result.period_count))
     lines += _describe_margins(result)

@@ -11,7 +11,7 @@ from lighttime.tuner.trials.worker import Trial
 MIN_TRIAL_COUNT: Final = 80  # for all stages; if fewer whole replays fit, samples are periods
 MIN_ROUND_COUNT: Final = 7  # the same for consecutive replays
 FULL_TRIAL_COUNT: Final = 240  # that all stages need with their full numbers of samples
-PERIOD_TRIAL_SHARE: Final = 0.25  # of the time, for those trials if samples are periods
+PERIOD_TRIAL_SHARE: Final = 0.35  # of the time, for those trials if samples are periods
 MAX_PERIOD_COUNT: Final = 4096
 FIRST_TIMING_SECONDS: Final = 2
 MIN_TIMEOUT: Final = 10  # seconds
@@ -42,11 +42,14 @@ def compute_max_trial_seconds(runner: TrialRunner, deadline: float) -> float:
     return (deadline - time.monotonic()) / round_count
 
 
-def choose_period_count(runner: TrialRunner, trial_seconds: float, deadline: float) -> int:
+def choose_period_count(
+    runner: TrialRunner, event_seconds: float, setup_seconds: float, deadline: float
+) -> int:
     """Return a power of two, so that a resumed command most likely draws the same samples."""
     round_count = max(MIN_ROUND_COUNT, FULL_TRIAL_COUNT / runner.worker_count)
     seconds = PERIOD_TRIAL_SHARE * max(1, deadline - time.monotonic()) / round_count
-    return min(MAX_PERIOD_COUNT, 1 << math.ceil(math.log2(max(1, trial_seconds / seconds))))
+    seconds = max(seconds - setup_seconds, setup_seconds)
+    return min(MAX_PERIOD_COUNT, 1 << math.ceil(math.log2(max(1, event_seconds / seconds))))
 
 
 class TimeBudget:

@@ -12,6 +12,7 @@ from lighttime.plan.units import describe_duration, describe_size
 MIN_DELIVERY_GAIN: Final = 0.02
 MIN_LATENCY_GAIN: Final = 0.05
 MIN_AIRTIME_CHANGE: Final = 0.005  # of all airtime, and at least a second
+LARGE_AIRTIME_GAIN: Final = 0.1  # of all airtime; it lifts `MAX_PRIORITY_SLOWDOWN`
 MIN_STORAGE_GAIN: Final = 0.25
 MAX_PRIORITY_SLOWDOWN: Final = 0.02
 MAX_CLASS_SLOWDOWN: Final = 0.1
@@ -94,12 +95,15 @@ class Comparison:
         return after < (1 - MIN_DELIVERY_GAIN) * before and not self.delivers_less
 
     @property
+    def saves_much_airtime(self) -> bool:
+        return self._waste_increase < -LARGE_AIRTIME_GAIN
+
+    @property
     def is_worse(self) -> bool:
         """Whether `after` delivers less, or is slower without delivering more."""
         is_slower = (
-            max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN
-            or self._class_slowdown > MAX_CLASS_SLOWDOWN
-        )
+            max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN and not self.saves_much_airtime
+        ) or self._class_slowdown > MAX_CLASS_SLOWDOWN
         return self.delivers_less or (is_slower and not self.delivers_more)
 
     @property

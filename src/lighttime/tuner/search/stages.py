@@ -1,6 +1,6 @@
 """The two stages that change settings: the protocol search, and the choice of limits."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Final
 
@@ -49,6 +49,8 @@ class SettingsSearch:
     budget: TimeBudget
     fixed_keys: FixedKeys
     tried_count: int = 0
+    # Changes that save much airtime, but cost more latency than the ranking permits.
+    tradeoffs: list[MeasuredChange] = field(default_factory=list)
 
     def list_corrections(self, settings: Settings) -> list[Change]:
         plan = self.runner.model.corrected_plan
@@ -73,6 +75,13 @@ class SettingsSearch:
         )
         best = screening.find_best_combination(changes)
         self.tried_count += len(screening.results.keys() - {()})
+        self.tradeoffs = [
+            MeasuredChange(change, *effect.describe_effects())
+            for change in changes
+            if (effect := screening.compare_combinations(best, (change,)))
+            and effect.saves_much_airtime
+            and not effect.delivers_less
+        ]
         if not best:
             return []
         deadline = self.budget.allocate_time(0.25)
