@@ -39,7 +39,7 @@ def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
         expected = summary.latency[item.name]
         assert item.max_latency / SECOND == pytest.approx(expected.max)
         assert item.p99_latency / SECOND == pytest.approx(expected.p99, rel=0.02)
-    assert outcome.peak_storage[0] == summary.nodes[0].peak_storage_bytes
+    assert outcome.peak_storage == [node.peak_storage_bytes for node in summary.nodes]
 
 
 def test_trial_of_a_lost_host_is_repeated_locally():

@@ -11,7 +11,7 @@ from lighttime.scenario.changes import Attempt, Change, RemedyReport
 from lighttime.scenario.intervals import find_passes, remove_windows
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.search.combinations import Combination, Experiment
+from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections
 from lighttime.tuner.search.ranking import MIN_DELIVERY_GAIN, Comparison
 from lighttime.tuner.trials.runner import Observer, open_runner
@@ -98,6 +98,7 @@ def try_remedies(
             changes,
             lambda comparison: recovers_more(comparison) if has_misses() else comparison.is_better,
             lambda outcomes: has_misses() and outcomes[0].is_on_time,
+            [combine_mildest(changes), *zip(changes)],
         )
     attempts = {key: _summarize_attempt(key, item) for key, (item,) in experiment.results.items()}
     baseline = attempts.pop((), None)

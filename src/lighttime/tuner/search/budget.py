@@ -37,6 +37,10 @@ def estimate_trial_seconds(
     return seconds, result.setup_seconds
 
 
+def compute_timeout(trial_seconds: float) -> float:
+    return max(MIN_TIMEOUT, TIMEOUT_FACTOR * trial_seconds)
+
+
 def compute_max_trial_seconds(runner: TrialRunner, deadline: float) -> float:
     round_count = max(MIN_ROUND_COUNT, MIN_TRIAL_COUNT / runner.worker_count)
     return (deadline - time.monotonic()) / round_count
@@ -65,7 +69,7 @@ class TimeBudget:
 
     @property
     def timeout(self) -> float:
-        return max(MIN_TIMEOUT, TIMEOUT_FACTOR * self.trial_seconds)
+        return compute_timeout(self.trial_seconds)
 
     def allocate_time(self, share: float) -> float:
         """Return the deadline of a stage with `share` of the remaining time, or one round."""

@@ -21,6 +21,12 @@ def _remove_alternatives(changes: Iterable[Change]) -> set[Change]:
     return set({change.group or change: change for change in changes}.values())
 
 
+def combine_mildest(changes: Sequence[Change]) -> Combination:
+    """Return the first change of each group."""
+    members = _remove_alternatives(reversed(changes))
+    return tuple(change for change in dict.fromkeys(changes) if change in members)
+
+
 @dataclass
 class Experiment:
     """Replays combinations of changes to `settings` on all of `samples`."""
@@ -45,6 +51,10 @@ class Experiment:
             if len(finished) == len(self.samples):
                 self.results[combination] = finished
 
+    def get_max_seconds(self, combination: Combination) -> float:
+        results = map(self.runner.get_result, list_trials(self.settings, self.samples, combination))
+        return max(result.seconds for result in results)
+
     def compare_combinations(self, before: Combination, after: Combination) -> Comparison | None:
         if before in self.results and after in self.results:
             return Comparison(self.results[before], self.results[after])
@@ -55,8 +65,12 @@ class Experiment:
         changes: Sequence[Change],
         is_better: Callable[[Comparison], bool] = lambda comparison: comparison.is_better,
         is_sufficient: Callable[[list[Outcome]], bool] = lambda _: False,
+        first_round: Sequence[Combination] = (),
     ) -> Combination:
-        """Add or remove one change per round, while that is better or needs fewer changes."""
+        """Add or remove one change per round, while that is better or needs fewer changes.
+
+        By default, the `first_round` has each change alone.
+        """
 
         def sort_changes(members: set[Change]) -> Combination:
             return tuple(change for change in dict.fromkeys(changes) if change in members)
@@ -67,7 +81,7 @@ class Experiment:
 
         best: Combination = ()
         visited: set[Combination] = set()
-        self.replay_combinations([(), *((change,) for change in changes)])
+        self.replay_combinations([(), *(first_round or zip(changes))])
         while best in self.results:
             for combination in sorted(self.results, key=len):
                 is_simpler = set(combination) < set(best) and not improves_on(combination, best)

@@ -7,8 +7,8 @@ from typing import Final
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.tuner.search.budget import TimeBudget
-from lighttime.tuner.search.combinations import Combination, Experiment
+from lighttime.tuner.search.budget import TimeBudget, compute_timeout
+from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
@@ -55,25 +55,34 @@ class SettingsSearch:
     def list_corrections(self, settings: Settings) -> list[Change]:
         plan = self.runner.model.corrected_plan
         corrections = list_corrections(HopClasses(plan, settings), settings)
-        return self.fixed_keys.filter_changes(
-            [*corrections, *restore_stated_limits(plan, settings)]
+        return self._filter_changes(
+            settings, [*corrections, *restore_stated_limits(plan, settings)]
         )
+
+    def _filter_changes(self, settings: Settings, changes: list[Change]) -> list[Change]:
+        permitted = self.fixed_keys.filter_changes(changes)
+        return [item for item in permitted if change_settings(settings, [item]) != settings]
 
     def find_changes(self, settings: Settings, outcomes: Outcomes) -> list[MeasuredChange]:
         """Screen all proposals on the worst few samples, then the winners on every sample."""
         hops = HopClasses(self.runner.model.corrected_plan, settings)
-        changes = self.list_corrections(settings)
-        changes += self.fixed_keys.filter_changes(
-            propose_changes(hops, settings, list(outcomes.values()))
-        )
-        changes = [item for item in changes if change_settings(settings, [item]) != settings]
+        corrections = self.list_corrections(settings)
+        proposals = propose_changes(hops, settings, list(outcomes.values()))
+        changes = corrections + self._filter_changes(settings, proposals)
         samples, deadline = sort_worst_first(outcomes), self.budget.allocate_time(0.25)
         count = self.budget.count_trials(deadline) // (2 * len(changes) + 1)
         create_experiment = partial(Experiment, self.runner, timeout=self.budget.timeout)
         screening = create_experiment(
             "Trying changes", settings, samples[: min(SCREENING_SAMPLE_COUNT, count or 1)], deadline
         )
-        best = screening.find_best_combination(changes)
+        # Poor settings replay slowly, so the search continues from corrected ones if it can.
+        first_round = [combine_mildest(corrections)]
+        screening.replay_combinations([(), *first_round])
+        if (effect := screening.compare_combinations((), *first_round)) and effect.is_better:
+            screening.timeout = compute_timeout(screening.get_max_seconds(*first_round))
+        else:
+            first_round.clear()
+        best = screening.find_best_combination(changes, first_round=first_round)
         self.tried_count += len(screening.results.keys() - {()})
         self.tradeoffs = [
             MeasuredChange(change, *effect.describe_effects())
