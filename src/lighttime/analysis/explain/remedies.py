@@ -3,19 +3,24 @@
 import shlex
 from typing import Final
 
+from lighttime.analysis.explain.candidates import join_names
 from lighttime.analysis.explain.impact import list_flow_losses
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
-from lighttime.scenario.changes import Attempt, RemedyReport
+from lighttime.scenario.changes import Attempt, Change, RemedyReport
 
 _MAX_FLOW_COUNT: Final = 3
 _MAX_LINE_COUNT: Final = 6  # of each kind; the report's table has all
 _MIN_AIRTIME_SAVING: Final = 0.5
 
 
+def _describe_change(change: Change) -> str:
+    return f"set {join_names(change.assignments)}" if change.assignments else change.description
+
+
 def _describe_changes(attempt: Attempt) -> str:
-    return ", and ".join(change.description for change in attempt.changes)
+    return ", and ".join(map(_describe_change, attempt.changes))
 
 
 def format_options(attempt: Attempt) -> str:
@@ -45,6 +50,8 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     if attempt.wasted_airtime < (1 - _MIN_AIRTIME_SAVING) * baseline.wasted_airtime:
         saving = describe_duration(baseline.wasted_airtime - attempt.wasted_airtime)
         text += f", and saves {saving} of airtime"
+    if (late_count := attempt.late_count - baseline.late_count) > 0:
+        text += f", with {format_count(late_count, 'more bundle')} after the deadline"
     return text
 
 
@@ -66,7 +73,7 @@ def describe_remedies(run: FinishedRun, report: RemedyReport) -> list[str]:
             lines.insert(0, "None of the replayed changes helps.")
     untried: dict[str, str] = {}
     for change in report.untried:
-        untried.setdefault(change.group or change.description, change.description)
+        untried.setdefault(change.group or change.description, _describe_change(change))
     lines += [f"Not tested: {text}." for text in list(untried.values())[:_MAX_LINE_COUNT]]
     if untried:
         lines.append(
@@ -88,7 +95,9 @@ def tabulate_remedies(run: FinishedRun, report: RemedyReport) -> TextTable:
         )
         for attempt in attempts
     ]
-    untried = [(change.description, "not tested", *[NO_VALUE] * 4) for change in report.untried]
+    untried = [
+        (_describe_change(change), "not tested", *[NO_VALUE] * 4) for change in report.untried
+    ]
     headers = ("change", "result", "undelivered", "late", "max latency", "wasted airtime")
     caption = "Each replay has this run's contacts, faults and seed, but no client's bundles."
     best_rows = [row for row, attempt in enumerate(attempts) if attempt == report.best]

@@ -37,7 +37,7 @@ _OUTCOME_COLORS: Final = {
 _PROMISE_TEXTS: Final = {
     "delivery": "An accepted bundle is delivered exactly once, or its expiry is reported.",
     "custody": "A copy is released only after durable custody, delivery or a reported expiry.",
-    "storage": "No node exceeds its budget or drops an accepted bundle for room.",
+    "storage": "No node exceeds its budget or drops an accepted bundle to free storage.",
     "priority": "No bulk segment starts while an expedited bundle is queued for the same next hop.",
     "link": "Data moves only in scheduled contacts, with delays within 1%.",
 }
