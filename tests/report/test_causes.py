@@ -10,6 +10,7 @@ from lighttime.analysis.report.run_page import build_run_page
 from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.scenario.generators import failures
+from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
@@ -297,3 +298,25 @@ def test_light_time_far_from_the_plan_is_a_warning(tmp_path):
 def test_only_an_unpaced_run_without_traffic_is_a_warning():
     assert "offers no traffic" in list_run_warnings(make_run_config(LINK))[0]
     assert list_run_warnings(make_run_config(LINK, speed=60)) == []
+
+
+@pytest.mark.parametrize(
+    ("original", "revised", "text"),
+    [
+        ("500,600", "8000,9000", "that an update removed"),
+        ("8000,9000", "500,600", "no timely route"),
+    ],
+)
+def test_node_without_the_plan_update_is_the_cause(tmp_path, original, revised, text):
+    for name, window in (("original", original), ("revised", revised)):
+        (tmp_path / f"{name}.csv").write_text(
+            "from,to,start,end,rate_bps,delay\na,relay,100,200,1e6,1\nrelay,a,100,200,1e6,1\n"
+            f"relay,b,{window},1e6,1\n" + "a,b,700,800,1e6,1\n" * (original == "500,600")
+        )
+    (tmp_path / "scenario.toml").write_text("""
+        files.planned_contacts = "original.csv"
+        flows = [{source = "a", destination = "b", size = 100, count = 1, lifetime = 2000}]
+        plan_updates = [{at = "50 s", planned_contacts = "revised.csv", nodes = ["relay"]}]
+    """)
+    run = create_run(tmp_path / "run", build_run_config(load_scenario(tmp_path)))
+    assert_leading_cause(run, "Outdated plan at a", text)

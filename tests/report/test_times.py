@@ -125,13 +125,17 @@ def test_route_choice_names_its_reason_and_the_alternative(tmp_path):
 def test_live_run_projects_the_arrival(tmp_path, capsys):
     contacts = [*both_ways("a", "relay", 500_000, 501_000)]
     contacts += both_ways("relay", "b", 900_000, 901_000, 1e6, 600)
-    with start_live_run(tmp_path, make_scenario(contacts)) as live_run:
+    with start_live_run(
+        tmp_path, make_scenario(contacts, [make_flow("a", "b", count=2, interval=0.001)])
+    ) as live_run:
         with Client(live_run.directory) as client:
             bundle_id = client.submit("a", "b:5", b"data", lifetime="1 d").bundle_id
         _, output = capture_command(capsys, "explain", live_run.directory, bundle_id, "--json")
+        _, flow_output = capture_command(capsys, "explain", live_run.directory, "flow0:1")
         status, error = capture_command(capsys, "explain", live_run.directory, "client/b/a:0")
     result = json.loads(output)
     assert result["outcome"] == "in_transit"
     assert result["projected_arrival_ns"] == pytest.approx(900_601 * SECOND, abs=SECOND)
     assert "a has custody" in result["conclusion"] and "expires before" in result["conclusion"]
+    assert "Projected arrival at b: T+250:10:01" in flow_output
     assert status == 2 and "has not recorded" in error

@@ -23,7 +23,6 @@ from lighttime.plan.units import (
 )
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.scenario.intervals import CONTACT_COLUMNS
-from lighttime.solvers.derived_profiles import build_hop_profiles
 
 # Weights are estimates of how much a difference matters. Those of lifetimes, budgets and hop
 # settings range from 0 to `_BINDING_WEIGHT`, by how close the run came to that limit.
@@ -68,9 +67,17 @@ def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple
 
 def _list_hop_settings(run: FinishedRun) -> Iterator[_Value]:
     plan = run.plan
-    for hop in build_hop_profiles(plan):
-        parameters = HopParameters(plan, run.run_config.settings, hop.source, hop.destination)
-        block_size = parameters.get_block_size(hop.max_rate, hop.loss, hop.return_rate > 0)
+    for source, destination in dict.fromkeys(
+        zip(plan.link_source.tolist(), plan.link_destination.tolist(), strict=True)
+    ):
+        links, table = plan.find_links(source, destination), plan.contacts
+        rows = slice(table.offsets[links[0]], table.offsets[links[-1] + 1])
+        parameters = HopParameters(plan, run.run_config.settings, source, destination)
+        block_size = parameters.get_block_size(
+            int(table.rate[rows].max(initial=1)),
+            float(table.loss[rows].max(initial=0)),
+            bool(plan.find_links(destination, source)),
+        )
         sessions = parameters.max_sessions
         values = {
             "margin": format_duration(parameters.margin),
@@ -82,12 +89,12 @@ def _list_hop_settings(run: FinishedRun) -> Iterator[_Value]:
         if run.run_config.settings.timers.policy != "plan":
             values["round_trip"] = format_duration(parameters.fixed_timeout - 2 * parameters.margin)
             values["custody_timeout"] = format_duration(parameters.fixed_custody_timeout)
-        links = plan.find_links(hop.source, hop.destination)
+        name = plan.format_hop(source, destination)
         busy_time = sum(compute_busy_time(run.summary.links[link].airtime_s) for link in links)
         idle_time = sum(run.summary.links[link].airtime_s.idle for link in links)
         weight = _BINDING_WEIGHT * busy_time / (busy_time + idle_time or 1)
         for field, text in values.items():
-            yield _Value(f"hops.*.{field}", hop.name, text, weight)
+            yield _Value(f"hops.*.{field}", name, text, weight)
 
 
 def _list_settings(run: FinishedRun) -> Iterator[_Value]:
@@ -107,7 +114,6 @@ def _list_settings(run: FinishedRun) -> Iterator[_Value]:
         budget = node.storage_bytes or UNLIMITED
         weight = _BINDING_WEIGHT * node.peak_storage_bytes / budget
         yield _Value("nodes.*.storage", node.name, format_size(budget), weight)
-    yield from _list_hop_settings(run)
 
 
 def _describe_contacts(table: ContactTable, link: int) -> tuple[str, str]:
@@ -123,6 +129,26 @@ def _describe_contacts(table: ContactTable, link: int) -> tuple[str, str]:
         text += f", loss {100 * loss:g}%"
     content = b"".join(getattr(table, name)[rows].tobytes() for name in CONTACT_COLUMNS)
     return text, xxh3_64_hexdigest(content)
+
+
+def _list_contacts(run: FinishedRun) -> Iterator[_Value]:
+    tables = run.plan.contacts, run.run_config.actual
+    for link, summary in enumerate(run.summary.links):
+        name = run.format_link(link)
+        weight = _INPUT_WEIGHT + summary.sent_bytes / (summary.capacity_bytes or math.inf)
+        planned, actual = (_describe_contacts(table, link) for table in tables)
+        yield _Value("planned contacts of *", name, planned[0], weight, planned[1])
+        text, checksum = ("as planned", "") if actual == planned else actual
+        yield _Value("actual contacts of *", name, text, weight, checksum)
+
+
+def _hash_contacts(run: FinishedRun) -> tuple[str, ...]:
+    plan = run.plan
+    arrays = [plan.link_source, plan.link_destination, plan.link_type]
+    for table in (plan.contacts, run.run_config.actual):
+        arrays += [getattr(table, name) for name in ("offsets", *CONTACT_COLUMNS)]
+    names = (node.name for node in plan.nodes)
+    return (*names, *(xxh3_64_hexdigest(array.tobytes()) for array in arrays))
 
 
 def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
@@ -144,15 +170,13 @@ def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
         yield _Value("traffic of *", flow.name, text, weight, xxh3_64_hexdigest(details))
         deadline = format_duration(flow.deadline) if flow.deadline < NEVER else "none"
         yield _Value("deadline of *", flow.name, deadline, _MINOR_WEIGHT)
-    for link, summary in enumerate(run.summary.links):
-        name = run.format_link(link)
-        weight = _INPUT_WEIGHT + summary.sent_bytes / (summary.capacity_bytes or math.inf)
-        planned, actual = (
-            _describe_contacts(table, link) for table in (plan.contacts, run_config.actual)
-        )
-        yield _Value("planned contacts of *", name, planned[0], weight, planned[1])
-        text, checksum = ("as planned", "") if actual == planned else actual
-        yield _Value("actual contacts of *", name, text, weight, checksum)
+    updates = [
+        f"{run.format_time(item.time)} at {format_count(len(item.nodes or plan.nodes), 'node')}"
+        for item in run_config.revisions[1:]
+    ]
+    yield _Value("plan updates", "", ", ".join(updates) or "none", _STRATEGY_WEIGHT)
+    checksum = xxh3_64_hexdigest(repr(plan.policies).encode())
+    yield _Value("link policies", "", str(len(plan.policies)), _INPUT_WEIGHT, checksum)
     downtimes: dict[int, list[tuple[int, int]]] = {}
     for crash in run_config.crashes:
         downtimes.setdefault(crash.node, []).append((crash.time, crash.downtime))
@@ -176,13 +200,23 @@ def _format_cells(values: list[_Value | None]) -> list[str]:
 
 def list_differences(runs: Sequence[FinishedRun]) -> list[Family]:
     entries = []
-    for list_values in (_list_settings, _list_inputs):
+    sources = {_list_settings: True, _list_inputs: False}  # whether their values are settings
+    # Listing every link of a large plan takes seconds, so equal inputs skip it.
+    if len(set(map(_hash_contacts, runs))) > 1:
+        sources[_list_contacts] = False
+    hop_settings = {
+        repr((item.timers, item.ltp, item.hops))
+        for item in (run.run_config.settings for run in runs)
+    }
+    if len(hop_settings) > 1:
+        sources[_list_hop_settings] = True
+    for list_values, is_setting in sources.items():
         columns = [{value[:2]: value for value in list_values(run)} for run in runs]
         for key in dict.fromkeys(key for column in columns for key in column):
             values = [column.get(key) for column in columns]
-            if len(set(cells := _format_cells(values))) > 1:
+            if len({value and (value.text, value.checksum) for value in values}) > 1:
                 weight = max(value.weight for value in values if value)
-                entries.append((weight, *key, list_values is _list_settings, cells))
+                entries.append((weight, *key, is_setting, _format_cells(values)))
     families: dict[str, Family] = {}
     for weight, pattern, name, is_setting, cells in sorted(entries, key=lambda entry: -entry[0]):
         family = families.setdefault(pattern, Family(pattern, is_setting, weight, {}))

@@ -1,7 +1,10 @@
 """Read access to the input and the ledger of a run."""
 
+from collections.abc import Callable
+from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
+from typing import Final
 
 import numpy as np
 import polars as pl
@@ -12,10 +15,12 @@ from lighttime.ledger import schema
 from lighttime.ledger.reader import Ledger
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import ContactTable, IntArray
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
 from lighttime.scenario.run_config_files import load_run_config
+
+_NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
 
 
 def convert_frame(frame: pl.DataFrame) -> Table:
@@ -56,6 +61,11 @@ class RecordedRun:
             self.run_config.actual, planned.offsets, planned.start, planned.end
         )
         return planned.rate[rows]
+
+    def get_known_plan(self, node: int, time: int) -> Plan:
+        """Return the plan by which `node` routed at `time`; `self.plan` is the one in force."""
+        revisions = [item for item in self.run_config.list_revisions(node) if item.time <= time]
+        return replace(self.plan, contacts=revisions[-1].contacts)
 
     def get_name(self, node: int) -> str:
         return self.plan.nodes[node].name
@@ -100,6 +110,18 @@ class RecordedRun:
             return frame.collect()
         except (OSError, pl.exceptions.ComputeError, pl.exceptions.PanicException) as error:
             raise InputError(f"{self.directory}: cannot read the ledger: {error}") from error
+
+    def query_records(
+        self, kind: int, query: Callable[[pl.LazyFrame], pl.LazyFrame]
+    ) -> pl.DataFrame:
+        """Apply `query` to the records of `kind` at each batch of nodes, and join the results."""
+        nodes = self.ledger.nodes
+        return pl.concat(
+            self.collect_frame(
+                query(self.ledger.scan_records(kind, nodes[start : start + _NODE_BATCH_SIZE]))
+            )
+            for start in range(0, len(nodes), _NODE_BATCH_SIZE)
+        )
 
     def read_records(self, kind: int, node: int) -> Table:
         """Return the records of `kind` at `node` in execution order. The result is cached."""

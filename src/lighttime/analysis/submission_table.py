@@ -136,11 +136,10 @@ def _tabulate_batch(
 def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterator[pl.DataFrame]:
     """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
     ranges = classify_submissions(run, list(run.flow_summaries) if streams is None else streams)
-    stores = run.ledger.scan_records(schema.STORE)
-    if streams is not None:
-        stores = stores.filter(pl.col("stream").is_in(streams))
+    is_selected = pl.lit(True) if streams is None else pl.col("stream").is_in(streams)
     columns = ("stream", "first", "count", "offset", "node", "peer", "time")
-    store_table = convert_frame(run.collect_frame(stores.select(columns).sort("stream")))
+    stores = run.query_records(schema.STORE, lambda scan: scan.filter(is_selected).select(columns))
+    store_table = convert_frame(stores.sort("stream"))
     index = SubmissionIndex(run.plan.flows)
     bounds = np.flatnonzero(np.diff(ranges.count.cumsum() // _BATCH_SIZE)) + 1
     for start, end in itertools.pairwise([0, *bounds, len(ranges)]):
@@ -176,7 +175,7 @@ def write_submissions(run: FinishedRun, path: Path) -> None:
         raise InputError(f"{path}: the file exists and was not written by `lighttime report`")
     frame, content = read_submissions(run), io.BytesIO()
     if path.suffix.lower() == ".csv":
-        frame.write_csv(content, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
+        frame.write_csv(content, float_precision=3, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
     else:
         frame.write_parquet(content)
     try:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from lighttime.analysis.audit.streams import format_stream
-from lighttime.analysis.explain.diagnosis import UndeliveredBundle
+from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.plan.model import Plan
 
 

@@ -3,12 +3,8 @@
 from dataclasses import replace
 
 from lighttime.analysis.explain.advice import Advice, format_bundle
-from lighttime.analysis.explain.diagnosis import (
-    Diagnosis,
-    Failure,
-    FailureClassifier,
-    UndeliveredBundle,
-)
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle
 from lighttime.analysis.explain.loss_advice import describe_segment_loss
 from lighttime.analysis.explain.overload import measure_hop_load
 from lighttime.analysis.explain.shortfalls import describe_shortfall, format_shortfall_title
@@ -73,6 +69,17 @@ class Advisor:
                     f"Not handed to the application at {name}",
                     [f"Data reached {name}, but fragments were missing or no client received it."],
                     ["Run `lighttime recv` on the destination endpoint."] * is_client,
+                )
+            case Failure.OUTDATED_PLAN:
+                effect = "had no timely route, although the updated contacts did"
+                if diagnosis.peer >= 0:
+                    effect = (
+                        f"had a route through {run.get_name(diagnosis.peer)} that an update removed"
+                    )
+                return Advice(
+                    f"Outdated plan at {name}",
+                    [f"For {format_bundle(run.plan, bundle)}, the plan of {name} {effect}."],
+                    [f"Give {name} the plan update earlier."],
                 )
             case Failure.CORRUPT:
                 return Advice(
@@ -154,7 +161,7 @@ class Advisor:
                 f"{format_bundle(run.plan, bundle)} lives until "
                 f"{run.format_time(bundle.expiry)}."
             )
-        idle_size, peer = self._classifier.find_idle_hop(bundle, diagnosis.peer, start)
+        idle_size, peer = self._classifier.routes.find_idle_hop(bundle, diagnosis.peer, start)
         if idle_size >= bundle.size:
             evidence.append(
                 f"{run.format_hop(diagnosis.node, peer)}, which also leads to "
@@ -201,7 +208,7 @@ class Advisor:
                 ],
                 [f"Add contacts {path} after {created}, or end the traffic earlier (--duration)."],
             )
-        latency = self._classifier.find_planned_arrival(bundle) - bundle.created
+        latency = self._classifier.routes.find_planned_arrival(bundle) - bundle.created
         return Advice(
             f"Lifetime shorter than any route {path}",
             [

@@ -6,7 +6,8 @@ from typing import Final
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.advice import Advice
 from lighttime.analysis.explain.advisor import Advisor
-from lighttime.analysis.explain.diagnosis import FailureClassifier, UndeliveredBundle
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.history import Event, describe_state, list_events
 from lighttime.analysis.explain.trace import (
     Record,
@@ -165,7 +166,8 @@ def build_explanation(
         records = filter_fragment(records, offsets[number - 1])
         description += f"; fragment {number} of {len(offsets)} (--fragment 0 lists all)"
     decision = "refused" if offer["kind"] == schema.REFUSE else "accepted"
-    events = [Event(offer["created"], offer["node"], 0, f"submitted and {decision}")]
+    text = "submitted" if "is_forecast" in offer else f"submitted and {decision}"
+    events = [Event(offer["created"], offer["node"], 0, text)]
     events += list_events(run, records, offsets, offer["destination"])
     named = [
         ExplainedEvent(

@@ -4,7 +4,8 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Final
 
 from lighttime.analysis.explain.causes import diagnose_run
-from lighttime.analysis.explain.diagnosis import Diagnosis, Failure, FailureClassifier
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import Diagnosis, Failure
 from lighttime.analysis.explain.losses import get_max_loss_rate
 from lighttime.analysis.explain.storage_advice import list_main_next_hops
 from lighttime.analysis.explain.timers import find_timer_storms
@@ -55,7 +56,7 @@ def _list_lifetime_changes(classifier: FailureClassifier) -> Iterator[Change]:
         if counts.expired or counts.report_pending:
             expiring[key] = flow.lifetime
         peers = list_main_next_hops(run, flow.source.node) if counts.refused else []
-        if peers and not classifier.has_return_route(flow.source.node, peers[0]):
+        if peers and not classifier.routes.has_return_route(flow.source.node, peers[0]):
             unreleased[key] = flow.lifetime  # the source keeps each bundle until it expires
 
     def assign_lifetimes(
@@ -83,6 +84,15 @@ def _list_storage_changes(run: FinishedRun, diagnoses: list[Diagnosis]) -> Itera
             sizes = {node.name: min(UNLIMITED, factor * node.storage_bytes) for node in nodes}
             values = {f"nodes.{name}.storage": format_size(size) for name, size in sizes.items()}
             yield from _assign_values(values, group)
+
+
+def _list_strategy_changes(run: FinishedRun) -> Iterator[Change]:
+    """Avoiding a silent neighbor takes both defaults: `plan` timers detect it for the router."""
+    settings = run.run_config.settings
+    if settings.routing.algorithm != "balanced" and settings.timers.policy != "plan":
+        yield from _assign_values(
+            {"routing.algorithm": "balanced", "timers.policy": "plan"}, "strategy"
+        )
 
 
 def _list_timer_changes(classifier: FailureClassifier) -> Iterator[Change]:
@@ -114,7 +124,7 @@ def _list_loss_changes(classifier: FailureClassifier, hops: list[_Hop]) -> Itera
         key = f"hops.{run.format_hop(*hop)}"
         segment_count = max(1, round(_TARGET_BLOCK_LOSS / loss))
         sizes[f"{key}.block_size"] = segment_count * REFERENCE_SEGMENT_SIZE
-        if not classifier.has_return_route(*hop):  # repeat each bundle once per contact
+        if not classifier.routes.has_return_route(*hop):  # repeat each bundle once per contact
             rows = run.find_contacts(run.passes, hop, 0, run.plan.end)
             duration = int((run.passes.end[rows] - run.passes.start[rows]).max())
             repetitions["timers.policy"] = "fixed"
@@ -177,6 +187,7 @@ def list_candidate_changes(run: FinishedRun) -> list[Change]:
     ]
     lossy_hops = _list_hops(run, diagnoses, Failure.SEGMENT_LOSS, Failure.RELAY_OVERFLOW)
     return [
+        *_list_strategy_changes(run),
         *_list_timer_changes(classifier),
         *_list_lifetime_changes(classifier),
         *_list_storage_changes(run, diagnoses),

@@ -11,12 +11,8 @@ import numpy as np
 
 from lighttime.analysis.explain.advice import Advice, format_bundle
 from lighttime.analysis.explain.advisor import Advisor
-from lighttime.analysis.explain.diagnosis import (
-    Diagnosis,
-    Failure,
-    FailureClassifier,
-    UndeliveredBundle,
-)
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle
 from lighttime.analysis.explain.storage_advice import describe_full_relay
 from lighttime.analysis.explain.undelivered import GROUP_COLUMNS, find_undelivered
 from lighttime.analysis.finished_run import FinishedRun

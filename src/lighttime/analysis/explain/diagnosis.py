@@ -1,54 +1,31 @@
 """Finds why a submission was not delivered, from the plan and its custodians' records."""
 
-import bisect
 from collections import Counter
-from dataclasses import dataclass, replace
-from enum import Enum
+from dataclasses import replace
 from functools import cached_property
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 
 from lighttime.analysis.explain.copies import RecordSelector
+from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle, Visit
 from lighttime.analysis.explain.losses import has_lost_segments, is_block_refused
 from lighttime.analysis.explain.overload import compute_explanatory_volume, measure_hop_load
-from lighttime.analysis.explain.route_choice import create_arrival_finder
-from lighttime.analysis.explain.shortfalls import Shortfall, find_shortfall
+from lighttime.analysis.explain.planned_routes import PlannedRoutes
+from lighttime.analysis.explain.shortfalls import find_shortfall
 from lighttime.analysis.explain.timers import TimerStorm, find_timer_storms
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER, SECOND
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
-from lighttime.scenario.intervals import select_rows
-from lighttime.solvers.arrivals import ArrivalFinder, FlowArrivals
 
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
-_BITS_PER_BYTE: Final = 8
 _LATE_FRACTION: Final = 0.75  # of the lifetime at one node, which leaves no time for a later fault
 _BACK_PRESSURE_REASONS: Final = (schema.QUEUED_NEIGHBOR_FULL, schema.HELD_NEIGHBOR_FULL)
-
-
-class Failure(Enum):
-    RELAY_OVERFLOW = "Next hop's storage full"
-    TIMER_STORM = "Timer storm"
-    SHORT_CONTACT = "Short, interrupted or lost contact"
-    SHORTFALL = "Less capacity than planned"
-    SEGMENT_LOSS = "Segment loss"
-    SOURCE_FULL = "Source storage full"
-    NODE_DOWN = "Node down"
-    UNREACHABLE = "No planned route"
-    SHORT_LIFETIME = "Lifetime shorter than any route"
-    NO_CAPACITY = "Insufficient contact capacity"
-    UNCONFIRMED = "Unconfirmed transfer"
-    ROUTING_LOOP = "Routing loop"
-    NOT_RECEIVED = "Not handed to the application"
-    CORRUPT = "Corrupt payload"
-    STOPPED = "Run stopped"
-    UNACCOUNTED = "Unaccounted for"
 
 
 _DIRECT_FAILURES: Final = {
@@ -60,61 +37,14 @@ _DIRECT_FAILURES: Final = {
 _CAPACITY_FAILURES: Final = (Failure.SHORT_CONTACT, Failure.NO_CAPACITY, Failure.UNCONFIRMED)
 
 
-@dataclass(frozen=True)
-class UndeliveredBundle:
-    """One submission; `node` is its last custodian and `peer` its next hop there, or -1."""
-
-    stream: int
-    sequence: int
-    size: int
-    created: int
-    lifetime: int  # 0 if refused
-    destination: int
-    outcome: Outcome
-    cause: Cause
-    node: int
-    peer: int
-    offset: int = -1  # of the fragment that `node`, `peer` and `cause` describe; -1 for any
-
-    @property
-    def expiry(self) -> int:
-        return self.created + self.lifetime
-
-
-@dataclass(frozen=True)
-class Diagnosis:
-    """`failure` at `node`, or on its hop to `peer`, during `start:end`."""
-
-    failure: Failure
-    node: int
-    peer: int = -1
-    start: int = 0
-    end: int = 0
-    shortfall: Shortfall | None = None
-
-
-class Visit(NamedTuple):
-    """A bundle was at `node` during `start:end`, after `depth` transfers; `peer` was next."""
-
-    node: int
-    peer: int
-    start: int
-    end: int
-    depth: int
-
-
 class FailureClassifier:
     def __init__(self, run: FinishedRun) -> None:
         self.run = run
+        self.routes = PlannedRoutes(run)
         self._index = RecordSelector(run)
-        self._detours: dict[int, ArrivalFinder] = {}  # the latest one, by the node that it avoids
         self._largest_charges = find_largest_charges(
             run.plan, run.run_config.settings.max_bundle_size
         )
-
-    @cached_property
-    def _arrivals(self) -> FlowArrivals:
-        return FlowArrivals(self.run.plan, self.run.run_config.settings)
 
     @cached_property
     def storms(self) -> dict[tuple[int, int], TimerStorm]:
@@ -129,56 +59,6 @@ class FailureClassifier:
         """Return the storage use from which `node` counts as full."""
         limit = self.compute_shared_limit(node)
         return max(limit // 2, round(_FULL_FRACTION * limit) - max(self._largest_charges), 1)
-
-    def find_arrival(self, bundle: UndeliveredBundle, node: int, time: int) -> int:
-        """Return the earliest delivery from `node` on the contacts that its policies permit."""
-        finder = create_arrival_finder(self._arrivals, self.run, bundle.stream)
-        return finder.find_arrival(node, bundle.destination, time)
-
-    def find_planned_arrival(self, bundle: UndeliveredBundle) -> int:
-        """Return the earliest delivery on the planned contacts, whatever their volume."""
-        source = get_source(self.run.plan, bundle.stream)
-        return self.find_arrival(bundle, source, bundle.created)
-
-    def has_return_route(self, node: int, peer: int) -> bool:
-        """Return whether a report or a custody signal from `peer` can ever reach `node`."""
-        return self._arrivals.unrestricted.find_arrival(peer, node, 0) <= self.run.plan.end
-
-    def find_latest_departure(self, bundle: UndeliveredBundle, node: int, start: int) -> int:
-        """Return when, after `start`, `node` loses its last timely route around the custodian."""
-        plan = self.run.plan
-        if bundle.node not in self._detours:
-            rows = np.flatnonzero(plan.link_source[plan.contacts.link] != bundle.node)
-            detour_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
-            self._detours = {bundle.node: ArrivalFinder(detour_plan, self.run.run_config.settings)}
-        arrivals = self._detours[bundle.node]
-        expiry = min(bundle.expiry, plan.end)
-        return start + SECOND * bisect.bisect_right(
-            range(start, expiry, SECOND),
-            expiry,
-            key=lambda time: arrivals.find_arrival(node, bundle.destination, time),
-        )
-
-    def find_idle_hop(
-        self, bundle: UndeliveredBundle, failed_peer: int, start: int
-    ) -> tuple[float, int]:
-        """Return the most unused bytes, and the peer, of another hop that arrives in time."""
-        run, node = self.run, bundle.node
-        actual = run.run_config.actual
-        bursts = run.read_records(schema.TRANSMIT, node)
-        candidates = [(0.0, -1)]
-        for link in run.plan.get_outbound_links(node):
-            peer = int(run.plan.link_destination[link])
-            if peer == failed_peer:
-                continue
-            rows = slice(*actual.offsets[link : link + 2])
-            end = self.find_latest_departure(bundle, peer, start)
-            end -= actual.delay[rows].max(initial=0)
-            durations = np.minimum(actual.end[rows], end) - np.maximum(actual.start[rows], start)
-            capacity = (durations.clip(0) / SECOND) @ actual.rate[rows] / _BITS_PER_BYTE
-            is_used = (bursts.link == link) & (bursts.end > start) & (bursts.start < end)
-            candidates.append((capacity - bursts.size[is_used].sum(), peer))
-        return max(candidates)
 
     def locate_missing_fragment(self, bundle: UndeliveredBundle) -> UndeliveredBundle:
         """Narrow `bundle` to the last missing fragment on the hop that has most of them."""
@@ -215,14 +95,14 @@ class FailureClassifier:
             arrived = self._select_records(replace(bundle, node=bundle.destination), schema.HELD)
             if len(arrived) and arrived.length.sum() >= bundle.size:
                 return Diagnosis(Failure.NOT_RECEIVED, bundle.destination)
-        arrival = self.find_planned_arrival(bundle)
+        arrival = self.routes.find_planned_arrival(bundle)
         source = get_source(run.plan, bundle.stream)
         if arrival > run.plan.end:
             return Diagnosis(Failure.UNREACHABLE, source, bundle.destination)
         end = min(bundle.expiry, run.end_time)
         if bundle.outcome == Outcome.REFUSED:
             peers = self._find_next_hops(node, bundle.stream)
-            if not any(self.has_return_route(node, peer) for peer in peers):
+            if not any(self.routes.has_return_route(node, peer) for peer in peers):
                 return Diagnosis(Failure.SOURCE_FULL, node)  # no relay can release its copies
             return (
                 self._find_overflow(bundle, end, end)
@@ -245,9 +125,11 @@ class FailureClassifier:
         has_looped = visit.depth >= 2 * len({earlier.node for earlier in visits})
         if has_looped and visit.start - bundle.created > end - visit.start:
             return Diagnosis(Failure.ROUTING_LOOP, node)
-        if self.find_arrival(bundle, node, visit.start) > end:
+        if outdated := self.routes.find_outdated_plan(bundle, visits, end):
+            return outdated
+        if self.routes.find_arrival(bundle, node, visit.start) > end:
             visit = longest
-        if downtime := self._find_stranding_downtime(bundle, visit, end):
+        if downtime := self.routes.find_stranding_downtime(bundle, visit, end):
             return downtime
         is_unconfirmed = bundle.cause == Cause.UNCONFIRMED
         bundle = replace(bundle, node=visit.node)
@@ -286,19 +168,6 @@ class FailureClassifier:
             return self._find_shortfall(bundle, [longest]) or diagnosis
         return diagnosis
 
-    def _find_stranding_downtime(
-        self, bundle: UndeliveredBundle, visit: Visit, end: int
-    ) -> Diagnosis | None:
-        """Return a downtime of either end of the hop that took the bundle's last timely route."""
-        for crash in self.run.run_config.crashes:
-            start, restart = max(crash.time, visit.start), crash.time + crash.downtime
-            if crash.node not in (visit.node, visit.peer) or start >= min(restart, visit.end):
-                continue
-            arrivals = [self.find_arrival(bundle, visit.node, time) for time in (start, restart)]
-            if arrivals[0] <= end < arrivals[1]:
-                return Diagnosis(Failure.NODE_DOWN, crash.node, start=crash.time)
-        return None
-
     def _is_overloaded(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether other bundles filled the hop, and no outage or idle path explains it."""
         start, end = bundle.created, bundle.expiry
@@ -314,7 +183,7 @@ class FailureClassifier:
             return False
         volume = compute_explanatory_volume(self.run, diagnosis.node, bundle.stream, start, end)
         volume -= load.planned - load.actual
-        return volume > 0 and self.find_idle_hop(bundle, diagnosis.peer, start)[0] < volume
+        return volume > 0 and self.routes.find_idle_hop(bundle, diagnosis.peer, start)[0] < volume
 
     def _find_shortfall(self, bundle: UndeliveredBundle, visits: list[Visit]) -> Diagnosis | None:
         """Return the first shortfall of the next hops during one of `visits`."""

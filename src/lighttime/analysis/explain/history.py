@@ -179,15 +179,16 @@ def _list_route_events(
         for record in filter_records(records, schema.QUEUE)
         if record["peer"] >= 0 and record["reason"] != schema.HELD_NEIGHBOR_FULL
     }
-    if not decisions:
-        return []
     stores = filter_records(records, schema.STORE)
     previous_hop = stores[0]["peer"] if stores else -1
-    comparison = RouteComparison(run, node, records[0]["stream"], destination)
-    return [
-        _create_event(decision, f"  why: {comparison.describe_choice(decision, previous_hop)}")
-        for decision in decisions.values()
-    ]
+    events, comparison = [], None
+    for decision in decisions.values():
+        plan = run.get_known_plan(node, decision["time"])
+        if comparison is None or comparison.plan.contacts is not plan.contacts:
+            comparison = RouteComparison(run, plan, node, decision["stream"], destination)
+        reason = comparison.describe_choice(decision, previous_hop)
+        events.append(_create_event(decision, f"  why: {reason}"))
+    return events
 
 
 def list_events(

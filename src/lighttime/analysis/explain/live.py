@@ -77,6 +77,27 @@ class LiveRun(RecordedRun):
         return Ledger(_StoredFrames(self._store_directories))
 
 
+def _forecast_submission(run: LiveRun, stream: int, sequence: int) -> list[Record]:
+    """Return the records of a flow's past submission; its source writes them on routing it."""
+    if stream >= len(run.plan.flows):
+        return []
+    flow = run.plan.flows[stream]
+    if sequence >= flow.count_submissions(run.end_time):
+        return []
+    time, size, lifetime = (
+        flow.get_time(sequence),
+        flow.get_size(sequence),
+        flow.get_lifetime(sequence),
+    )
+    record = {"node": flow.source.node, "row": 0, "time": time, "stream": stream, "first": sequence}
+    offer = {"created": time, "interval": 0, "size": size, "lifetime": lifetime}
+    offer |= {"destination": flow.destination.node, "priority": flow.priority, "is_forecast": 1}
+    return [
+        record | offer | {"kind": schema.ACCEPT},
+        record | {"kind": schema.STORE, "offset": 0, "peer": -1},
+    ]
+
+
 def _project_fragments(run: LiveRun, records: list[Record], offer: Record) -> tuple[int, Record]:
     """Return the projected arrival of the last fragment, and the record of its newest copy."""
     arrivals = FlowArrivals(run.plan, run.run_config.settings)
@@ -110,7 +131,7 @@ def _describe_projection(run: LiveRun, offer: Record, arrival: int, state: Recor
     prefix = f"As of {run.format_time(run.end_time)},"
     if state["node"] == offer["destination"]:
         return f"{prefix} it has arrived at {destination} and waits for the application."
-    text = f"{prefix} {name} has custody"
+    text = f"{prefix} {name} has {'not routed it yet' if 'is_forecast' in offer else 'custody'}"
     if state["kind"] == schema.FORWARD:
         text += f" and has sent it to {run.get_name(state['peer'])}"
     if arrival > run.plan.end:
@@ -131,6 +152,7 @@ def explain_live_bundle(run: LiveRun, bundle_id: str, fragment: int | None = Non
     """Like `explain_bundle`; the outcome of a bundle that has none yet is "in_transit"."""
     stream, sequence = parse_bundle_id(run, bundle_id)
     records = trace_bundle(run, stream, sequence)
+    records = records or _forecast_submission(run, stream, sequence)
     if (offer := find_offer(run, records, sequence)) is None:
         raise InputError(
             f"the source has not recorded {bundle_id!r} as of {run.format_time(run.end_time)}"

@@ -3,7 +3,8 @@
 import numpy as np
 
 from lighttime.analysis.explain.advice import Advice, format_bundle
-from lighttime.analysis.explain.diagnosis import Diagnosis, FailureClassifier, UndeliveredBundle
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import Diagnosis, UndeliveredBundle
 from lighttime.analysis.explain.losses import select_gap_reports
 from lighttime.plan.units import describe_duration
 
@@ -15,7 +16,7 @@ def describe_segment_loss(
     name, hop = run.get_name(node), run.format_hop(node, peer)
     title = f"Segment loss on {hop}"
     loss = f"The block of {format_bundle(run.plan, bundle)} lost segments"
-    if not classifier.has_return_route(node, peer):
+    if not classifier.routes.has_return_route(node, peer):
         evidence = [
             f"{loss}.",
             f"No planned route leads from {run.get_name(peer)} back to {name}, so {name} never "

@@ -8,6 +8,7 @@ import numpy as np
 from lighttime.analysis.explain.trace import Record
 from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.routing.interface import BASIS_DESCRIPTIONS
 from lighttime.scenario.intervals import select_rows
@@ -19,9 +20,10 @@ _MAX_ALTERNATIVE_COUNT: Final = 3
 class RouteComparison:
     """Earliest arrivals of one stream from `node` through each neighbor, on idle contacts."""
 
-    def __init__(self, run: RecordedRun, node: int, stream: int, destination: int) -> None:
-        self._run, self._node, self._destination = run, node, destination
-        plan = run.plan
+    def __init__(
+        self, run: RecordedRun, plan: Plan, node: int, stream: int, destination: int
+    ) -> None:
+        self._run, self.plan, self._node, self._destination = run, plan, node, destination
         rows = np.flatnonzero(plan.link_source[plan.contacts.link] != node)
         onward_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
         self._finder = create_arrival_finder(
@@ -30,7 +32,7 @@ class RouteComparison:
 
     def _find_arrivals(self, time: int, link_mask: int) -> dict[int, int]:
         """Return the arrival at the destination by neighbor, for those that have a route."""
-        plan, table = self._run.plan, self._run.plan.contacts
+        plan, table = self.plan, self.plan.contacts
         arrivals: dict[int, int] = {}
         for link in plan.get_outbound_links(self._node):
             peer = int(plan.link_destination[link])

@@ -5,7 +5,8 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.explain.advice import Advice
-from lighttime.analysis.explain.diagnosis import FailureClassifier, UndeliveredBundle
+from lighttime.analysis.explain.diagnosis import FailureClassifier
+from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.losses import select_gap_reports
 from lighttime.analysis.explain.shortfalls import describe_shortfall, find_shortfall
 from lighttime.analysis.finished_run import FinishedRun
@@ -112,7 +113,7 @@ def describe_full_source(classifier: FailureClassifier, bundle: UndeliveredBundl
     peers = list_main_next_hops(run, node)
     if bundle.size >= run.plan.nodes[node].storage_bytes:
         evidence[1] = f"That submission alone has {describe_size(bundle.size)}."
-    elif peers and not classifier.has_return_route(node, peers[0]):
+    elif peers and not classifier.routes.has_return_route(node, peers[0]):
         evidence.append(
             f"No planned route leads from {run.get_name(peers[0])} back to {name}. With no "
             f"custody signal, {name} keeps each bundle until it expires, even after its delivery."

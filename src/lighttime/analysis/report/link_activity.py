@@ -33,11 +33,11 @@ class LinkActivity:
     def __init__(self, run: FinishedRun) -> None:
         self._run = run
         self.bin_duration = compute_axis_end(run) // BIN_COUNT + 1
-        bursts = run.ledger.scan_records(schema.TRANSMIT)
-        sums = run.collect_frame(
-            bursts.group_by("link", bin=pl.col("start") // self.bin_duration).agg(
+        sums = run.query_records(
+            schema.TRANSMIT,
+            lambda bursts: bursts.group_by("link", bin=pl.col("start") // self.bin_duration).agg(
                 pl.col("size", "data_size").sum(), duration=(pl.col("end") - pl.col("start")).sum()
-            )
+            ),
         ).filter(pl.col("bin") < BIN_COUNT)
         self._links, self._bins, self._sizes, data_sizes, durations = sums.to_numpy().T
         sent_data = np.bincount(self._bins, data_sizes, BIN_COUNT).cumsum()

@@ -19,13 +19,14 @@ _MAX_COLUMN_LENGTH: Final = 60
 _HOP_ITERATION_COUNT: Final = 100
 _SWEEP_COUNT: Final = 4
 _HOP_TOLERANCE: Final = 0.2  # keeps a destination that also sends commands in the last layer
+_MIN_DESTINATION_SHARE: Final = 0.05  # of the data of the busiest destination
 _LAYER_GAP: Final = 0.4  # of the widest layer
 
 
 def _assign_layers(plan: Plan, sizes: FloatArray, flow_sizes: FloatArray) -> IntArray:
     """Return each node's layer: the mean hops that its data still had to cross, rounded up.
 
-    Nodes that are idle, or that mainly send their own data, form the highest layer.
+    Nodes that relay little form the highest layer, except for the main destinations.
     """
     originated_sizes, delivered_sizes = flow_sizes
     source, destination, node_count = plan.link_source, plan.link_destination, len(plan.nodes)
@@ -34,7 +35,11 @@ def _assign_layers(plan: Plan, sizes: FloatArray, flow_sizes: FloatArray) -> Int
     hops = np.zeros(node_count)
     for _ in range(_HOP_ITERATION_COUNT):
         hops[:] = np.bincount(source, shares * (1 + hops[destination]), node_count)
-    is_source = (2 * originated_sizes >= sent) & (originated_sizes >= delivered_sizes)
+    is_relay = np.minimum(sent - originated_sizes, received - delivered_sizes) > originated_sizes
+    is_destination = delivered_sizes > originated_sizes.clip(
+        _MIN_DESTINATION_SHARE * delivered_sizes.max()
+    )
+    is_source = ~(is_relay | is_destination)
     hops *= min(1, (_MAX_LAYER_COUNT - 2) / hops[~is_source].max(initial=1))
     layers = np.where(is_source, _MAX_LAYER_COUNT, np.ceil(hops - _HOP_TOLERANCE))
     return np.unique(layers, return_inverse=True)[1]

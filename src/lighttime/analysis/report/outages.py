@@ -28,10 +28,11 @@ def _sum_sent_sizes(run: FinishedRun) -> FloatArray:
     """Return the bytes that were radiated into each outage."""
     outages = run.outages
     sizes = np.zeros(len(outages.start))
-    links = np.unique(outages.link)
-    scan = run.ledger.scan_records(schema.TRANSMIT, run.plan.link_source[links].tolist())
-    scan = scan.filter(pl.col("link").is_in(links.tolist())).select("link", "start", "end", "size")
-    for (link,), bursts in run.collect_frame(scan).partition_by("link", as_dict=True).items():
+    has_outage = pl.col("link").is_in(np.unique(outages.link).tolist())
+    frame = run.query_records(
+        schema.TRANSMIT, lambda scan: scan.filter(has_outage).select("link", "start", "end", "size")
+    )
+    for (link,), bursts in frame.partition_by("link", as_dict=True).items():
         bursts = bursts.sort("start")
         bounds = bursts.select("start", "end").to_numpy().ravel()
         totals = np.append(0, bursts["size"].cum_sum()).repeat(2)[1:-1]

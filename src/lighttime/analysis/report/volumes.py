@@ -42,10 +42,13 @@ def _create_grid(end: int) -> IntArray:
     return np.arange(_POINT_COUNT + 1) * (end // _POINT_COUNT + 1)
 
 
-def _accumulate_sizes(run: FinishedRun, records: pl.LazyFrame, grid: IntArray) -> FloatArray:
-    """Return the sum of `count * size` over the `records` before each time in `grid`."""
+def _accumulate_sizes(
+    run: FinishedRun, kind: int, grid: IntArray, min_stream: int = 0
+) -> FloatArray:
+    """Return the sum of `count * size` over the records of `kind` before each time in `grid`."""
     index = (pl.col("time") // int(grid[1]) + 1).alias("index")
-    sums = run.collect_frame(records.group_by(index).agg(pl.col("size").dot(pl.col("count"))))
+    is_selected, total = pl.col("stream") >= min_stream, pl.col("size").dot(pl.col("count"))
+    sums = run.query_records(kind, lambda scan: scan.filter(is_selected).group_by(index).agg(total))
     return np.bincount(sums["index"], sums["size"], len(grid)).cumsum(dtype=np.float64)
 
 
@@ -60,8 +63,7 @@ def _accumulate_offers(run: FinishedRun, grid: IntArray) -> FloatArray:
         )
     if len(run.flow_summaries) > len(flows):
         for kind in (schema.ACCEPT, schema.REFUSE):
-            records = run.ledger.scan_records(kind).filter(pl.col("stream") >= len(flows))
-            offered += _accumulate_sizes(run, records, grid)
+            offered += _accumulate_sizes(run, kind, grid, len(flows))
     return offered
 
 
@@ -101,7 +103,7 @@ def _build_time_chart(
 def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption: str) -> Chart:
     grid = _create_grid(scale.end)
     x = scale.convert_times(grid)
-    delivered = _accumulate_sizes(run, run.ledger.scan_records(schema.DELIVER), grid)
+    delivered = _accumulate_sizes(run, schema.DELIVER, grid)
     data = [
         _build_line("offered", x, _accumulate_offers(run, grid), SLATE),
         _build_line("delivered", x, delivered, BLUE)
@@ -121,7 +123,7 @@ def build_delivery_comparison(runs: dict[str, FinishedRun], scale: TimeScale) ->
     data = []
     for (label, run), color in zip(runs.items(), cycle(SERIES_COLORS)):
         grid = _create_grid(run.end_time)
-        sizes = _accumulate_sizes(run, run.ledger.scan_records(schema.DELIVER), grid)
+        sizes = _accumulate_sizes(run, schema.DELIVER, grid)
         data.append(_build_line(escape_label(label), scale.convert_times(grid), sizes, color))
     return _build_time_chart("Delivered over time", data, scale, _SIZE_AXIS, "")
 
