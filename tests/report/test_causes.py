@@ -311,7 +311,7 @@ def test_node_without_the_plan_update_is_the_cause(tmp_path, original, revised, 
     for name, window in (("original", original), ("revised", revised)):
         (tmp_path / f"{name}.csv").write_text(
             "from,to,start,end,rate_bps,delay\na,relay,100,200,1e6,1\nrelay,a,100,200,1e6,1\n"
-            f"relay,b,{window},1e6,1\n" + "a,b,700,800,1e6,1\n" * (original == "500,600")
+            f"relay,b,{window},1e6,1\n" + "a,b,60,70,1e6,1800\n" * (original == "500,600")
         )
     (tmp_path / "scenario.toml").write_text("""
         files.planned_contacts = "original.csv"

@@ -53,7 +53,9 @@ class FailureClassifier:
     def compute_shared_limit(self, node: int) -> int:
         """Return the storage budget of `node` less its reserves."""
         capacity = self.run.plan.nodes[node].storage_bytes
-        return StorageBudget(node, capacity, self._largest_charges).shared_limit
+        budget = StorageBudget(node, capacity, self._largest_charges)
+        bundle_charge = min(self._largest_charges.bundle, capacity // 8)
+        return min(budget.shared_limit, budget.get_transit_limit(bundle_charge))
 
     def compute_full_level(self, node: int) -> int:
         """Return the storage use from which `node` counts as full."""

@@ -78,7 +78,7 @@ def describe_full_relay(classifier: FailureClassifier, node: int) -> Advice:
     if reserve >= _MIN_REPORTED_RESERVE_FRACTION * capacity:
         evidence.append(
             f"{describe_size(reserve)} of the budget is reserved for expedited bundles and "
-            "against deadlock. The reserves grow with the largest submission."
+            "against deadlock. The reserves grow with the largest bundle."
         )
     peers = list_main_next_hops(run, node)
     if (row := _find_largest_outage(run, node, peers, full_time)) is not None:
