@@ -166,7 +166,7 @@ def build_explanation(
         records = filter_fragment(records, offsets[number - 1])
         description += f"; fragment {number} of {len(offsets)} (--fragment 0 lists all)"
     decision = "refused" if offer["kind"] == schema.REFUSE else "accepted"
-    text = "submitted" if "is_forecast" in offer else f"submitted and {decision}"
+    text = "scheduled submission" if "is_forecast" in offer else f"submitted and {decision}"
     events = [Event(offer["created"], offer["node"], 0, text)]
     events += list_events(run, records, offsets, offer["destination"])
     named = [

@@ -78,11 +78,11 @@ class LiveRun(RecordedRun):
 
 
 def _forecast_submission(run: LiveRun, stream: int, sequence: int) -> list[Record]:
-    """Return the records of a flow's past submission; its source writes them on routing it."""
+    """Return the records of a flow's submission that its source has not routed yet."""
     if stream >= len(run.plan.flows):
         return []
     flow = run.plan.flows[stream]
-    if sequence >= flow.count_submissions(run.end_time):
+    if sequence >= flow.count_submissions(run.plan.end):
         return []
     time, size, lifetime = (
         flow.get_time(sequence),
