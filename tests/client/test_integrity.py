@@ -1,15 +1,19 @@
 """Payload bytes that a disk damages under running nodes are repaired or reported."""
 
 import os
+import shutil
 import signal
 from random import Random
 
 from lighttime.client import Client
+from lighttime.scenario.writer import format_scenario, write_files
 from tests.client.test_send_recv import read_files
 from tests.support.cluster import (
     TIMEOUT_S,
+    Testbed,
     get_node_pids,
     read_summary,
+    start_cluster,
     wait_for_status,
 )
 from tests.support.commands import capture_command
@@ -68,3 +72,28 @@ def test_irreparable_bundles_are_reported_and_block_nothing(tmp_path, capsys):
     summary = read_summary(run.directory)
     assert [violation["check"] for violation in summary["violations"]] == ["delivery.corrupt"]
     assert summary["bundles"]["delivered"] == 1
+
+
+def test_mirrors_repair_damage_and_hosts_export_what_they_hold(tmp_path, capsys):
+    write_files(tmp_path / "scenario", format_scenario(make_pair_scenario()))
+    run_directory = tmp_path / "run"
+    with Testbed(tmp_path) as testbed:
+        _, launcher = start_cluster(testbed, "scenario", 2, 1000)
+        wait_for_status(run_directory, "running")
+        (rover,), (earth,) = (tmp_path.glob(f"[ab]/**/nodes/{name}") for name in ("rover", "earth"))
+        with Client(run_directory) as client:
+            submit_and_damage(client, earth, "earth", "earth", {"green": SIZE // 2})
+            pid = pause_earth(run_directory)
+            submit_and_damage(client, rover, "rover", "earth", {"sent green": 200, "sent red": 0})
+            os.kill(pid, signal.SIGCONT)
+            options = ("--endpoint", "earth", "--out", tmp_path / "out")
+            assert capture_command(capsys, "recv", run_directory, *options, "--count", 3)[0] == 0
+            client.submit("earth", "earth", make_payload("held"), name="held", green_size=9)
+        shutil.rmtree(earth)
+        launcher.process.terminate()
+        launcher.wait_for_exit()
+    assert [node["repaired_payloads"] for node in read_summary(run_directory)["nodes"]] == [2, 1]
+    assert not any("Traceback" in path.read_text() for path in run_directory.glob("logs/*"))
+    assert capture_command(capsys, "recv", run_directory, *options)[0] == 0
+    names = ["green", "sent green", "sent red", "held"]
+    assert read_files(tmp_path / "out") == {name: make_payload(name) for name in names}

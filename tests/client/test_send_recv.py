@@ -55,7 +55,7 @@ def test_file_arrives_once_although_the_relay_that_holds_it_is_killed(tmp_path):
     [
         (OutputDirectory, "_stage_bundle", 2),
         (OutputDirectory, "_link_bundle", 2),
-        (OutputDirectory, "save_bundles", 1),
+        (OutputDirectory, "_link_bundles", 1),
         (Receiver, "acknowledge", 1),
     ],
 )

@@ -27,9 +27,9 @@ def save_submissions(inventory: Inventory, converter: Converter, directory: Path
         else:
             print(f"{converter.format_bundle_id(*identity)}: not saved; some fragments are gone")
     with OutputDirectory(directory, f"extract/{os.getpid()}") as output:
-        results = output.save_bundles(
+        results = output.start_saving(
             bundles, lambda bundle: inventory.read_payload(identities[bundle.number])
-        )
+        ).result()
         output.remove_staged(bundles)
     return print_saved(directory, bundles, results)
 

@@ -2,54 +2,49 @@
 
 import contextlib
 import sys
-from collections.abc import Iterator
+from collections import deque
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Annotated, Final
 
 import typer
 
 from lighttime.cli.receiving import collect_held_bundles, describe_report, print_saved
-from lighttime.client import Client, ClientError, NodeDownError, Receiver, RunEndedError
+from lighttime.client import (
+    Bundle,
+    Client,
+    ClientError,
+    ExpiryReport,
+    NodeDownError,
+    Receiver,
+    RunEndedError,
+)
 from lighttime.client.api import DEFAULT_TIMEOUT_SECONDS
 from lighttime.client.endpoints import read_endpoints
-from lighttime.client.output_directory import OutputDirectory
-from lighttime.client.receiver import ItemT
+from lighttime.client.output_directory import OutputDirectory, SaveResult
+from lighttime.client.receiver import BundleReceiver, ItemT
 from lighttime.plan.errors import InputError
 
 # Items that are ready share their syncs and their acknowledgement, up to these limits.
 MAX_BATCH_COUNT: Final = 2048
-MAX_BATCH_SIZE: Final = 32_000_000
+MAX_BATCH_SIZE: Final = 16_000_000
+MAX_PENDING_BATCHES: Final = 4
+POLL_SECONDS: Final = 0.005  # the wait for further bundles while earlier ones are being saved
 
 
-def receive_batch(receiver: Receiver[ItemT], max_count: int) -> list[ItemT]:
-    """Wait for an item, and return it with those that are ready too."""
-    items = latest = receiver.receive_many(max_count)
+def receive_batch(receiver: Receiver[ItemT], max_count: int, timeout: float | None) -> list[ItemT]:
+    """Wait up to `timeout` for an item, and return it with those that are ready too."""
+    max_count = min(max_count, MAX_BATCH_COUNT)
+    items = latest = receiver.receive_many(max_count, timeout)
     size = 0
     with contextlib.suppress(RunEndedError):
         while latest and len(items) < max_count:
             size += sum(getattr(item, "size", 0) for item in latest)
-            latest = (
-                [] if size >= MAX_BATCH_SIZE else receiver.receive_many(max_count - len(items), 0)
-            )
+            if size >= MAX_BATCH_SIZE:
+                break
+            latest = receiver.receive_many(max_count - len(items), 0)
             items = items + latest
     return items
-
-
-def receive_batches(receiver: Receiver[ItemT], count: int | None) -> Iterator[list[ItemT]]:
-    """Yield `count` items in batches or, if it is None, all that arrive until the run ends."""
-    received_count = 0
-    try:
-        while received_count != count:
-            remaining_count = (count or sys.maxsize) - received_count
-            items = receive_batch(receiver, min(remaining_count, MAX_BATCH_COUNT))
-            received_count += len(items)
-            yield items
-    except RunEndedError:
-        if count is not None:
-            sys.exit(
-                f"error: the run ended after {received_count} of --count {count}; "
-                "`lighttime extract` has what was still on its way"
-            )
 
 
 def acknowledge_batch(receiver: Receiver[ItemT], items: list[ItemT]) -> None:
@@ -60,26 +55,39 @@ def acknowledge_batch(receiver: Receiver[ItemT], items: list[ItemT]) -> None:
             return
 
 
-def receive_files(
-    client: Client, endpoint: str, output: OutputDirectory, count: int | None
-) -> None:
-    corrupt_count = 0
-    with client.open_receiver(endpoint, stream=True) as receiver:
-        output.remove_acknowledged(receiver.acknowledged_number)
-        for bundles in receive_batches(receiver, count):
-            results = output.save_bundles(bundles, receiver.read_chunks)
-            corrupt_count += print_saved(output.path, bundles, results)
+def receive_files(receiver: BundleReceiver, output: OutputDirectory, count: int) -> tuple[int, int]:
+    """Save up to `count` bundles. Return how many were received, and how many were corrupt."""
+    output.remove_acknowledged(receiver.acknowledged_number)
+    pending: deque[tuple[list[Bundle], Future[list[SaveResult]]]] = deque()
+    received_count = corrupt_count = 0
+    while pending or received_count < count:
+        can_receive = received_count < count and len(pending) < MAX_PENDING_BATCHES
+        if pending and (not can_receive or pending[0][1].done()):
+            bundles, saving = pending.popleft()
+            corrupt_count += print_saved(output.path, bundles, saving.result())
             acknowledge_batch(receiver, bundles)
             output.remove_staged(bundles)
-    if corrupt_count:
-        raise typer.Exit(1)
+            continue
+        try:
+            timeout = POLL_SECONDS if pending else None
+            if bundles := receive_batch(receiver, count - received_count, timeout):
+                received_count += len(bundles)
+                pending.append((bundles, output.start_saving(bundles, receiver.read_chunks)))
+        except RunEndedError:
+            count = received_count
+    return received_count, corrupt_count
 
 
-def print_reports(client: Client, endpoint: str, count: int | None) -> None:
-    with client.open_report_receiver(endpoint) as receiver:
-        for reports in receive_batches(receiver, count):
+def print_reports(receiver: Receiver[ExpiryReport], count: int) -> int:
+    """Print up to `count` reports, and return their number."""
+    received_count = 0
+    with contextlib.suppress(RunEndedError):
+        while received_count < count:
+            reports = receive_batch(receiver, count - received_count, None)
+            received_count += len(reports)
             print(*map(describe_report, reports), sep="\n", flush=True)
             acknowledge_batch(receiver, reports)
+    return received_count
 
 
 def recv_command(
@@ -104,17 +112,29 @@ def recv_command(
     """Receive files from a paced run, in progress or ended, each exactly once."""
     if reports == (output_directory is not None):
         raise InputError("give either --out DIR or --reports")
+    max_count = sys.maxsize if count is None else count
     try:
         with Client(run_directory, timeout=timeout) as client:
             if read_endpoints(run_directory).has_ended:
                 collect_held_bundles(run_directory)
             if output_directory is None:
-                print_reports(client, endpoint, count)
+                with client.open_report_receiver(endpoint) as report_receiver:
+                    received_count, corrupt_count = print_reports(report_receiver, max_count), 0
             else:
                 mailbox_name = f"{run_directory.resolve()}/{client.resolve_endpoint(endpoint)}"
-                with OutputDirectory(output_directory, mailbox_name) as output:
-                    receive_files(client, endpoint, output, count)
+                with (
+                    client.open_receiver(endpoint, stream=True) as receiver,
+                    OutputDirectory(output_directory, mailbox_name) as output,
+                ):
+                    received_count, corrupt_count = receive_files(receiver, output, max_count)
     except ClientError as error:
         sys.exit(f"error: {error}")
     except OSError as error:
         raise InputError(f"{output_directory or run_directory}: {error.strerror}") from error
+    if received_count < (count or 0):
+        sys.exit(
+            f"error: the run ended after {received_count} of --count {count}; "
+            "`lighttime extract` has what was still on its way"
+        )
+    if corrupt_count:
+        raise typer.Exit(1)

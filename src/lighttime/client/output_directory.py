@@ -11,7 +11,9 @@ import itertools
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, suppress
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -50,13 +52,6 @@ def _generate_candidates(name: str) -> Iterator[str]:
         yield os.fsdecode(stem[: MAX_NAME_SIZE - len(suffix)] + suffix)
 
 
-def _sync_file_system(fd: int) -> None:
-    """Call syncfs, which reports the writeback errors since `fd` was opened."""
-    if _libc.syncfs(fd):
-        number = ctypes.get_errno()
-        raise OSError(number, os.strerror(number))
-
-
 class OutputDirectory(AbstractContextManager["OutputDirectory"]):
     """Files in `directory`. `mailbox_name` identifies the run and the endpoint."""
 
@@ -67,8 +62,14 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         digest = hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()
         self._prefix = f"{STAGING_PREFIX}{digest[:16]}-"
         self._candidates: dict[str, Iterator[str]] = {}  # for the names that have collided
+        self._sync_error = 0
+        # Creating, syncing and linking files take similar times, so batches overlap in them.
+        self._stager = ThreadPoolExecutor(1)
+        self._linker = ThreadPoolExecutor(1)
 
     def __exit__(self, *exception: object) -> None:
+        self._stager.shutdown()
+        self._linker.shutdown()
         os.close(self._fd)
 
     def remove_acknowledged(self, acknowledged_number: int) -> None:
@@ -78,32 +79,57 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
             if match and int(match[1]) <= acknowledged_number:
                 path.unlink()
 
-    def save_bundles(self, bundles: list[Bundle], read_chunks: ChunkReader) -> list[SaveResult]:
-        """Save durably, and return the result for each bundle."""
-        syncs_each_file = len(bundles) < MIN_SYNCFS_COUNT
-        results: dict[int, SaveResult] = {}
-        staged: list[Bundle] = []
-        try:
-            for bundle in bundles:
-                try:
-                    if self._stage_bundle(bundle, read_chunks, syncs_each_file):
-                        staged.append(bundle)
-                except CorruptPayloadError as error:
-                    results[bundle.number] = error
-            if not syncs_each_file:
-                _sync_file_system(self._fd)
-        except Exception:
-            self.remove_staged(staged)
-            raise
-        results |= {bundle.number: self._link_bundle(bundle) for bundle in staged}
-        os.fsync(self._fd)
-        return [results.get(bundle.number) for bundle in bundles]
+    def start_saving(
+        self, bundles: list[Bundle], read_chunks: ChunkReader
+    ) -> Future[list[SaveResult]]:
+        """Start to save durably. `read_chunks` is called before the return, for absent payloads."""
+        stage_bundles = partial(self._stage_bundles, bundles, read_chunks)
+        if all(len(bundle.payload) == bundle.size for bundle in bundles):
+            get_results = self._stager.submit(stage_bundles).result
+            return self._linker.submit(lambda: self._link_bundles(bundles, get_results()))
+        return self._linker.submit(self._link_bundles, bundles, stage_bundles())
 
     def remove_staged(self, bundles: list[Bundle]) -> None:
         """Finish saved bundles that cannot be received again."""
+        self._linker.submit(self._unlink_bundles, bundles)
+
+    def _stage_bundles(
+        self, bundles: list[Bundle], read_chunks: ChunkReader
+    ) -> dict[int, SaveResult]:
+        """Return the results of the bundles that are not staged, by number."""
+        results: dict[int, SaveResult] = {}
+        for index, bundle in enumerate(bundles):
+            try:
+                if not self._stage_bundle(bundle, read_chunks, len(bundles) < MIN_SYNCFS_COUNT):
+                    results[bundle.number] = None
+            except CorruptPayloadError as error:
+                results[bundle.number] = error
+            except Exception:
+                self._unlink_bundles([b for b in bundles[:index] if b.number not in results])
+                raise
+        return results
+
+    def _link_bundles(
+        self, bundles: list[Bundle], results: dict[int, SaveResult]
+    ) -> list[SaveResult]:
+        if len(bundles) >= MIN_SYNCFS_COUNT:
+            self._sync_file_system()
+        names = [
+            results[b.number] if b.number in results else self._link_bundle(b) for b in bundles
+        ]
+        os.fsync(self._fd)
+        return names
+
+    def _sync_file_system(self) -> None:
+        """syncfs reports an error only once, whichever staged files it concerns."""
+        if _libc.syncfs(self._fd):
+            self._sync_error = ctypes.get_errno()
+        if self._sync_error:
+            raise OSError(self._sync_error, os.strerror(self._sync_error))
+
+    def _unlink_bundles(self, bundles: list[Bundle]) -> None:
         for bundle in bundles:
-            with suppress(FileNotFoundError):
-                os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
+            os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
 
     def _get_staging_name(self, bundle: Bundle) -> str:
         # The creation time differs between runs that used the same run directory.

@@ -15,7 +15,7 @@ from lighttime.emulator.client_protocol import (
     Offer,
     Upload,
 )
-from lighttime.emulator.client_upload import StagedSubmission
+from lighttime.emulator.client_upload import StagedBatch, StagedSubmission
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.emulator.node_loop import NodeLoop
@@ -103,27 +103,24 @@ class ApplicationPort(MailboxReader):
         else:
             callback()
 
-    def submit_offer(
-        self, offer: Offer, payload: memoryview, failure: Failure | None
-    ) -> Accepted | Failure:
-        """Store a submission. With a `failure` from `begin_request`, only look up its key."""
-        digest = _compute_digest(offer, payload)
-        result = self._find_receipt(offer, digest) or failure or self._check_offer(offer)
-        if result is not None:
-            return result
-        fragments = self._build_fragments(offer, self._allocate_creation_time())
-        result = self._check_space(fragments) or self._check_disk(offer.size)
-        if result is not None:
-            return result
-        sequence = self._allocate_sequence(fragments[0].stream)
-        fragments = [_add_checksum(fragment, payload) for fragment in fragments]
-        self._node_loop.node.payloads.create_bundles(fragments, sequence, 1, payload)
-        return self._accept_submission(offer, digest, fragments, sequence)
+    def submit_offers(
+        self, offers: list[Offer], payloads: memoryview, failure: Failure | None
+    ) -> list[Accepted | Failure]:
+        """Store submissions. With a `failure` from `begin_request`, only look up their keys."""
+        failure = failure or self._check_disk(len(payloads))
+        batch = StagedBatch(self._node_loop.node.payloads, payloads)
+        results: list[Accepted | Failure] = []
+        end = 0
+        for offer in offers:
+            start = end
+            end += offer.size
+            results.append(self._submit_offer(offer, payloads[start:end], batch, start, failure))
+        return results
 
     def upload_chunk(
         self, connection: object, request: Upload, chunk: memoryview, failure: Failure | None
     ) -> Accepted | Failure | None:
-        """Like `submit_offer` for a part of a payload. Return None if more chunks must follow."""
+        """Like `submit_offers` for a part of a payload. Return None if more chunks must follow."""
         refusal = None if request.offset else self._begin_upload(connection, request.offer, failure)
         result = refusal or self._continue_upload(connection, request, chunk, failure)
         if result is not None:
@@ -244,6 +241,27 @@ class ApplicationPort(MailboxReader):
     def _store_active_services(self) -> None:
         if self._admission_time >= 0:
             set_active_services(self._node_loop.node.agent.journal, tuple(self._idle_counts))
+
+    def _submit_offer(
+        self,
+        offer: Offer,
+        payload: memoryview,
+        batch: StagedBatch,
+        start: int,
+        failure: Failure | None,
+    ) -> Accepted | Failure:
+        digest = _compute_digest(offer, payload)
+        result = self._find_receipt(offer, digest) or failure or self._check_offer(offer)
+        if result is not None:
+            return result
+        fragments = self._build_fragments(offer, self._allocate_creation_time())
+        result = self._check_space(fragments)
+        if result is not None:
+            return result
+        sequence = self._allocate_sequence(fragments[0].stream)
+        fragments = [_add_checksum(fragment, payload) for fragment in fragments]
+        batch.adopt_submission(fragments, sequence, start)
+        return self._accept_submission(offer, digest, fragments, sequence)
 
     def _begin_upload(
         self, connection: object, offer: Offer, failure: Failure | None
@@ -375,10 +393,11 @@ class ApplicationPort(MailboxReader):
             offset=0,
             length=offer.size,
             green_length=offer.green_size,
+            metadata=offer.metadata,
         )
         fragments = self._node_loop.node.agent.admission.fragment_submission(header)
-        if offer.metadata:
-            fragments[0] = msgspec.structs.replace(fragments[0], metadata=offer.metadata)
+        for index in range(1, len(fragments)):
+            fragments[index] = msgspec.structs.replace(fragments[index], metadata=b"")
         return fragments
 
     def _allocate_creation_time(self) -> int:

@@ -22,7 +22,7 @@ MAX_KEY_SIZE: Final = 512
 MAX_METADATA_SIZE: Final = 4096
 MAX_SERVICE: Final = (1 << 32) - 1
 # A batch ends once it reaches either limit.
-MAX_BATCH_COUNT: Final = 256
+MAX_BATCH_COUNT: Final = 512
 MAX_BATCH_SIZE: Final = 2_000_000
 MAX_WAIT_SECONDS: Final = 1.0
 

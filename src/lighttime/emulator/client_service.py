@@ -12,7 +12,6 @@ from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.client_protocol import (
     PROTOCOL_VERSION,
     REQUEST_DECODER,
-    Accepted,
     Entries,
     Failure,
     Hello,
@@ -99,11 +98,7 @@ class ClientConnection(Connection):
         if failure is None:
             for service, key in request.released_keys:
                 self._port.release_key(service, key)
-        results: list[Accepted | Failure] = []
-        for offer in request.offers:
-            results.append(self._port.submit_offer(offer, payloads[: offer.size], failure))
-            payloads = payloads[offer.size :]
-        return Submitted(results)
+        return Submitted(self._port.submit_offers(request.offers, payloads, failure))
 
     def _reply_or_wait(
         self, request: MailboxRequest, reply: Reply, parts: list[memoryview], may_wait: bool

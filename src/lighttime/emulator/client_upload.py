@@ -1,4 +1,6 @@
-"""A client's submission that arrives in chunks, each written straight to the store."""
+"""Writes clients' payloads to the store: many small ones at once, or a large one in chunks."""
+
+from typing import Final
 
 from crc32c import crc32c
 from msgspec.msgpack import encode
@@ -8,6 +10,31 @@ from xxhash import xxh3_64
 from lighttime.emulator.client_protocol import Offer
 from lighttime.emulator.payloads import Payloads
 from lighttime.protocol.bp.header import Header
+
+# The payloads of a request up to this size share an extent, which lasts as long as any of them.
+MAX_SHARED_SIZE: Final = 1_000_000
+
+
+class StagedBatch:
+    """`data` is the concatenated payloads of one request."""
+
+    def __init__(self, payloads: Payloads, data: memoryview) -> None:
+        self._payloads = payloads
+        self._data = data
+        self._position = -1
+
+    def adopt_submission(self, fragments: list[Header], sequence: int, start: int) -> None:
+        """Store the submission whose payload begins at `start` in `data`."""
+        header = fragments[0]
+        size = len(self._data)
+        # The checksum of a green part must not cover other bundles.
+        if len(fragments) > 1 or header.green_length or size > MAX_SHARED_SIZE:
+            self._payloads.create_bundles(fragments, sequence, 1, self._data[start:])
+        elif header.length:
+            if self._position < 0:
+                self._position = self._payloads.store.allocate_extent(size)
+                self._payloads.store.write_payload(self._position, self._data, mirrored=True)
+            self._payloads.place_bundles(header, sequence, 1, self._position, size, start)
 
 
 class StagedSubmission:
@@ -38,7 +65,7 @@ class StagedSubmission:
                 self._checksums.append(0)
             offset = max(0, start - fragment.offset)  # of `part` in the fragment
             part = chunk[fragment.offset + offset - start :][: fragment.length - offset]
-            self.payloads.write_staging(self._positions[index] + offset, part)
+            self.payloads.store.write_payload(self._positions[index] + offset, part, mirrored=True)
             red_part = part[: max(0, fragment.length - fragment.green_length - offset)]
             self._checksums[index] = crc32c(red_part, self._checksums[index])
 
@@ -49,7 +76,7 @@ class StagedSubmission:
             for fragment, checksum in zip(self.fragments, self._checksums, strict=True)
         ]
         for header, position in zip(headers, self._positions, strict=True):
-            self.payloads.adopt_staging(header, sequence, position)
+            self.payloads.place_bundles(header, sequence, 1, position, header.length, 0)
         return headers
 
     def close(self) -> None:

@@ -3,6 +3,8 @@
 from bisect import bisect_right
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.emulator.client_protocol import (
     CHUNK_SIZE,
     MAX_BATCH_SIZE,
@@ -58,6 +60,7 @@ def build_entry(number: int, entry: tuple[int, ...], fragments: list[Fragment]) 
     )
 
 
+@mypyc_attr(allow_interpreted_subclasses=True)
 class MailboxReader:
     """The mailboxes of one node. Every payload byte is verified each time that it is read."""
 

@@ -77,7 +77,7 @@ class Outbound:
 
 class Payloads(PayloadPort):
     def __init__(self, store: Store, journal: Journal, generates_payloads: bool) -> None:
-        self._store = store
+        self.store = store
         self._journal = journal
         self._generates_payloads = generates_payloads
         self._spools: dict[tuple[int, int], Spool] = {}  # by (peer, session)
@@ -126,16 +126,9 @@ class Payloads(PayloadPort):
 
     def allocate_staging(self, size: int) -> int:
         """Return the position of an extent that stays allocated until `index.unpin_extent`."""
-        position = self._store.allocate_extent(size)
+        position = self.store.allocate_extent(size)
         self.index.pin_extent(position)
         return position
-
-    def write_staging(self, position: int, data: memoryview) -> None:
-        self._store.write_payload(position, data, mirrored=True)
-
-    def adopt_staging(self, header: Header, sequence: int, position: int) -> None:
-        """Make the extent at `position` the payload of a client bundle."""
-        self._place_bundles(header, sequence, 1, position, header.length, 0)
 
     def read_bundle(
         self, header: Header, sequence: int, gaps: tuple[int, ...]
@@ -166,7 +159,7 @@ class Payloads(PayloadPort):
         if peer in self.zero_copy_peers and measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE:
             locations = outbound.locate_ranges(ranges)
             if measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE * len(locations):
-                fd = self._store.flush_payloads()
+                fd = self.store.flush_payloads()
                 parts = [PayloadRange(fd, position, size) for position, size in locations]
                 outbound.file_ranges += [weakref.ref(part) for part in parts]
                 return parts
@@ -177,7 +170,7 @@ class Payloads(PayloadPort):
         data = allocate_buffer(measure_ranges(ranges))
         filled = 0
         for position, size in self._outbound[session].locate_ranges(ranges):
-            self._store.read_payload(position, data[filled : filled + size])
+            self.store.read_payload(position, data[filled : filled + size])
             filled += size
         return data
 
@@ -203,7 +196,7 @@ class Payloads(PayloadPort):
             if pieces.is_mirrored:
                 self._write_new_bytes(spool, start, piece)
             else:
-                self._store.write_payload(spool.position + start, piece, mirrored=False)
+                self.store.write_payload(spool.position + start, piece, mirrored=False)
 
     def finish_frame(self, peer: int, session: int) -> None:
         spool = self._spools[peer, session]
@@ -249,7 +242,7 @@ class Payloads(PayloadPort):
         if spool is not None:
             header, start = self._locate_import(spool, block, entry_index, first)
             if start >= 0:
-                self._place_bundles(header, first, count, spool.position, spool.size, start)
+                self.place_bundles(header, first, count, spool.position, spool.size, start)
 
     def close_import(self, peer: int, session: int) -> None:
         spool = self._find_spool(peer, session)
@@ -296,7 +289,7 @@ class Payloads(PayloadPort):
         add_range(spool.written_ranges, start, start + len(data))
         for bound in range(0, len(missing), 2):
             piece = data[missing[bound] - start : missing[bound + 1] - start]
-            self._store.write_payload(spool.position + missing[bound], piece, mirrored=True)
+            self.store.write_payload(spool.position + missing[bound], piece, mirrored=True)
 
     def _read_exported(self, header: Header, placement: Placement) -> memoryview | None:
         payload = self._verifier.read_repaired(header, placement.position)
@@ -352,16 +345,16 @@ class Payloads(PayloadPort):
         while first < end:
             count = min(end - first, max(1, MAX_SOURCE_EXTENT_SIZE // header.length))
             size = count * header.length
-            position = self._store.allocate_extent(size)
-            placement = self._place_bundles(header, first, count, position, size, 0)
+            position = self.store.allocate_extent(size)
+            placement = self.place_bundles(header, first, count, position, size, 0)
             if data is None:
                 self._write_generated(header, placement)
             else:
                 fragment = data[header.offset : header.offset + size]
-                self._store.write_payload(position, fragment, mirrored=True)
+                self.store.write_payload(position, fragment, mirrored=True)
             first += count
 
-    def _place_bundles(
+    def place_bundles(
         self, header: Header, first: int, count: int, position: int, size: int, start: int
     ) -> Placement:
         """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
