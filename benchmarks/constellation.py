@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 from random import Random
 
-from run_config import time_run
+from replay import time_run
 
 DAY = 86_400
 END = DAY + 6 * 3600

@@ -15,7 +15,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from run_config import time_run
+from replay import time_run
 
 from lighttime.plan.constants import DAY, HOUR, MINUTE, NORMAL, SECOND
 from lighttime.plan.model import Endpoint, Flow, Node

@@ -257,6 +257,7 @@ def test_down_node_and_ended_run_have_distinct_errors(tmp_path):
         run.stop()
         assert read_summary(run.directory)["bundles"]["held"] == 1  # it is not acknowledged
         assert list(receiver) == []
+        receiver.close()
         with pytest.raises(RunEndedError):
             client.submit("relay", "earth", b"")
         with pytest.raises(RunEndedError):

@@ -12,7 +12,7 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -129,7 +129,8 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
 
     def _unlink_bundles(self, bundles: list[Bundle]) -> None:
         for bundle in bundles:
-            os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
+            with suppress(FileNotFoundError):  # a corrupt bundle has no file
+                os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
 
     def _get_staging_name(self, bundle: Bundle) -> str:
         # The creation time differs between runs that used the same run directory.
