@@ -13,6 +13,8 @@ from lighttime.protocol.ranges import add_range
 from lighttime.store.interface import Store
 
 _MAX_ZEROED_SIZE: Final = 16 << 10  # up to this size, zeroing is cheaper than creating an array
+_MAX_SHARED_SIZE: Final = 2_000_000
+_MIN_SHARING_COUNT: Final = 8
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -47,6 +49,7 @@ class PayloadIndex:
         # Such an extent enters `_references` when it is first used.
         self._unshared_extents = memoryview(b"")
         self._unplaced_extents: set[int] = set()  # those that no record has named
+        self.open_position = -1  # of the `SourceExtent`, until its last reference is removed
         # Unreferenced extents that the committed records may still name, as (position, size).
         self.retired_extents: list[tuple[int, int]] = []
 
@@ -64,6 +67,8 @@ class PayloadIndex:
         if self._references[position]:
             return
         del self._references[position]
+        if position == self.open_position:
+            self.open_position = -1
         if position in self._unplaced_extents:
             self._unplaced_extents.remove(position)
             self._store.free_extent(position, size)
@@ -103,13 +108,14 @@ class PayloadIndex:
 
     def restore_placement(self, placement: Placement) -> None:
         """Add the placement of a bundle of the backlog, whose extent is already claimed."""
-        self._table.add_placement(placement)
+        self._table.add_placement(placement, True)
         self._references.setdefault(placement.extent_position, 1)
 
-    def add_placement(self, placement: Placement) -> None:
-        self._table.add_placement(placement)
+    def add_placement(self, placement: Placement, is_single: bool) -> None:
+        self._table.add_placement(placement, is_single)
         position: int = placement.extent_position
-        self._references[position] = self._references.get(position, 0) + placement.count
+        count: int = placement.count
+        self._references[position] = self._references.get(position, 0) + count
         self._unplaced_extents.discard(position)
 
     def find_placements(self, header: Header, first: int, count: int) -> list[Placement]:
@@ -128,3 +134,38 @@ class PayloadIndex:
         if index < len(self._unshared_extents) and self._unshared_extents[index] == position:
             return self._references.setdefault(position, 1)
         return self._references.get(position, 0)
+
+
+class SourceExtent:
+    """The extent that consecutive small payloads of one flow share.
+
+    Flows do not share one, since a slow flow would keep a fast one's space allocated. An extent has
+    at most a quarter of the bytes that the flow has just written, which bounds the unused space.
+    """
+
+    def __init__(self, store: Store, index: PayloadIndex) -> None:
+        self._store = store
+        self._index = index
+        self._stream = -1
+        self._stream_size = 0
+        self._used_size = 0
+        self.position = 0
+        self.size = 0
+
+    def allocate_range(self, stream: int, size: int) -> int:
+        """Return the start of `size` bytes in the extent, which this call may replace."""
+        if stream != self._stream:
+            self._stream = stream
+            self._stream_size = 0
+            self._used_size = self.size
+        is_open = self._index.open_position == self.position
+        if not is_open or self._used_size + size > self.size:
+            if self._used_size < self.size // 2:
+                self._stream_size = 0
+            shared_size = min(self._stream_size // 4, _MAX_SHARED_SIZE)
+            self.size = shared_size if shared_size >= _MIN_SHARING_COUNT * size else size
+            self.position = self._index.open_position = self._store.allocate_extent(self.size)
+            self._used_size = 0
+        self._stream_size += size
+        self._used_size += size
+        return self._used_size - size

@@ -12,7 +12,7 @@ from typing import Final
 
 from lighttime.emulator.block_layout import BlockLayout, is_client_bundle
 from lighttime.emulator.frame import Frame, PayloadPieces
-from lighttime.emulator.payload_index import PayloadIndex, allocate_buffer
+from lighttime.emulator.payload_index import PayloadIndex, SourceExtent, allocate_buffer
 from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header, unpack_header
@@ -85,6 +85,7 @@ class Payloads(PayloadPort):
         self._closed_outbound: list[Outbound] = []  # still pinned
         self.zero_copy_peers: set[int] = set()  # those whose frames may carry file ranges
         self.index = PayloadIndex(store)
+        self._source_extent = SourceExtent(store, self.index)
         self._verifier = PayloadVerifier(store, self)
         # While set, extents are allocated and freed, but no payload byte is written or read.
         self.is_recomputing = False
@@ -345,26 +346,29 @@ class Payloads(PayloadPort):
         while first < end:
             count = min(end - first, max(1, MAX_SOURCE_EXTENT_SIZE // header.length))
             size = count * header.length
-            position = self.store.allocate_extent(size)
-            placement = self.place_bundles(header, first, count, position, size, 0)
             if data is None:
-                self._write_generated(header, placement)
+                extent = self._source_extent
+                start = extent.allocate_range(header.stream, size)
+                self.place_bundles(header, first, count, extent.position, extent.size, start)
+                if not self.is_recomputing:
+                    self._verifier.write_generated(header, first, count, extent.position + start)
             else:
+                position = self.store.allocate_extent(size)
+                self.place_bundles(header, first, count, position, size, 0)
                 fragment = data[header.offset : header.offset + size]
                 self.store.write_payload(position, fragment, mirrored=True)
             first += count
 
     def place_bundles(
         self, header: Header, first: int, count: int, position: int, size: int, start: int
-    ) -> Placement:
+    ) -> None:
         """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
         stream, offset, length = header.stream, header.offset, header.length
         placement = Placement(
             stream, offset, first, count, length, position + start, position, size
         )
-        self.index.add_placement(placement)
+        self.index.add_placement(placement, not header.interval)
         self._journal.placements.append(placement)
-        return placement
 
     def _write_generated(self, header: Header, placement: Placement) -> None:
         if not self.is_recomputing:
