@@ -260,5 +260,5 @@ def test_down_node_and_ended_run_have_distinct_errors(tmp_path):
         receiver.close()
         with pytest.raises(RunEndedError):
             client.submit("relay", "earth", b"")
-        with pytest.raises(RunEndedError):
-            Client(run.directory).open_receiver("earth").receive()
+        with Client(run.directory) as late_client:
+            assert late_client.open_receiver("earth").receive().payload == b"after the restart"

@@ -26,11 +26,6 @@ from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.timers import CallbackTimer
 
 
-def _may_have_left(bundle_range: BundleRange, node: int) -> bool:
-    has_returned = bundle_range.depth > 0 and bundle_range.holding.source == node
-    return has_returned or bundle_range.may_be_forwarded
-
-
 class Expiry:
     def __init__(
         self,
@@ -46,6 +41,9 @@ class Expiry:
         self._delivery = delivery
         self._forwarder = forwarder
         self._dispatch_range = dispatch_range
+        self._start_time = self._context.now
+        # By stream: when a copy that had been forwarded last expired here.
+        self._forwarded_expiries: dict[int, int] = {}
         self._context.payloads.on_corruption = self._schedule_discard
 
     def expire_bundles(self, holding: Holding) -> None:
@@ -83,13 +81,25 @@ class Expiry:
         for bundle_range in holding.select_ranges(sequence, sequence + 1):
             self._dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
 
+    def _may_have_left(self, bundle_range: BundleRange) -> bool:
+        holding = bundle_range.holding
+        expiry = bundle_range.get_expiry()
+        latest_expiry = self._forwarded_expiries.get(holding.stream, self._start_time)
+        if bundle_range.may_be_forwarded:
+            expiry = min(expiry + (bundle_range.count - 1) * holding.interval, self._context.now)
+            self._forwarded_expiries[holding.stream] = max(latest_expiry, expiry)
+            return True
+        # The copy has returned to its source, or may repeat one that was forwarded and expired.
+        is_repeat = holding.source == self._context.node or expiry <= latest_expiry
+        return is_repeat and bundle_range.depth > 0
+
     def _replace_with_report(self, ranges: list[BundleRange], reason: int) -> BundleRange:
         context = self._context
         holding = ranges[0].holding
         header = holding.header
         stream = make_stream(REPORT_STREAM, context.node, header.report_to)
         sequence = self._admission.allocate_sequence(stream)
-        is_unforwarded = not any(_may_have_left(found, context.node) for found in ranges)
+        is_unforwarded = not sum(map(self._may_have_left, ranges))
         flags = REPORT_UNFORWARDED if is_unforwarded else 0
         if reason == RELEASED_CORRUPT:
             flags |= REPORT_CORRUPT
