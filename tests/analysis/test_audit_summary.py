@@ -143,7 +143,7 @@ def test_airtime_of_refused_blocks_is_counted():
     options = {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
     summary = run_passing(make_run_config(contacts, flows, payload_mode="virtual", **options))
     refused = {link.source: link.refused_bytes for link in summary.links if link.refused_bytes}
-    admitted_size = 1_000_000 // 8  # one fragment
+    admitted_size = 2 * 1_000_000 // 8  # two fragments
     assert refused == {"b": pytest.approx(600_000 - admitted_size, rel=0.03)}
 
 
@@ -190,6 +190,7 @@ def test_bundle_that_a_relay_has_already_forwarded_is_spurious():
     assert airtime.repair == 0
     assert airtime.spurious > 0.99 * airtime.useful
     assert summary.revisited_bundles == 1
+    assert "of what a->b sent had already arrived" in format_verdict(summary)
 
 
 def test_flow_counts_deliveries_after_its_deadline():

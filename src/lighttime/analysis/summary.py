@@ -200,6 +200,12 @@ def list_caveats(summary: Summary) -> list[str]:
         for group in summary.undelivered
     ):
         caveats.append("`lighttime recv` or `extract` saves the bundles that no client took.")
+    link = max(summary.links, key=lambda item: item.spurious_bytes, default=None)
+    if link and link.spurious_bytes > max(link.sent_bytes / 10, summary.bytes.offered / 100):
+        caveats.append(
+            f"{link.spurious_bytes / link.sent_bytes:.0%} of what {link.source}->"
+            f"{link.destination} sent had already arrived; see `lighttime report`."
+        )
     if error := summary.wall_delay_error:
         for distribution, unit in (
             (error.deep_space_relative, "the link delay"),
