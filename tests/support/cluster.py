@@ -197,7 +197,7 @@ class Testbed(contextlib.AbstractContextManager):
         path = self.directory / "hosts.toml"
         tables = [
             f'[[hosts]]\nname = "{daemon.directory.name}"\naddress = "127.0.0.1"\n'
-            f"port = {daemon.port}\n"
+            f"port = {daemon.port}\nweight = 1\n"
             for daemon in daemons
         ]
         path.write_text("\n".join([f'key_file = "{(key_file or self.key_file).name}"', *tables]))

@@ -15,6 +15,7 @@ from lighttime.cluster.launch.preflight import PreflightResult, check_resources,
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, HostState
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, update_manifest
+from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
     Assignment,
     HostEntry,
@@ -22,12 +23,12 @@ from lighttime.cluster.placement.layout import (
     Origin,
     relocate_nodes,
 )
+from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
-from lighttime.emulator.groups import find_groups
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
@@ -51,20 +52,30 @@ def create_layout(
     if hosts_file is None:
         return layout
     hosts = hosts_file.hosts
-    weights = [host.weight or m.core_count for host, m in zip(hosts, machines, strict=True)]
-    arguments = (
-        run_config.plan,
-        find_groups(run_config),
-        run_config.settings.processing_delay,
-        weights,
-    )
+    layout = msgspec.structs.replace(layout, hosts=hosts)
+    weights = _weigh_hosts(hosts, machines)
+
+    def can_leave_empty(node_hosts: list[int]) -> bool:
+        if any(host.weight for host in hosts):
+            return False
+        candidate = msgspec.structs.replace(layout, node_hosts=node_hosts)
+        result = check_machines(run_config, candidate, machines)
+        return not result.problems and not result.warnings
+
+    forecast = LoadForecast(run_config)
+    groups = choose_groups(forecast, weights, can_leave_empty)
     if hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None:
-        node_hosts, mirror_hosts = place_mirrored_nodes(*arguments)
+        node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
     else:
-        node_hosts, mirror_hosts = place_nodes(*arguments), []
-    return msgspec.structs.replace(
-        layout, hosts=hosts, node_hosts=node_hosts, mirror_hosts=mirror_hosts
-    )
+        node_hosts, mirror_hosts = place_nodes(forecast, groups, weights), []
+    return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
+
+
+def _weigh_hosts(hosts: list[HostEntry], machines: list[Machine]) -> list[float]:
+    """Return each host's share of the load, scaled to the hosts' total of reference cores."""
+    capacities = [machine.core_count * machine.core_speed for machine in machines]
+    weights = [host.weight or capacity for host, capacity in zip(hosts, capacities, strict=True)]
+    return [weight * sum(capacities) / sum(weights) for weight in weights]
 
 
 def create_origin(run_directory: Path, start_time: float) -> Origin:

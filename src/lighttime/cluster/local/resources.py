@@ -5,11 +5,18 @@ import os
 import re
 import resource
 import shutil
+import time
 from pathlib import Path
+from random import Random
+from typing import Final
 
 import msgspec
 
 from lighttime.plan.constants import UNLIMITED
+
+_BENCHMARK_SECONDS: Final = 0.15
+_BENCHMARK_SIZE: Final = 20_000
+_REFERENCE_STEPS_PER_SECOND: Final = 9e6
 
 
 class Machine(msgspec.Struct, frozen=True):
@@ -18,6 +25,7 @@ class Machine(msgspec.Struct, frozen=True):
     task_limit: int  # processes and threads
     memory_bytes: int  # available
     disk_bytes: int  # free
+    core_speed: float = 1.0  # from `measure_core_speed`
 
 
 def raise_soft_limits() -> None:
@@ -39,6 +47,16 @@ def _get_cgroup_limit(file_name: str) -> int:
             with contextlib.suppress(OSError, ValueError):  # no such controller, or "max"
                 limit = min(limit, int(Path("/sys/fs/cgroup", cgroup, file_name).read_text()))
     return limit
+
+
+def measure_core_speed() -> float:
+    """Return the speed of interpreted code, relative to the reference core of the load forecast."""
+    keys = Random(0).sample(range(_BENCHMARK_SIZE), _BENCHMARK_SIZE)
+    step_count = 0
+    start = time.perf_counter()
+    while (elapsed := time.perf_counter() - start) < _BENCHMARK_SECONDS:
+        step_count += len({key: str(key) for key in keys})
+    return step_count / elapsed / _REFERENCE_STEPS_PER_SECOND
 
 
 def describe_machine(directory: Path) -> Machine:

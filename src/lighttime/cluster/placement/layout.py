@@ -16,7 +16,7 @@ class HostEntry(msgspec.Struct, frozen=True):
     address: Annotated[str, msgspec.Meta(min_length=1)]
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = DEFAULT_PORT
     name: str = ""  # identifies the host's disk across `resume --hosts`; default ADDRESS:PORT
-    weight: Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None = None  # default: its core count
+    weight: Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None = None  # default: its cores' speed
     # The remaining keys apply when no daemon answers and one is started through OpenSSH.
     ssh: str | None = None
     ssh_options: list[str] = []

@@ -7,8 +7,8 @@ mirrors get hosts without nodes as far as the other hosts have capacity to spare
 
 from typing import Final
 
-from lighttime.cluster.placement.nodes import MAX_IMBALANCE, estimate_node_load, place_nodes
-from lighttime.plan.model import Plan
+from lighttime.cluster.placement.load import LoadForecast
+from lighttime.cluster.placement.nodes import MAX_IMBALANCE, place_nodes
 
 MAX_RESERVED_HOST_COUNT: Final = 2
 # After a reservation, the load per weight of the other hosts relative to that of the group's host.
@@ -28,16 +28,16 @@ def _reserve_hosts(group_load: float, host_weights: list[float]) -> list[int]:
 
 
 def place_mirrored_nodes(
-    plan: Plan, groups: list[list[int]], processing_delay: int, host_weights: list[float]
+    forecast: LoadForecast, groups: list[list[int]], host_weights: list[float]
 ) -> tuple[list[int], list[int]]:
     """Return the host index of each node and of each node's mirror, given two hosts or more."""
-    node_load = estimate_node_load(plan)
+    node_load = forecast.node_shares
     group_load, group = max((float(node_load[group].sum()), group) for group in groups)
     is_bottleneck = group_load > MAX_IMBALANCE * max(host_weights) / sum(host_weights)
     reserved = _reserve_hosts(group_load, host_weights) if is_bottleneck else []
     hosts = [host for host in range(len(host_weights)) if host not in reserved]
     weights = [host_weights[host] for host in hosts]
-    node_hosts = [hosts[index] for index in place_nodes(plan, groups, processing_delay, weights)]
+    node_hosts = [hosts[index] for index in place_nodes(forecast, groups, weights)]
     bottleneck_host = node_hosts[group[0]] if is_bottleneck and len(hosts) > 2 else -1
     candidates = {
         host: [other for other in hosts if other not in (host, bottleneck_host)] for host in hosts

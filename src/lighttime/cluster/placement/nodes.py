@@ -1,46 +1,15 @@
-"""Assignment of nodes to hosts.
-
-A link that crosses hosts costs one network round trip per lookahead of contact time, so its
-coupling is the sum of `duration / (delay + processing_delay)` over its contacts. Placement keeps
-tightly coupled groups whole and minimizes the coupling that is cut, subject to a load limit.
-Long-delay links have almost no coupling and are cut first.
-"""
+"""Assignment of nodes to hosts: the cheapest cut of `LoadForecast.graph` within a load limit."""
 
 from collections import defaultdict
 from typing import Final
 
 import numpy as np
 
-from lighttime.plan.model import FloatArray, IntArray, Plan
+from lighttime.cluster.placement.load import Graph, LoadForecast
+from lighttime.plan.model import FloatArray, IntArray
 
 MAX_IMBALANCE: Final = 1.15  # the limit on a host's load, relative to its share
 _MAX_PASS_COUNT: Final = 20
-
-Graph = list[dict[int, float]]  # symmetric edge weights by vertex
-
-
-def compute_link_coupling(plan: Plan, processing_delay: int) -> FloatArray:
-    """Return the number of lookahead intervals during which each link is in contact."""
-    contacts = plan.contacts
-    intervals = (contacts.end - contacts.start) / (contacts.delay + processing_delay)
-    return np.bincount(contacts.link, intervals, len(plan.link_source)).astype(np.float64)
-
-
-def estimate_node_load(plan: Plan) -> FloatArray:
-    """Return each node's share of the work, from its contacts, submissions and process."""
-    node_count = len(plan.nodes)
-    link_contacts = np.diff(plan.contacts.offsets)
-    contacts = np.zeros(node_count)
-    np.add.at(contacts, plan.link_source, link_contacts)
-    np.add.at(contacts, plan.link_destination, link_contacts)
-    submissions = np.zeros(node_count)
-    for flow in plan.flows:
-        submissions[[flow.source.node, flow.destination.node]] += flow.count_submissions(plan.end)
-    load = np.full(node_count, 0.2 / node_count)
-    load += 0.5 * contacts / max(1.0, contacts.sum())
-    load += 0.3 * submissions / max(1.0, submissions.sum())
-    load /= load.sum()
-    return load
 
 
 def _contract_graph(graph: Graph, labels: IntArray) -> Graph:
@@ -125,22 +94,14 @@ def _shed_overload(graph: Graph, load: FloatArray, hosts: IntArray, limits: Floa
 
 
 def place_nodes(
-    plan: Plan, groups: list[list[int]], processing_delay: int, host_weights: list[float]
+    forecast: LoadForecast, groups: list[list[int]], host_weights: list[float]
 ) -> list[int]:
     """Return the host index of each node. The nodes of one of `groups` share a host."""
-    graph: Graph = [defaultdict(float) for _ in plan.nodes]
-    for source, destination, coupling in zip(
-        plan.link_source.tolist(),
-        plan.link_destination.tolist(),
-        compute_link_coupling(plan, processing_delay).tolist(),
-        strict=True,
-    ):
-        graph[source][destination] += coupling
-        graph[destination][source] += coupling
-    node_groups = np.zeros(len(plan.nodes), dtype=np.int64)
+    graph = forecast.graph
+    node_groups = np.zeros(len(graph), dtype=np.int64)
     for index, group in enumerate(groups):
         node_groups[group] = index
-    group_load = np.bincount(node_groups, estimate_node_load(plan)).astype(np.float64)
+    group_load = np.bincount(node_groups, forecast.node_shares).astype(np.float64)
     shares = np.array(host_weights) / sum(host_weights)
     group_hosts = _partition_graph(_contract_graph(graph, node_groups), group_load, shares)
     return [int(host) for host in group_hosts[node_groups]]

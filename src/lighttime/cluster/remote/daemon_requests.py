@@ -16,7 +16,7 @@ import msgspec
 
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.local_host import LocalHost
-from lighttime.cluster.local.resources import describe_machine
+from lighttime.cluster.local.resources import describe_machine, measure_core_speed
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote import messages
@@ -125,7 +125,8 @@ class RequestServer:
                         f"the daemon's protocol version is {messages.PROTOCOL_VERSION} and the "
                         f"launcher's is {version}; install the same lighttime on both"
                     )
-                return describe_machine(self._registry.directory)
+                machine = describe_machine(self._registry.directory)
+                return msgspec.structs.replace(machine, core_speed=measure_core_speed())
             case messages.ListRuns():
                 return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):

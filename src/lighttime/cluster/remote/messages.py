@@ -14,7 +14,7 @@ from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 3
+PROTOCOL_VERSION: Final = 4
 HEARTBEAT_INTERVAL_S: Final = 0.5
 _CHUNK_SIZE: Final = 1 << 20
 

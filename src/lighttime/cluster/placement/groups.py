@@ -1,0 +1,66 @@
+"""Chooses which nodes must share a host: splitting coupled ones gains cores and costs rounds."""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from lighttime.cluster.placement.load import LoadForecast
+from lighttime.cluster.placement.nodes import place_nodes
+from lighttime.plan.constants import MAX_SHORT_DELAY
+from lighttime.plan.model import Plan
+
+MIN_COUPLED_DUTY_CYCLE: Final = 0.4
+# A placement that leaves hosts empty must save this share of the time, and this many seconds.
+_MIN_SAVED_SHARE: Final = 0.2
+_MIN_SAVED_SECONDS: Final = 10.0
+
+Groups = list[list[int]]
+
+
+def find_groups(plan: Plan, min_duty_cycle: float) -> Groups:
+    """Return the components of the low-delay links that are open for over `min_duty_cycle`."""
+    contacts = plan.contacts
+    durations = np.where(contacts.delay <= MAX_SHORT_DELAY, contacts.end - contacts.start, 0)
+    open_time = np.bincount(contacts.link, durations, len(plan.link_source))
+    groups = [[node] for node in range(len(plan.nodes))]
+    for link in np.flatnonzero(open_time > min_duty_cycle * plan.end):
+        ends = (groups[plan.link_source[link]], groups[plan.link_destination[link]])
+        smaller, larger = sorted(ends, key=len)
+        if smaller is not larger:
+            larger += smaller
+            for node in smaller:
+                groups[node] = larger
+    return sorted(sorted(group) for node, group in enumerate(groups) if group[0] == node)
+
+
+def choose_groups(
+    forecast: LoadForecast, host_weights: list[float], can_leave_empty: Callable[[list[int]], bool]
+) -> Groups:
+    """Return the groups whose placement has the least estimated run time.
+
+    `host_weights` are in reference cores. A placement that leaves hosts without nodes must be
+    accepted by `can_leave_empty`, which takes the host of each node.
+    """
+    plan = forecast.plan
+    nodes = list(range(len(plan.nodes)))
+
+    def estimate_cost(groups: Groups) -> float:
+        node_hosts = place_nodes(forecast, groups, host_weights)
+        seconds = forecast.estimate_run_seconds(node_hosts, host_weights)
+        if len(groups) == len(nodes) or len(set(node_hosts)) == len(host_weights):
+            return seconds
+        if not can_leave_empty(node_hosts):
+            return np.inf
+        return max(seconds / (1 - _MIN_SAVED_SHARE), seconds + _MIN_SAVED_SECONDS)
+
+    candidates: list[Groups] = []
+    for groups in (
+        find_groups(plan, 0),
+        find_groups(plan, MIN_COUPLED_DUTY_CYCLE),
+        [[node] for node in nodes],
+        [nodes],
+    ):
+        if groups not in candidates:
+            candidates.append(groups)
+    return min(candidates, key=estimate_cost)
