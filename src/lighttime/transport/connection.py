@@ -114,7 +114,7 @@ class Connection:
                 self._write_frame(records)
             return
         if size < COPY_LIMIT:
-            self._write_frame(_pack_header(size) + b"".join(cast("tuple[Buffer]", parts)))
+            self._write_frame(_pack_header(size) + b"".join(cast("tuple[Buffer, ...]", parts)))
             return
         was_idle = not self.unsent_size
         self._queue.append(_pack_header(size))
