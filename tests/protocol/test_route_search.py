@@ -95,7 +95,9 @@ def test_cost_tables_and_search_give_the_least_cost(seed):
                 end + hop_cost * len(rows) for node, end, rows in routes if node == destination
             ]
             table, _ = cost_tables.get_table(destination, hop_cost, time)
-            assert estimate_cost(table, 0, time, hop_cost) == min(costs, default=NEVER)
+            assert estimate_cost(table, 0, search.nodes[graph.REGION, 0], time, hop_cost) == min(
+                costs, default=NEVER
+            )
             arrival, rows = search.find_route(0, destination, time, hop_cost=hop_cost)
             # A hop at the end of a contact costs double.
             max_costs = [

@@ -95,7 +95,7 @@ def choose_targets(
     for target, count in enumerate(counts):
         entry_count = min(_ENTRIES_PER_SUBMISSION * count * duration // plan.end, _MAX_ENTRY_COUNT)
         first_source = len(all_sources)
-        all_sources += sorted(sources[target])
+        all_sources += sorted(sources[target]) or [target // 2]  # stands for its region
         columns.append((duration, entry_count, first_source, len(all_sources)))
     return {
         "targets": np.array(columns, dtype=np.int64).T.copy(),

@@ -18,6 +18,7 @@ from lighttime.protocol.routing.interface import (
     RouterContext,
     RouteRequest,
 )
+from lighttime.protocol.routing.light_routes import LightRoutes
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.relay_storage import RelayStorage, find_least_storage
 from lighttime.protocol.routing.volume import LEVEL_COUNT, LEVELS_PER_PRIORITY, Window
@@ -47,6 +48,7 @@ class CheapestAllocator(Allocator):
         self.holds = HoldRule(context.plan, cache)
         self.hop_costs = [*hop_costs, MIN_HOP_COST]
         self._policies = PolicyRestrictions(context.plan, cache.search)
+        self._light_routes = LightRoutes(context, cache)
         self._storage = RelayStorage()
         self._detours = BalancedDetourRule(cache.search, self._policies, self._storage, context)
         self._neighbors = context.neighbors
@@ -55,6 +57,16 @@ class CheapestAllocator(Allocator):
 
     def allocate_route(self, now: int, request: RouteRequest) -> Decision:
         """Overtake the bundles with later deadlines only if no route behind them is timely."""
+        if self._policies.get_restrictions(request) is None:
+            hop_cost = self.hop_costs[1 if request.priority == EXPEDITED else 0]
+            latest_arrival = min(request.expiry, self._plan_end) - _MIN_SLACK_HOPS * hop_cost
+            decision = self._light_routes.decide_route(now, request, hop_cost, latest_arrival)
+            if decision is not None:
+                base_level = get_base_level(request)
+                self._latest_expiry[base_level] = max(
+                    self._latest_expiry[base_level], request.expiry
+                )
+                return decision
         cache, level = self.cache, get_base_level(request)
         route = self.select_route(cache, now, request, level)
         while not route.is_timely(request):

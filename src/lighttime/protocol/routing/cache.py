@@ -95,6 +95,7 @@ class RouteCache:
         self._routes: dict[tuple[int, int, int, int, int, int], Route] = {}
         self._prune_count = _MIN_PRUNE_COUNT
         self._limiting: list[Window] = []
+        self.marked_count = 0  # of all windows that have become limiting
         # By window, the departures that busy periods imposed on the routes of the current search.
         self._busy_times: dict[int, int] = {}
 
@@ -158,6 +159,9 @@ class RouteCache:
     def has_limiting_windows(self) -> bool:
         """Return whether bookings or backlog, and not the plan alone, constrain the search."""
         return len(self._limiting) > 0
+
+    def has_limiting_window(self, indexes: list[int]) -> bool:
+        return any(window.index in indexes for window in self._limiting)
 
     def _prune_routes(self, min_search_time: int) -> None:
         routes = self._routes.items()
@@ -225,6 +229,7 @@ class RouteCache:
             if not window.is_limiting:
                 window.is_limiting = True
                 self._limiting.append(window)
+                self.marked_count += 1
 
     def _project_route(self, route: Route, now: int, level: int, size: int) -> None:
         """Set the arrival and capacity of `route` for bundles that consume `size` bytes each."""

@@ -4,11 +4,11 @@ A cost table gives the least `arrival + hop_cost * hop count` from each node to 
 a zero-size bundle that is ready within one epoch, and a lower bound after it. Each entry describes
 a route: up to its last departure, a bundle that is ready at `t` costs `max(floor, t + duration)`.
 
-A table may be limited to the last hops of all routes. An extra node, the perimeter, then stands for
-any node one hop before those, and its cost is a lower bound for all longer routes.
+A table is limited to the last hops of all routes. Before those, a region stands for any of its
+nodes, and only the windows between regions count. Its cost is a lower bound for all longer routes.
 
 The table is one array: a lower bound on the cost of the routes that it omits, the index of the
-first entry of the perimeter and of each node, and the entries as (floor, last departure, duration).
+first entry of each node and region, and the entries as (floor, last departure, duration).
 """
 
 from typing import Final
@@ -23,6 +23,7 @@ from lighttime.protocol.routing.graph import (
     IS_TRANSIT,
     MAX_INBOUND_DELAY,
     PEER,
+    REGION,
     SKIP,
     START,
 )
@@ -41,15 +42,9 @@ _NEXT: Final = 6  # the next settled label of the same node, or the next unused 
 _NEXT_RELEVANT: Final = 7  # the next settled label that may cover more than this one
 _HOP_COUNT: Final = 8
 
-_PERIMETER: Final = -1
-
 
 def compute_table_length(node_count: int, entry_count: int) -> int:
-    return node_count + 3 + ENTRY_LENGTH * entry_count
-
-
-def has_perimeter(table: IntArray) -> bool:
-    return bool(table[2] > table[1])
+    return node_count + 2 + ENTRY_LENGTH * entry_count
 
 
 @compile_borrowing_kernel
@@ -64,15 +59,15 @@ def _scan_entries(table: IntArray, offset_index: int, time: int, cost: int) -> i
 
 
 @compile_borrowing_kernel
-def estimate_cost(table: IntArray, node: int, time: int, hop_cost: int) -> int:
+def estimate_cost(table: IntArray, node: int, region: int, time: int, hop_cost: int) -> int:
     """Return a lower bound on the cost from `node`, which is not the destination, at `time`.
 
     `table` may be empty. All reads stay within it even if another process overwrites it.
     """
     cost = 0
-    if node + 3 < len(table):
-        cost = _scan_entries(table, node + 2, time, table[0])
-        cost = _scan_entries(table, _PERIMETER + 2, time, cost)
+    if region + 2 < len(table):
+        cost = _scan_entries(table, node + 1, time, table[0])
+        cost = _scan_entries(table, region + 1, time, cost)
     return max(cost, time + hop_cost)
 
 
@@ -116,22 +111,25 @@ def build_cost_table(
     processing_delay: int,
     hop_cost: int,
     max_hops: int,
-) -> int:
-    """Write a cost table to `table` and return its length. It has at most one entry per label.
+) -> tuple[int, bool]:
+    """Write a cost table to `table`; return its length and whether `max_hops` limited it.
 
     The search runs backward from `destination` in the order of the floors. It ends when the costs
-    of all `sources`, if any, are exact up to `epoch_end`, when that of the perimeter is exact for
-    another half epoch, or when `labels` is full.
+    of all `sources` are known up to `epoch_end`, when those of their regions are known for another
+    half epoch, or when `labels` is full. The table has at most one entry per label.
     """
     node_count = nodes.shape[1] - 1
     # Element 2 * node is the node's last settled label; the next one is 1 if its cost is needed.
     for index in range(len(node_labels)):
         node_labels[index] = -1
+    pending_region_count, is_limited = 0, False
     for source in sources:
-        node_labels[2 * source + 1] = 1
-    pending_count, final_key, unused = max(1, len(sources)), 0, -1
+        pending_region_count += node_labels[2 * nodes[REGION, source] + 1] < 0
+        node_labels[2 * nodes[REGION, source] + 1] = 1
+        node_labels[2 * source + 1] = source != destination
+    pending_count, final_key, unused = len(sources), 0, -1
     bound = omitted_floor = NEVER
-    perimeter_end = epoch_end + (epoch_end - epoch_start) // 2
+    region_end = epoch_end + (epoch_end - epoch_start) // 2
     labels[0, _KEY] = labels[0, _FLOOR] = epoch_start
     labels[0, _NEGATED_LAST_DEPARTURE] = -NEVER
     labels[0, _DURATION] = labels[0, _HOP_COUNT] = labels[0, HEAP] = 0
@@ -149,6 +147,7 @@ def build_cost_table(
         floor, duration = labels[label, _FLOOR], labels[label, _DURATION]
         last_departure = -labels[label, _NEGATED_LAST_DEPARTURE]
         first_row, end_row = nodes[INBOUND_OFFSET, node], nodes[INBOUND_OFFSET, node + 1]
+        is_region = nodes[REGION, node] == node
         open_row = open_time = -1
         if cursor < 0:
             covered_time = _find_covered_time(labels, node_labels[2 * node], floor, duration)
@@ -163,13 +162,13 @@ def build_cost_table(
                 continue
             _settle_label(labels, label, node_labels[2 * node])
             node_labels[2 * node] = label
-            if pending_count and node_labels[2 * node + 1] == 1 and last_departure >= epoch_end:
+            end = region_end if is_region else epoch_end
+            if pending_count and node_labels[2 * node + 1] == 1 and last_departure >= end:
                 node_labels[2 * node + 1] = 0
-                pending_count -= 1
-                final_key = max(final_key, floor + hop_cost, epoch_end + duration + hop_cost)
-            if node == _PERIMETER and last_departure >= perimeter_end:
-                pending_count, final_key = 0, max(floor, perimeter_end + duration)
-            if node == _PERIMETER or (label and not nodes[IS_TRANSIT, node]):
+                pending_region_count -= is_region
+                pending_count = pending_count - (not is_region) if pending_region_count else 0
+                final_key = max(final_key, floor + hop_cost, end + duration + hop_cost)
+            if label and not nodes[IS_TRANSIT, node]:
                 continue
             # Windows that end before `open_time` connect to a settled label that is as cheap.
             max_latency = nodes[MAX_INBOUND_DELAY, node] + processing_delay
@@ -177,12 +176,14 @@ def build_cost_table(
             cursor = find_first_above(inbound, first_row, end_row, open_time)
             open_row = cursor - 1
 
-        is_at_perimeter = labels[label, _HOP_COUNT] == max_hops
+        is_at_limit = labels[label, _HOP_COUNT] == max_hops
+        is_limited |= is_at_limit
+        step_cost = 0 if is_region else hop_cost  # a region's cost includes the hop into it
         while True:
             while open_row >= first_row and inbound[open_row, END] <= open_time:
                 open_row = inbound[open_row, SKIP]
-            if is_at_perimeter:
-                is_at_perimeter, row, open_row, cursor = False, -1, -1, end_row
+            if is_at_limit:
+                is_at_limit, row, open_row, cursor = False, -1, -1, end_row
             elif open_row >= first_row:
                 row = open_row
                 open_row -= 1
@@ -190,7 +191,7 @@ def build_cost_table(
                 if cursor == end_row or inbound[cursor, START] > last_departure:
                     break
                 row = cursor
-                labels[label, _KEY] = max(floor, inbound[row, START] + duration) + hop_cost
+                labels[label, _KEY] = max(floor, inbound[row, START] + duration) + step_cost
                 if labels[label, _KEY] > key + 2 * hop_cost:
                     labels[label, _CURSOR] = cursor
                     push_label(labels, heap_size, label)
@@ -198,13 +199,13 @@ def build_cost_table(
                     break
                 cursor += 1
 
-            sender, start, end, latency = _PERIMETER, epoch_start, NEVER, processing_delay
+            sender, start, end, latency = nodes[REGION, node], epoch_start, NEVER, 0
             if row >= 0:
                 sender, start = inbound[row, PEER], max(inbound[row, START], epoch_start)
-                end, latency = inbound[row, END], latency + inbound[row, DELAY]
+                end, latency = inbound[row, END], inbound[row, DELAY] + processing_delay
             next_departure = min(end - 1, last_departure - latency)
-            next_duration = duration + latency + hop_cost
-            next_floor = max(floor + hop_cost, start + next_duration)
+            next_duration = duration + latency + step_cost
+            next_floor = max(floor + step_cost, start + next_duration)
             if next_departure < start or (not pending_count and next_floor > final_key):
                 if next_departure >= start:
                     omitted_floor = min(omitted_floor, next_floor)
@@ -231,9 +232,9 @@ def build_cost_table(
             heap_size += 1
 
     table[0] = min(bound, omitted_floor)
-    length: int = node_count + 3
-    for node in range(_PERIMETER, node_count):
-        table[node + 2] = length
+    length: int = node_count + 2
+    for node in range(node_count):
+        table[node + 1] = length
         label = node_labels[2 * node]
         while label >= 0:
             length, label = length + ENTRY_LENGTH, labels[label, _NEXT]
@@ -244,5 +245,5 @@ def build_cost_table(
             table[index + 1] = -labels[label, _NEGATED_LAST_DEPARTURE]
             table[index + 2] = labels[label, _DURATION]
             label = labels[label, _NEXT]
-    table[node_count + 2] = length
-    return length
+    table[node_count + 1] = length
+    return length, is_limited

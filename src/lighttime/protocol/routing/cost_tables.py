@@ -15,7 +15,6 @@ from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.cost_kernel import (
     build_cost_table,
     compute_table_length,
-    has_perimeter,
 )
 from lighttime.protocol.routing.graph import view_read_only
 from lighttime.protocol.routing.primitives import WORKSPACE_WIDTH, fence_memory
@@ -156,7 +155,7 @@ class CostTables:
         max_hops = 0
         while True:
             max_hops += 1 + max_hops // 5
-            length = build_cost_table(
+            length, is_limited = build_cost_table(
                 nodes,
                 inbound,
                 sources[fields[FIRST_SOURCE] : fields[END_SOURCE]],
@@ -170,5 +169,5 @@ class CostTables:
                 self._hop_costs[target % 2],
                 max_hops,
             )
-            if length >= min_length or not has_perimeter(table):
+            if length >= min_length or not is_limited:
                 return table[:length]

@@ -14,6 +14,7 @@ from lighttime.protocol.routing.detours import DetourRule, SabrDetourRule
 from lighttime.protocol.routing.graph import MIN_HOP_COST, TAIL, index_windows
 from lighttime.protocol.routing.holds import HoldRule
 from lighttime.protocol.routing.interface import NeighborState, Router, RouterContext
+from lighttime.protocol.routing.light_routes import LightRoute
 from lighttime.protocol.routing.quotas import QuotaAllocator
 from lighttime.protocol.routing.schedule import ScheduleAllocator
 from lighttime.protocol.routing.search import RouteSearch
@@ -72,7 +73,10 @@ def warm_up() -> None:
     """Load or compile the search kernels, so that forked processes share them."""
     names = ("windows", "links", "nodes", "outbound", "inbound")
     tables: dict[str, IntArray] = dict.fromkeys(names, np.zeros((TAIL + 1, 2), dtype=np.int64))
+    tables["windows"] = np.ones_like(tables["windows"])
     tables["hop_costs"] = np.full(2, MIN_HOP_COST)
     tables["targets"] = np.array([[SECOND], [0], [0], [0]])
     tables["target_sources"] = np.arange(2)
-    RouteSearch(tables, SECOND).find_route(0, 0, 0)
+    search = RouteSearch(tables, SECOND)
+    search.find_route(0, 0, 0)
+    LightRoute(search, [0], 0, 0)

@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import MAX_SHORT_DELAY, SECOND
 from lighttime.plan.model import IntArray, Plan
 from lighttime.protocol.routing.primitives import find_previous_greater
 
@@ -27,7 +27,9 @@ WINDOW_OFFSET: Final = 0
 RECEIVER: Final = 1
 TYPE_BIT: Final = 2
 
-# Fields of the "nodes" table, which has one extra column for the last offset.
+# Fields of the "nodes" table. After the nodes, it has a column for each region, a set of nodes that
+# low-delay links connect, and one for the last offset. The windows between regions are also their
+# inbound windows.
 LINK_OFFSET: Final = 0
 NUMBER_RANK: Final = 1  # rank of the ipn node number
 STORAGE: Final = 2
@@ -35,6 +37,7 @@ IS_TRANSIT: Final = 3
 OUTBOUND_OFFSET: Final = 4  # the node's first row in "outbound"
 INBOUND_OFFSET: Final = 5  # the node's first row in "inbound"
 MAX_INBOUND_DELAY: Final = 6
+REGION: Final = 7  # the column of its region; a region's own
 
 # The timelines "outbound" and "inbound" are transposed, for locality: one row per window, sorted by
 # sender or receiver and then by start. Their columns are START, END, DELAY and:
@@ -83,21 +86,28 @@ def build_graph_tables(plan: Plan, rates: IntArray) -> dict[str, IntArray]:
 def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     """Return the "links", "nodes", "outbound" and "inbound" tables."""
     senders, receivers = plan.link_source[windows[LINK]], plan.link_destination[windows[LINK]]
-    by_start = windows[START].argsort(kind="stable")
-    outbound, outbound_offsets = _build_timeline(plan, windows, by_start, senders, receivers)
-    inbound, inbound_offsets = _build_timeline(plan, windows, by_start, receivers, senders)
-    max_delays = np.zeros_like(inbound_offsets)
-    np.maximum.at(max_delays, receivers, windows[DELAY])
+    regions = _find_regions(plan, windows)
+    column_count = int(regions.max(initial=-1)) + 2
+    rows = windows[START].argsort(kind="stable")
+    senders, receivers = senders[rows], receivers[rows]
+    outbound, outbound_offsets = _build_timeline(windows, rows, senders, receivers, column_count)
+    is_crossing = regions[senders] != regions[receivers]
+    rows = np.append(rows, rows[is_crossing])
+    senders = np.append(senders, regions[senders[is_crossing]])
+    receivers = np.append(receivers, regions[receivers[is_crossing]])
+    inbound, inbound_offsets = _build_timeline(windows, rows, receivers, senders, column_count)
+
+    node_count = len(plan.nodes)
     ranks = {number: rank for rank, number in enumerate(sorted(node.number for node in plan.nodes))}
-    node_fields = [
-        plan.link_offsets,
-        [*(ranks[node.number] for node in plan.nodes), 0],
-        [*(node.storage_bytes for node in plan.nodes), 0],
-        [*(node.transit for node in plan.nodes), False],
-        outbound_offsets,
-        inbound_offsets,
-        max_delays,
-    ]
+    nodes = np.zeros((REGION + 1, column_count), dtype=np.int64)
+    nodes[LINK_OFFSET, : node_count + 1] = plan.link_offsets
+    nodes[NUMBER_RANK, :node_count] = [ranks[node.number] for node in plan.nodes]
+    nodes[STORAGE, :node_count] = [node.storage_bytes for node in plan.nodes]
+    nodes[IS_TRANSIT, :node_count] = [node.transit for node in plan.nodes]
+    nodes[IS_TRANSIT, node_count:] = True
+    nodes[OUTBOUND_OFFSET], nodes[INBOUND_OFFSET] = outbound_offsets, inbound_offsets
+    np.maximum.at(nodes[MAX_INBOUND_DELAY], receivers, windows[DELAY, rows])
+    nodes[REGION] = np.append(regions, np.arange(node_count, column_count))
     link_fields = [
         windows[LINK].searchsorted(np.arange(len(plan.link_source) + 1)),
         np.append(plan.link_destination, -1),
@@ -105,27 +115,36 @@ def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     ]
     return {
         "links": np.array(link_fields, dtype=np.int64),
-        "nodes": np.array(node_fields, dtype=np.int64),
+        "nodes": nodes,
         "outbound": outbound,
         "inbound": inbound,
     }
 
 
+def _find_regions(plan: Plan, windows: IntArray) -> IntArray:
+    """Return the column of each node's region."""
+    links = np.flatnonzero(np.bincount(windows[LINK, windows[DELAY] <= MAX_SHORT_DELAY]))
+    roots = np.arange(len(plan.nodes))
+    ends = np.array([plan.link_source[links], plan.link_destination[links]])
+    while (roots[ends[0]] != roots[ends[1]]).any():
+        np.minimum.at(roots, roots[ends].max(axis=0), roots[ends].min(axis=0))
+        roots = roots[roots]
+    return np.asarray(len(plan.nodes) + np.unique(roots, return_inverse=True)[1])
+
+
 def _build_timeline(
-    plan: Plan, windows: IntArray, by_start: IntArray, owners: IntArray, peers: IntArray
+    windows: IntArray, rows: IntArray, owners: IntArray, peers: IntArray, column_count: int
 ) -> tuple[IntArray, IntArray]:
-    """Return the timeline of the windows' `owners`, and each node's first row in it."""
+    """Return the timeline of the windows `rows`, sorted by start, and each owner's first row."""
     # A stable sort of 16-bit keys is a radix sort.
-    keys = owners.astype(np.min_scalar_type(len(plan.nodes)))[by_start]
-    order = by_start[keys.argsort(kind="stable")]
-    timeline = windows[: SKIP + 1].T.copy()
-    timeline[:, PEER] = peers
-    timeline = timeline.take(order, axis=0)
-    timeline[:, WINDOW] = order
+    order = owners.astype(np.min_scalar_type(column_count)).argsort(kind="stable")
+    timeline = windows[: SKIP + 1].T.copy().take(rows[order], axis=0)
+    timeline[:, PEER] = peers[order]
+    timeline[:, WINDOW] = rows[order]
     skips = np.empty_like(order)
     find_previous_greater(timeline[:, END].copy(), skips)
     timeline[:, SKIP] = skips
-    return timeline, np.append(0, np.bincount(owners, minlength=len(plan.nodes)).cumsum())
+    return timeline, np.append(0, np.bincount(owners, minlength=column_count - 1).cumsum())
 
 
 def compute_window_volumes(windows: IntArray) -> IntArray:

@@ -12,6 +12,7 @@ from lighttime.protocol.routing.graph import (
     BYTE_TIME,
     DELAY,
     END,
+    FIRST_ROW,
     FULL_TIME,
     IS_TRANSIT,
     LINK,
@@ -20,6 +21,8 @@ from lighttime.protocol.routing.graph import (
     OUTBOUND_OFFSET,
     PEER,
     RATE,
+    RECEIVER,
+    REGION,
     SKIP,
     SPARE_VOLUME,
     START,
@@ -154,7 +157,7 @@ def search_route(
                 if cursor == end_row or outbound[cursor, START] > last_departure:
                     break
                 row, departure = cursor, outbound[cursor, START]
-                cost = estimate_cost(cost_table, node, departure, hop_cost)
+                cost = estimate_cost(cost_table, node, nodes[REGION, node], departure, hop_cost)
                 if cost >= NEVER or cost + penalty - discount > goal:
                     break
                 labels[label, _COST] = cost + penalty - discount
@@ -195,7 +198,9 @@ def search_route(
             if hop_cost > MIN_HOP_COST:
                 next_penalty += airtime + hop_cost * (slack < _MIN_SLACK + airtime)
             if receiver != destination:
-                cost = estimate_cost(cost_table, receiver, arrival, hop_cost)
+                cost = estimate_cost(
+                    cost_table, receiver, nodes[REGION, receiver], arrival, hop_cost
+                )
             cost += next_penalty
             cheapest = node_labels[2 * receiver + 1]
             if cost > goal or arrival > deadline:
@@ -228,3 +233,34 @@ def search_route(
             label_count += 1
             heap_size += 1
     return NEVER, 0
+
+
+@compile_borrowing_kernel
+def summarize_route(
+    windows: IntArray,
+    links: IntArray,
+    nodes: IntArray,
+    route: IntArray,
+    hop_count: int,
+    time: int,
+    processing_delay: int,
+) -> tuple[int, int, int, int, int, float, float]:
+    """Replace the windows in `route` with their contacts, followed by their receivers.
+
+    For a zero-size bundle that is ready at `time`, return the fields of `LightRoute`.
+    """
+    first_start, first_byte_time = windows[START, route[0]], BYTE_TIME / windows[RATE, route[0]]
+    departure_limit = slack = storage = NEVER
+    latency, byte_time = 0, 0.0
+    for hop in range(hop_count):
+        window = route[hop]
+        receiver = links[RECEIVER, windows[LINK, window]]
+        route[hop], route[hop_count + hop] = windows[FIRST_ROW, window], receiver
+        time = max(time, windows[START, window])
+        departure_limit = min(departure_limit, windows[END, window] - latency)
+        slack = min(slack, windows[END, window] - time)
+        storage = min(storage, nodes[STORAGE, receiver])
+        byte_time += BYTE_TIME / windows[RATE, window]
+        latency += windows[DELAY, window] + processing_delay
+        time += windows[DELAY, window] + processing_delay
+    return first_start, departure_limit, latency, slack, storage, first_byte_time, byte_time
