@@ -27,11 +27,11 @@ ALGORITHMS = ["cgr", "sabr", "balanced"]
 class RouterHarness:
     """A router whose neighbors' backlog follows its decisions, as in the agent."""
 
-    def __init__(self, algorithm, contacts=TWO_PATHS, **options):
+    def __init__(self, algorithm, contacts=TWO_PATHS, settings=(), **options):
         run_config = make_run_config(
             contacts,
             nodes=("source", "fast", "slow", "sink"),
-            settings=[f"routing.algorithm={algorithm}"],
+            settings=[f"routing.algorithm={algorithm}", *settings],
             **options,
         )
         plan, tables = run_config.plan, run_config.routing_tables

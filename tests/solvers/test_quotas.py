@@ -4,6 +4,9 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import ALL_LINK_TYPES, NORMAL, SECOND
+from lighttime.protocol.routing.factory import create_router
+from lighttime.protocol.routing.interface import NeighborState, RouteRequest
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
@@ -42,6 +45,16 @@ def test_balanced_leaves_the_shared_bottleneck_to_the_captive_source(options):
 def test_quota_of_a_lost_contact_moves_to_spare_capacity():
     faults = [make_fault("flexible", "shared", announced=True)]
     assert count_delivered(make_shared_relay("balanced", faults=faults)) == 200
+
+
+def test_quota_is_not_used_by_a_bundle_that_would_expire_on_its_link():
+    run_config = make_shared_relay("balanced")
+    plan, tables = run_config.plan, run_config.routing_tables
+    tables["quotas"][3] = 0  # coarse time intervals can put the arrival before the light time
+    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(0)}
+    router = create_router(plan, run_config.settings, tables, 0, neighbors)
+    fields = (0, plan.flows[0].destination.node, NORMAL, 1000, 1000, 1, 2000 * SECOND)
+    assert not router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).has_route()
 
 
 def test_only_a_congested_plan_gets_quotas():
