@@ -8,7 +8,9 @@ from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import Plan
 from lighttime.protocol.custody.classes import (
     LOCAL_CLASS,
+    SOURCE_CLASS,
     get_class_destination,
+    get_class_urgency,
     is_expedited_class,
 )
 
@@ -74,6 +76,8 @@ class StorageBudget:
         self.peak = 0
         self.class_usage: dict[int, int] = {}
         self.guarantees: dict[int, int] = {}  # by class
+        # By urgency: the storage use up to which a class may borrow other guarantees.
+        self.lending_levels: list[int] = []
         self.claimed_size = 0  # kept free for the expedited bundles that neighbors hold
         self._unused_guarantees = [0, 0]  # of all classes, and of the expedited ones
 
@@ -101,6 +105,9 @@ class StorageBudget:
             limit = min(limit, self._expedited_limit)
         else:
             limit = min(limit, self.shared_limit) - self.claimed_size
+        if not (self.class_usage.get(SOURCE_CLASS, 0) or self.full_peers or self.claimed_size):
+            # A refusal is final, so the first submission may use all that is free.
+            limit = max(limit, min(self.capacity, self.used + charge))
         return self._count_within(limit - self.used, charge)
 
     def count_admissible(self, traffic_class: int, charge: int) -> int:
@@ -115,6 +122,8 @@ class StorageBudget:
         usage = self.class_usage.get(traffic_class, 0)
         allowance = max(self.quota - usage, charge) if usage < self.quota else 0
         guarantee = self._get_unused_guarantee(traffic_class)
+        if self.lending_levels:
+            guarantee = max(guarantee, self.lending_levels[get_class_urgency(traffic_class)] - used)
         return self.measure_transit_space(is_expedited, guarantee, allowance, charge, used)
 
     def measure_transit_space(
@@ -148,10 +157,7 @@ class StorageBudget:
     def can_reassemble(self, priority: int, charge: int) -> bool:
         """Return whether `charge` bytes of local fragments fit once the open blocks have closed."""
         limit = self.capacity if priority >= EXPEDITED else self._local_limit
-        stored_size = self.get_stored_size()
-        if stored_size > self.class_usage.get(LOCAL_CLASS, 0):
-            limit = min(limit, self._get_ceiling(0))
-        return stored_size + charge <= limit
+        return self.get_stored_size() + charge <= limit
 
     def get_stored_size(self) -> int:
         return self.used - self.reserved_size

@@ -11,6 +11,7 @@ from lighttime.plan.constants import EXPEDITED
 # A node accounts for its own submissions and for its deliveries apart from transit.
 SOURCE_CLASS: Final = -1
 LOCAL_CLASS: Final = -2
+URGENCY_COUNT: Final = 64
 
 
 def get_traffic_class(destination: int, priority: int, lifetime: int, plan_end: int) -> int:
@@ -23,3 +24,8 @@ def get_class_destination(traffic_class: int) -> int:
 
 def is_expedited_class(traffic_class: int) -> bool:
     return traffic_class >> 6 & 3 == EXPEDITED
+
+
+def get_class_urgency(traffic_class: int) -> int:
+    """Return a number below `URGENCY_COUNT` that grows by 1 when the lifetime halves."""
+    return traffic_class & 63

@@ -12,11 +12,17 @@ from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.class_forecast import ClassForecast, Need
 from lighttime.protocol.custody.classes import (
     LOCAL_CLASS,
+    SOURCE_CLASS,
+    URGENCY_COUNT,
     get_class_destination,
+    get_class_urgency,
     is_expedited_class,
 )
 from lighttime.protocol.custody.storage_status import CreditRequest
 
+# Unless several classes request credit, one may fill the store to a share in this range, as far as
+# the guarantees of shorter-lived classes permit.
+LENDING_SHARES: Final = (0.6, 0.9)
 _LOAD_ROW_COUNT: Final = 7
 _DIVISIONS_PER_PERIOD: Final = 2
 
@@ -64,6 +70,19 @@ def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
     return guarantees
 
 
+def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
+    """Return `StorageBudget.lending_levels`."""
+    sizes = np.zeros(URGENCY_COUNT + 1)
+    for key, size in guarantees.items():
+        sizes[
+            URGENCY_COUNT if key == SOURCE_CLASS else 0 if key < 0 else get_class_urgency(key)
+        ] += size
+    levels = total - sizes[::-1].cumsum()[::-1][1:]
+    return [
+        int(level) for level in levels.clip(total * LENDING_SHARES[0], total * LENDING_SHARES[1])
+    ]
+
+
 class StorageDivision:
     """Keeps the guarantees of `budget` current.
 
@@ -81,7 +100,8 @@ class StorageDivision:
         self._requests: dict[int, dict[int, CreditRequest]] = {}  # by peer and class
         self._request_times: dict[int, int] = {}  # by peer
         self.open_credits: dict[int, dict[int, int]] = {}  # advertised, unused; by peer and class
-        self._contended_until = -1
+        self._class_request_times: dict[int, int] = {}
+        self._scarce_until = -1
         self._division_time = 0  # when the guarantees are next due
         self._forecast_needs: dict[int, Need] = {}
         self._forecast_time = 0  # when they are next due
@@ -97,7 +117,7 @@ class StorageDivision:
         budget = self._budget
         return (
             budget.used + added_size > budget.scarcity_level
-            or self._context.now <= self._contended_until
+            or self._context.now <= self._scarce_until
         )
 
     def count_admissible(self, peer: int, traffic_class: int, charge: int, count: int) -> int:
@@ -106,13 +126,12 @@ class StorageDivision:
         if not self.is_scarce(count * charge):
             return count
         self.update_guarantees()
-        ample_count = 0 if self.is_scarce() else (budget.scarcity_level - budget.used) // charge
         # Advertised credit stays valid when the guarantees shift.
         space = budget.get_transit_limit(charge) - budget.claimed_size - budget.used
         credit = min(space, self.open_credits.get(peer, {}).get(traffic_class, 0))
         return min(
             count,
-            max(ample_count, credit // charge, budget.count_admissible(traffic_class, charge)),
+            max(credit // charge, budget.count_admissible(traffic_class, charge)),
         )
 
     def record_arrival(self, peer: int, traffic_class: int, size: int) -> None:
@@ -138,8 +157,10 @@ class StorageDivision:
             self._division_time = 0
         if requests:
             self._requests[peer] = {request.traffic_class: request for request in requests}
+            for request in requests:
+                self._class_request_times[request.traffic_class] = self._context.now
             self._request_times[peer] = self._context.now
-            self._contended_until = self._context.now + self._get_request_timeout()
+            self._scarce_until = self._context.now + self._get_request_timeout()
         if requests or self._budget.claimed_size:
             self.update_guarantees()
 
@@ -167,7 +188,16 @@ class StorageDivision:
         for key, need in self._forecast_needs.items():
             requested = needs.get(key, need)
             needs[key] = Need(max(need.charge, requested.charge), max(need.size, requested.size))
-        budget.set_guarantees(divide_storage(budget.get_transit_limit(), needs))
+        min_time = now - self._get_request_timeout()
+        self._class_request_times = {
+            key: time for key, time in self._class_request_times.items() if time >= min_time
+        }
+        is_lending = len(self._class_request_times) < 2
+        limit = budget.get_transit_limit()
+        budget.set_guarantees(divide_storage(limit, needs))
+        budget.lending_levels = (
+            compute_lending_levels(limit, budget.guarantees) if is_lending else []
+        )
 
     def _get_request_timeout(self) -> int:
         return 2 * self.get_forecast().period + HOUR
