@@ -283,6 +283,8 @@ class Neighbor(SpanClient):
         if has_accepted and (stall is not None or self._eviction.received is not None):
             # A copy that a crash restores would occupy the headroom.
             services.journal.request_sync()
+        grant = None if stall is None else stall.grant
+        self.back_pressure.credit.is_suspended = grant is not None and not grant.depth
         self.back_pressure.credit.apply_advertisement(status.credit)
         self.back_pressure.handle_advertisement(has_accepted and not is_deadlocked)
         services.evictor.receive_status(self._eviction, status, has_refused)

@@ -60,12 +60,16 @@ class Advertiser(Timer):
         }
         allowance = max(budget.quota, BUNDLE_STORAGE_OVERHEAD)
         default_sizes = [
-            budget.measure_transit_space(False, 0, allowance, 0, used),
-            budget.measure_transit_space(True, 0, allowance, 0, used),
+            budget.measure_transit_space(
+                False, budget.measure_shared_space(False, 0, used), allowance, 0, used
+            ),
+            budget.measure_transit_space(
+                True, budget.measure_shared_space(True, 0, used), allowance, 0, used
+            ),
             budget.measure_local_space(False, used),
             budget.measure_local_space(True, used),
         ]
-        shared_size = budget.measure_transit_space(False, 0, 0, 0, used)
+        shared_size = budget.measure_loan(0, used)
         return Credit(self._free_size, shared_size, default_sizes, class_sizes)
 
     def check_credit(self) -> None:

@@ -169,8 +169,7 @@ class BackPressure(TransferClient):
         if isinstance(bundle_range.decision, ClaimDecision):
             self._forwarder.route_range(bundle_range, QUEUED_NEIGHBOR_FULL)
             return
-        self._blocked_charges[key] = bundle_range.holding.charge
-        self._state.full_classes.add(key)
+        self._set_blocked_charges({**self._blocked_charges, key: bundle_range.holding.charge})
         blocked = [
             other
             for other in queued
@@ -235,6 +234,11 @@ class BackPressure(TransferClient):
         return len(resumed) > 0
 
     def _set_blocked_charges(self, charges: dict[int, int]) -> None:
+        counts = self._custodian.budget.blocked_counts
+        for key in self._blocked_charges:
+            counts[key] -= 1
+        for key in charges:
+            counts[key] = counts.get(key, 0) + 1
         self._blocked_charges = charges
         self._state.full_classes = set(charges)
 

@@ -17,6 +17,8 @@ from lighttime.protocol.custody.classes import (
 MIN_EXPEDITED_RESERVE: Final = 4 * BUNDLE_STORAGE_OVERHEAD
 # Beside `full_peers`, submissions leave this many times the headroom, for those nodes to reclaim.
 LENT_HEADROOM_FACTOR: Final = 3
+BACKLOG_LENDING_SHARE: Final = 0.75  # of a backlogged class's unused guarantee
+MAX_BORROWING_FACTOR: Final = 2.0  # of its guarantee
 
 
 class LargestCharges(NamedTuple):
@@ -79,13 +81,19 @@ class StorageBudget:
         # By urgency: the storage use up to which a class may borrow other guarantees.
         self.lending_levels: list[int] = []
         self.claimed_size = 0  # kept free for the expedited bundles that neighbors hold
+        self.blocked_counts: dict[int, int] = {}  # by class: the next hops without credit for it
         self._unused_guarantees = [0, 0]  # of all classes, and of the expedited ones
+        self._backlogged: set[int] = set()
+        self._unused_backlog_guarantees = 0
 
     def grow_headroom(self, bundle_charge: int) -> None:
         if bundle_charge > self.headroom:
             self.headroom = min(bundle_charge, self.capacity // 2)
 
-    def set_guarantees(self, guarantees: dict[int, int]) -> None:
+    def set_guarantees(self, guarantees: dict[int, int], backlogged: set[int]) -> None:
+        """Divide the store. The `backlogged` classes lend each other what they do not use."""
+        self._backlogged = backlogged
+        self._unused_backlog_guarantees = 0
         self.guarantees = guarantees
         self._unused_guarantees = [0, 0]
         for storage_class in guarantees:
@@ -122,14 +130,31 @@ class StorageBudget:
         usage = self.class_usage.get(traffic_class, 0)
         allowance = max(self.quota - usage, charge) if usage < self.quota else 0
         guarantee = self._get_unused_guarantee(traffic_class)
+        share = guarantee + self.measure_shared_space(is_expedited, charge, used)
+        if traffic_class in self._backlogged and not self.blocked_counts.get(traffic_class, 0):
+            # Opposing backlogs occupy a relay at different times. A blocked one would not repay.
+            loan = self.measure_loan(charge, used) - int(guarantee * BACKLOG_LENDING_SHARE)
+            limit = int(MAX_BORROWING_FACTOR * self.guarantees[traffic_class]) - usage
+            share = max(share, min(guarantee + loan, limit))
         if self.lending_levels:
-            guarantee = max(guarantee, self.lending_levels[get_class_urgency(traffic_class)] - used)
-        return self.measure_transit_space(is_expedited, guarantee, allowance, charge, used)
+            share = max(share, self.lending_levels[get_class_urgency(traffic_class)] - used)
+        return self.measure_transit_space(is_expedited, share, allowance, charge, used)
+
+    def measure_shared_space(self, is_expedited: bool, charge: int, used: int) -> int:
+        """Return the space outside all guarantees or, if `is_expedited`, the expedited ones."""
+        return max(0, self.get_transit_limit(charge) - used - self._unused_guarantees[is_expedited])
+
+    def measure_loan(self, charge: int, used: int) -> int:
+        """Return the shared space together with what the backlogged classes lend."""
+        kept_size = self._unused_guarantees[0] - int(
+            self._unused_backlog_guarantees * BACKLOG_LENDING_SHARE
+        )
+        return max(0, self.get_transit_limit(charge) - used - kept_size)
 
     def measure_transit_space(
-        self, is_expedited: bool, guarantee: int, allowance: int, charge: int, used: int
+        self, is_expedited: bool, share: int, allowance: int, charge: int, used: int
     ) -> int:
-        """Return the space for a class with an unused `guarantee` and `allowance` in a reserve."""
+        """Return the space for a class that may add `share` bytes, or `allowance` in a reserve."""
         if is_expedited:
             reserve_space = self._get_ceiling(charge) - used
             space = reserve_space - self.quota
@@ -137,11 +162,7 @@ class StorageBudget:
             space = self.get_transit_limit(charge) - used
             reserve_space = space + 2 * self.quota
             space -= self.claimed_size
-        unused = self._unused_guarantees[is_expedited]
-        if not is_expedited:
-            unused -= min(self.claimed_size, self._unused_guarantees[1])  # counted once
-        space = min(space, guarantee + max(0, space - unused))
-        return max(0, max(space, min(allowance, reserve_space)))
+        return max(0, max(min(space, share), min(allowance, reserve_space)))
 
     def measure_local_space(self, is_expedited: bool, used: int) -> int:
         if is_expedited:
@@ -189,6 +210,8 @@ class StorageBudget:
 
     def _add_unused_guarantee(self, storage_class: int, size: int) -> None:
         self._unused_guarantees[0] += size
+        if storage_class in self._backlogged:
+            self._unused_backlog_guarantees += size
         if is_expedited_class(storage_class):
             self._unused_guarantees[1] += size
 

@@ -126,13 +126,13 @@ class ClassForecast:
         return np.concatenate([np.empty(0, np.int64), *rows])
 
     def _find_period(self, links: list[int]) -> int:
-        """Return the longest wait for a contact on any of `links`."""
+        """Return the longest wait for a contact on any of `links`, with a margin."""
         key = tuple(links)
         if key not in self._periods:
             rows = self._select_contacts(links)
             starts = np.sort(self._plan.contacts.start[rows])
             ends = np.append(0, np.sort(self._plan.contacts.end[rows]))[:-1]
-            self._periods[key] = int((starts - ends).max(initial=0)) + MIN_PERIOD
+            self._periods[key] = max(MIN_PERIOD, int((starts - ends).max(initial=0)) * 4 // 3)
         return self._periods[key]
 
     def _estimate_drain_time(self, links: list[int]) -> int:

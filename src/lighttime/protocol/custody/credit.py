@@ -20,6 +20,7 @@ class StorageCredit:
         self.max_block_charge = budget.scarcity_level
         self._advertised: Credit | None = None
         self._in_flight: dict[int, int] = {}  # bytes by traffic class
+        self.is_suspended = False  # the space is for the bundles of a granted claim
         self.has_grown = False  # the latest advertisement has more space than the one before
 
     def count_sendable(self, traffic_class: int, charge: int) -> int:
@@ -27,6 +28,8 @@ class StorageCredit:
         credit = self._advertised
         if credit is None:
             return UNLIMITED
+        if self.is_suspended:
+            return 0
         size = self._get_class_size(credit, traffic_class)
         shared_size = min(size, credit.shared_size)
         free_size = credit.free_size

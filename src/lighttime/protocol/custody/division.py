@@ -1,6 +1,5 @@
 """Divides a store among traffic classes, from the forecast and the neighbors' requests."""
 
-from math import isqrt
 from typing import Final
 
 import numpy as np
@@ -23,48 +22,53 @@ from lighttime.protocol.custody.storage_status import CreditRequest
 # Unless several classes request credit, one may fill the store to a share in this range, as far as
 # the guarantees of shorter-lived classes permit.
 LENDING_SHARES: Final = (0.6, 0.9)
+MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
 _LOAD_ROW_COUNT: Final = 7
 _DIVISIONS_PER_PERIOD: Final = 2
 
 
-def share_fairly(total: int, sizes: dict[int, int]) -> dict[int, int]:
-    """Return the max-min fair shares of `total`, weighted by the square roots of the `sizes`."""
-    weight_sum = sum([isqrt(size) for size in sizes.values()])
+def share_equally(total: int, sizes: dict[int, int]) -> dict[int, int]:
+    """Return the max-min fair shares of `total`, each at most its entry in `sizes`."""
     shares: dict[int, int] = {}
     for size, key in sorted([(size, key) for key, size in sizes.items()]):
-        shares[key] = min(size, total * isqrt(size) // max(1, weight_sum))
+        shares[key] = min(size, total // (len(sizes) - len(shares)))
         total -= shares[key]
-        weight_sum -= isqrt(size)
     return shares
 
 
 def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
     """Return guarantees that sum to at most `total`.
 
-    Each class first gets one bundle, in the order of `needs`. Expedited classes then get up to half
-    of the remainder, and so does the node's own traffic. The destinations share the rest, each
-    serving its most urgent class first.
+    Each class first gets one bundle, in the order of `needs`. Expedited classes then share up to
+    half of the remainder, and so do the others that fit in the store. The rest goes to the
+    destinations in proportion to their unmet needs, and to the most urgent class of each.
     """
+    capacity = total
     guarantees: dict[int, int] = {}
+    expedited: dict[int, int] = {}
+    small: dict[int, int] = {}
     for key, need in needs.items():
         guarantees[key] = need.charge if need.charge <= total else 0
         total -= guarantees[key]
-    expedited: dict[int, int] = {}
-    own: dict[int, int] = {}
-    transit: dict[int, int] = {}
-    for key, need in needs.items():
-        group = own if key < 0 else expedited if is_expedited_class(key) else transit
-        group[key] = max(0, need.size - guarantees[key])
-    for group in (expedited, own):
-        for key, share in share_fairly(total // 2, group).items():
+        if key >= 0 and is_expedited_class(key):
+            expedited[key] = max(0, need.size - guarantees[key])
+        elif key < 0 or need.size <= capacity:
+            small[key] = max(0, need.size - guarantees[key])
+    for group in (expedited, small):
+        for key, share in share_equally(total // 2, group).items():
             guarantees[key] += share
             total -= share
-    sizes: dict[int, int] = {}
-    for key, size in transit.items():
-        sizes[get_class_destination(key)] = sizes.get(get_class_destination(key), 0) + size
-    shares = share_fairly(total, sizes)
-    for key in sorted(transit, reverse=True):
-        share = min(transit[key], shares[get_class_destination(key)])
+    unmet = {
+        key: max(0, min(need.size, MAX_NEED_FACTOR * capacity) - guarantees[key])
+        for key, need in needs.items()
+    }
+    unmet_total = max(1, sum(unmet.values()))
+    shares: dict[int, int] = {}  # by destination
+    for key, size in unmet.items():
+        destination = get_class_destination(key)
+        shares[destination] = shares.get(destination, 0) + size * total // unmet_total
+    for key in sorted(unmet, reverse=True):
+        share = min(unmet[key], shares[get_class_destination(key)])
         shares[get_class_destination(key)] -= share
         guarantees[key] += share
     return guarantees
@@ -194,7 +198,13 @@ class StorageDivision:
         }
         is_lending = len(self._class_request_times) < 2
         limit = budget.get_transit_limit()
-        budget.set_guarantees(divide_storage(limit, needs))
+        guarantees = divide_storage(limit, needs)
+        backlogged = {
+            key
+            for key, need in needs.items()
+            if key >= 0 and need.size > 2 * guarantees[key] and not is_expedited_class(key)
+        }
+        budget.set_guarantees(guarantees, backlogged)
         budget.lending_levels = (
             compute_lending_levels(limit, budget.guarantees) if is_lending else []
         )

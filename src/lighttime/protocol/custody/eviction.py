@@ -119,7 +119,7 @@ class Evictor(Timer):
         if peer.back_pressure.is_overdue or status.stall or peer.received or peer.sent:
             peer.received = status.stall
             peer.requested_classes = [request.traffic_class for request in status.requests]
-            if has_refused or self.deadline == NEVER:
+            if self.deadline == NEVER:
                 self._context.set_timer(self, self._context.now + has_refused * RETRY_DELAY)
 
     def fire(self) -> None:

@@ -1,0 +1,127 @@
+"""Stores that are divided among traffic classes."""
+
+from itertools import pairwise
+from random import Random
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import Simulation
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from lighttime.protocol.custody.class_forecast import Need
+from lighttime.protocol.custody.classes import get_traffic_class
+from lighttime.protocol.custody.division import divide_storage
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+
+
+def run_to_full_delivery(run_config):
+    run = RecordedRun(run_config)
+    summary = audit_ledgers(run_config, run.ledgers)
+    assert summary.violations == []
+    assert summary.bundles.delivered == summary.bundles.offered
+    assert not run.select_records(schema.QUEUE, reason=schema.QUEUED_EXCHANGE)
+    return run
+
+
+def make_virtual_config(contacts, flows, **options):
+    return make_run_config(contacts, flows, payload_mode="virtual", **options)
+
+
+@pytest.mark.parametrize("has_forecast", [True, False])
+def test_opposing_backlogs_move_as_fast_as_with_a_static_split(has_forecast):
+    """Half a store per period and direction takes 8 periods, and the path takes 2 more."""
+    contacts = [
+        contact
+        for index, hop in enumerate(pairwise("arstb"))
+        for start in range(100 + index % 2 * 500, 12_000, 1000)
+        for contact in both_ways(*hop, start, start + 400, 1e6, 0.1)
+    ]
+    backlog = {"count": 400, "size": 9744, "interval": 0.1, "priority": BULK}
+    flows = [make_flow("a", "b", **backlog), make_flow("b", "a", **backlog)]
+    run_config = make_virtual_config(contacts, flows, storage=dict.fromkeys("rst", 1_000_000))
+    if not has_forecast:
+        del run_config.routing_tables["transit_load"]
+    run_to_full_delivery(run_config)
+
+
+@pytest.mark.parametrize("priority", [BULK, NORMAL])
+def test_backlog_leaves_storage_for_short_lived_data_from_a_later_neighbor(priority):
+    contacts = [
+        *both_ways("a", "relay", 100, 300),
+        *both_ways("b", "relay", 400, 450),
+        *both_ways("relay", "sink", 600, 20_000),
+        *both_ways("a", "relay", 1000, 20_000),
+    ]
+    flows = [
+        make_flow("a", "sink", count=300, size=10_000, interval=0.1, priority=BULK),
+        make_flow("b", "sink", count=30, size=10_000, lifetime=900, priority=priority),
+    ]
+    run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
+
+
+@pytest.mark.parametrize("bulk_source", ["rover", "other"])
+def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bulk_source):
+    contacts = [
+        *both_ways("rover", "relay", 0, 3000, 256_000),
+        *both_ways("other", "relay", 0, 3000, 256_000),
+        *both_ways("relay", "earth", 0, 3000, 64_000),
+    ]
+    flows = [
+        make_flow(bulk_source, "earth", count=500, size=20_000, priority=BULK),
+        make_flow("rover", "earth", size=200_000, start=400, lifetime=200, priority=EXPEDITED),
+    ]
+    run_config = make_virtual_config(
+        contacts, flows, storage={"relay": 2_000_000}, settings=["routing.algorithm=sabr"]
+    )
+    del run_config.routing_tables["transit_load"]
+    run = run_to_full_delivery(run_config)
+    assert run.select_records(schema.QUEUE, stream=1, peer=1, reason=schema.HELD_NEIGHBOR_FULL)
+
+
+def test_report_about_a_bundle_that_expired_in_its_queue_precedes_the_next_bulk_block():
+    flows = [
+        make_flow("a", "b", size=200_000, priority=BULK),
+        make_flow("a", "b", start=1, lifetime=11, priority=BULK, report_to="b"),
+        make_flow("a", "b", start=2, size=200_000, priority=BULK),
+    ]
+    # The first block ends after the expiry, and before the periodic collection at 12.1 s.
+    settings = ["routing.algorithm=cgr", "ltp.aggregation_time=0s"]
+    for rate in range(134_000, 136_000, 250):
+        run = RecordedRun(
+            make_virtual_config(both_ways("a", "b", 0, 200, rate), flows, settings=settings)
+        )
+        (expiry,) = run.select_records(schema.EXPIRE, node="a") or [None]
+        if expiry is not None and expiry.time < 12.1 * SECOND:
+            break
+    else:
+        pytest.fail("no rate makes the queue find the expired bundle")
+    later = [
+        sent for sent in run.select_records(schema.TRANSMIT, node="a") if sent.start >= expiry.time
+    ]
+    assert later[0].priority == EXPEDITED
+
+
+@pytest.mark.parametrize("contact_start", [0, 90_000], ids=["unrouted", "queued"])
+def test_waiting_fragments_stay_ranges(contact_start):
+    contacts = both_ways("a", "b", contact_start, contact_start + 50, 1e10)
+    flows = [make_flow("a", "b", count=300, size=20_000_000, start=100, interval=8)]
+    simulation = Simulation(make_virtual_config(contacts, flows, end=100_000))
+    simulation.run_until(80_000 * SECOND)
+    holdings = simulation.nodes[0].agent.custodian.holdings.values()
+    ranges = [bundle_range for holding in holdings for bundle_range in holding.ranges]
+    assert sum(bundle_range.count for bundle_range in ranges) == 6000
+    assert len(ranges) <= 60
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_guarantees_fit_the_store_and_give_each_class_a_bundle(seed):
+    random = Random(seed)
+    keys = [get_traffic_class(random.randrange(4), random.randrange(3), 1, 1) for _ in range(8)]
+    needs = {key: Need(random.randint(1, 100), 10 ** random.randint(2, 6)) for key in keys}
+    total = random.randint(800, 100_000)
+    guarantees = divide_storage(total, needs)
+    assert all(need.charge <= guarantees[key] <= need.size for key, need in needs.items())
+    usable_size = min(total, sum(need.size for need in needs.values()))
+    assert usable_size - len(needs) <= sum(guarantees.values()) <= total
