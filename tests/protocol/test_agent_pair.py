@@ -18,7 +18,7 @@ def test_sender_keeps_its_copy_until_the_custody_signal():
     pair.submit_bundle(0, 1000, EXPEDITED)
     pair.run_for(2)
     assert [agent.custodian.budget.used for agent in pair.agents] == [1256, 1256]
-    pair.run_for(60)
+    pair.run_for(130)
     assert [agent.custodian.budget.used for agent in pair.agents] == [0, 1256]
     assert pair.read_bundles(1) == 1
 

@@ -12,6 +12,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.journal import Journal
+from lighttime.protocol.ltp.layout import DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from tests.support.scenarios import both_ways, make_run_config
@@ -35,11 +36,12 @@ class _LosslessRadio(Radio):
     def finish_burst(self, burst):
         sent = burst.transmission
         self.busy_until = burst.get_start_time(burst.end)
-        ranges = []
-        sent.add_data_ranges(ranges, burst.first, burst.end)
+        is_data = isinstance(sent, DataTransmission)
+        ranges = sent.find_data_ranges([burst.first, burst.end]) if is_data else []
         tail = sent.tail if burst.end == sent.count else None
-        fields = {"priority": sent.priority, "charge": sent.charge, "ranges": ranges, "tail": tail}
-        self._outbox.append((self.busy_until + SECOND, self.link, Batch(sent.session, **fields)))
+        charge = sent.data_format.charge if is_data else 0
+        batch = Batch(sent.session, sent.priority, charge, ranges, tail)
+        self._outbox.append((self.busy_until + SECOND, self.link, batch))
 
 
 class AgentPair:

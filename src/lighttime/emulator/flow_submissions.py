@@ -3,6 +3,7 @@
 from bisect import bisect_right
 
 import numpy as np
+from mypy_extensions import i64
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.fragments import MIN_STORED_BUNDLES
@@ -69,7 +70,7 @@ class PeriodicSubmissions(FlowSubmissions):
     def __init__(self, stream: int, flow: Flow, admission: Admission) -> None:
         super().__init__(stream, flow)
         self._start: int = flow.start
-        self._interval: int = flow.interval
+        self._interval: i64 = flow.interval
         header = self._build_header(flow.start, flow.interval, flow.lifetime, flow.size)
         self._fragments = admission.fragment_submission(header)
         self._charge = measure_charge(self._fragments)

@@ -32,7 +32,7 @@ from lighttime.protocol.timers import Scheduler, Timer, round_up
 MAX_DISPATCH_SIZE: Final = 16_000_000
 BACKLOG_DIVISOR: Final = 64
 # While a link is open, it defers only what the slowest link sends in this time, or this size.
-MAX_DEFERRED_AIRTIME: Final = 2 * SECOND
+MAX_DEFERRED_AIRTIME: Final = 8 * SECOND
 MIN_DISPATCH_SIZE: Final = 64_000
 RETRY_PERIOD: Final = MINUTE
 # Bundles are dispatched at least this long before a window ends.

@@ -180,7 +180,7 @@ class Neighbor(SpanClient):
     def build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
         credit = self._advertiser.build_credit(stall is not None or bool(flags & STATUS_SCARCE))
-        requests = self.back_pressure.build_requests()
+        requests = self.back_pressure.build_requests(self._services.division)
         if credit is None and not requests and not flags:
             return EMPTY_STATUS
         return encode_status(StorageStatus(flags, credit, requests, stall))

@@ -110,7 +110,8 @@ class Advertiser(Timer):
         for key, size, charge in self._division.get_requests(self._span.peer).values():
             space = budget.measure_space(key, charge, used)
             advertised_size = max(0, open_credits.get(key, 0))
-            step = max(charge, budget.guarantees.get(key, 0) // REQUESTED_GROWTH_DIVISOR)
+            step = min(budget.capacity - used, budget.guarantees.get(key, 0))
+            step = max(charge, step // REQUESTED_GROWTH_DIVISOR)
             if advertised_size < min(size, step) <= space or space >= advertised_size + step:
                 return True
         return False

@@ -9,10 +9,11 @@ from lighttime.ledger.schema import (
     QUEUED_RETRY,
     STATE_NEIGHBOR_FULL,
 )
-from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER
+from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER, UNLIMITED
 from lighttime.protocol.custody.classes import is_expedited_class
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import CreditRequest
@@ -72,7 +73,8 @@ class BackPressure(TransferClient):
         self._held: dict[int, HeldQueue] = {}  # by class; their ranges have a decision
         self._refused: dict[int, HeldQueue] = {}
         self._blocked_charges: dict[int, int] = {}  # what did not fit, for `state.full_classes`
-        self._requested_classes: set[int] = set()
+        self._requested_classes: set[int] = set()  # a hold of these needs no new signal
+        self._requested_charges: dict[int, int] = {}  # in the latest signal
         self._query_timer = CallbackTimer(self._request_advertisement)
         self._reroute_timer = CallbackTimer(self._reroute_outdated)
         self._preemption_timer = CallbackTimer(self._cancel_paused_blocks)
@@ -146,9 +148,14 @@ class BackPressure(TransferClient):
     def list_ranges(self) -> list[BundleRange]:
         return [held for queue in self._list_queues() for held in queue.list_ranges()]
 
-    def build_requests(self) -> list[CreditRequest]:
+    def build_requests(self, division: StorageDivision) -> list[CreditRequest]:
         """Return the requests for a signal that is sent now."""
-        if not (self._blocked_charges or self._refused or self._requested_classes):
+        if not (
+            self._blocked_charges
+            or self._refused
+            or self._requested_charges
+            or self._requested_classes
+        ):
             return []
         charges = self._blocked_charges.copy()
         sizes = dict.fromkeys(charges, 0)
@@ -159,9 +166,19 @@ class BackPressure(TransferClient):
             if key not in charges:
                 charges[key] = self._custodian.compute_required_charge(head.holding, queue.peer)
         self._requested_classes = set(charges)
-        return [
-            CreditRequest(key, max(sizes[key], charge), charge) for key, charge in charges.items()
-        ]
+        for key, charge in self._requested_charges.items():
+            if (
+                key not in charges
+                and not is_expedited_class(key)
+                and division.measure_backlog(key, self._span.peer)
+            ):
+                charges[key] = charge
+        self._requested_charges = charges
+        requests = []
+        for key, charge in charges.items():
+            size = sizes.get(key, 0) + division.measure_backlog(key, self._span.peer)
+            requests.append(CreditRequest(key, min(UNLIMITED, max(size, charge)), charge))
+        return requests
 
     def handle_exhausted_credit(self, bundle_range: BundleRange, queued: list[BundleRange]) -> None:
         """Reroute or hold those `queued` ranges that are in the class of `bundle_range`."""

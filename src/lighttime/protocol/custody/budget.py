@@ -130,6 +130,8 @@ class StorageBudget:
         usage = self.class_usage.get(traffic_class, 0)
         allowance = max(self.quota - usage, charge) if usage < self.quota else 0
         guarantee = self._get_unused_guarantee(traffic_class)
+        if not self.claimed_size:
+            allowance = max(allowance, guarantee)
         share = guarantee + self.measure_shared_space(is_expedited, charge, used)
         if traffic_class in self._backlogged and not self.blocked_counts.get(traffic_class, 0):
             # Opposing backlogs occupy a relay at different times. A blocked one would not repay.

@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, SECOND
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, SECOND, UNLIMITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
@@ -16,6 +16,7 @@ _SAMPLE_COUNT: Final = 256
 class Need(NamedTuple):
     charge: int  # of the largest bundle
     size: int
+    max_size: int = UNLIMITED  # what its links can bring and take away within a few contacts
 
 
 class FlowLoad:
@@ -41,18 +42,47 @@ class FlowLoad:
         return int(np.interp(time, self._times, self._charges, left=0))
 
 
+class LinkSchedule:
+    """The planned contacts of several links."""
+
+    def __init__(self, plan: Plan, links: list[int]) -> None:
+        contacts = plan.contacts
+        ranges = [np.arange(contacts.offsets[link], contacts.offsets[link + 1]) for link in links]
+        rows = np.concatenate([np.empty(0, np.int64), *ranges])
+        starts, ends = contacts.start[rows], contacts.end[rows]
+        times = np.concatenate([[0], starts, ends])
+        order = times.argsort(kind="stable")
+        rates = np.concatenate([[0], contacts.rate[rows], -contacts.rate[rows]])[order].cumsum()
+        self._times = times[order].astype(np.float64)
+        self._volumes = np.append(0, (rates[:-1] * np.diff(self._times)).cumsum() / (8 * SECOND))
+        self.delay = int(contacts.delay[rows].max(initial=0))
+        gaps = np.sort(starts) - np.append(0, np.sort(ends))[:-1]
+        # The longest wait for a contact, with a margin.
+        self.period = max(MIN_PERIOD, int(gaps.max(initial=0)) * 4 // 3)
+
+    def measure_volume(self, start: int, end: int) -> int:
+        first, last = np.interp([start, end], self._times, self._volumes)
+        return int(last - first)
+
+    def find_volume_end(self, start: int, volume: int) -> int:
+        """Return when the contacts from `start` on have carried `volume` bytes, or have ended."""
+        total = np.interp(start, self._times, self._volumes) + volume
+        return max(start, int(np.interp(total, self._volumes, self._times)))
+
+
 class ClassForecast:
     """`loads` has the columns of the routing table "transit_load" for `node`."""
 
     def __init__(self, plan: Plan, max_bundle_size: int, node: int, loads: IntArray) -> None:
         self._plan = plan
         self._node = node
-        self._periods: dict[tuple[int, ...], int] = {}  # by links
+        self._schedules: dict[tuple[int, ...], LinkSchedule] = {}  # by links
+        self._hops: dict[int, tuple[set[int], set[int]]] = {}  # previous and next, by class
         self._loads: dict[int, list[FlowLoad]] = {}  # by class
         self._local_charge = 0
         self.peer_classes: dict[int, dict[int, int]] = {}  # bundle charges, by previous hop
         self.period = MIN_PERIOD  # the longest of any load
-        outbound, inbound = plan.group_links_by_neighbor(node)
+        self._outbound, self._inbound = plan.group_links_by_neighbor(node)
         hops: dict[tuple[int, int, int], list[tuple[int, int, int]]] = {}
         for _, destination, previous_hop, next_hop, priority, size, source in loads.T.tolist():
             hops.setdefault((source, destination, priority), []).append(
@@ -67,11 +97,11 @@ class ClassForecast:
                 charge = compute_charge(flow.max_size, max_bundle_size)
                 self._local_charge = max(self._local_charge, charge)
         for key, flows in groups.items():
-            previous_hops = sorted({hop[0] for hop in hops[key] if hop[0] >= 0})
-            next_hops = sorted({hop[1] for hop in hops[key]})
+            previous_hops = {hop[0] for hop in hops[key] if hop[0] >= 0}
+            next_hops = {hop[1] for hop in hops[key]}
             period = max(
-                self._find_period([link for peer in previous_hops for link in inbound[peer]]),
-                self._find_period([link for peer in next_hops for link in outbound[peer]]),
+                self._get_schedule(self._inbound, previous_hops).period,
+                self._get_schedule(self._outbound, next_hops).period,
             )
             total_size = max(1, sum([flow.count_bytes(plan.end) for flow in flows]))
             share = min(1.0, sum([hop[2] for hop in hops[key]]) / total_size)
@@ -80,18 +110,22 @@ class ClassForecast:
                     plan, max_bundle_size, key[0], key[1], flow.max_size
                 )
                 self._add_load(
-                    flow, FlowLoad(plan, flow, share, period, fragment_size), previous_hops
+                    flow,
+                    FlowLoad(plan, flow, share, period, fragment_size),
+                    previous_hops,
+                    next_hops,
                 )
-        links = [link for peer in np.unique(loads[3]).tolist() for link in outbound[peer]]
-        self._drain_time = self._estimate_drain_time(links)
 
     def estimate_needs(self, now: int, received_sizes: dict[int, int]) -> dict[int, Need]:
         """Return what each class may bring before a full store could drain."""
         needs: dict[int, Need] = {}
         for storage_class, loads in self._loads.items():
+            inbound = self._get_schedule(self._inbound, self._hops[storage_class][0])
+            outbound = self._get_schedule(self._outbound, self._hops[storage_class][1])
+            drain_end = outbound.find_volume_end(now, self._plan.nodes[self._node].storage_bytes)
             due_size = expired_size = recent_size = peak = charge = 0
             for load in loads:
-                size = load.measure_until(now + 2 * load.period + self._drain_time)
+                size = load.measure_until(drain_end + load.period)
                 expired = load.measure_until(now - load.lifetime)
                 due_size += size
                 expired_size += expired
@@ -99,16 +133,23 @@ class ClassForecast:
                     recent_size += size - load.measure_until(now - load.period)
                     peak += max(load.peak, load.submission_charge)
                     charge = max(charge, load.charge)
+            max_size = UNLIMITED
             if storage_class != SOURCE_CLASS:
+                max_size = min(
+                    inbound.measure_volume(now - inbound.delay, drain_end + inbound.delay),
+                    outbound.measure_volume(now, now + inbound.period + outbound.period),
+                )
                 passed_size = max(expired_size, received_sizes.get(storage_class, 0))
                 recent_size = max(recent_size, due_size - passed_size)
             if recent_size > 0:
-                needs[storage_class] = Need(charge, min(peak, recent_size))
+                needs[storage_class] = Need(charge, min(peak, recent_size), max_size)
         if self._local_charge:
             needs[LOCAL_CLASS] = Need(0, self._local_charge)
         return needs
 
-    def _add_load(self, flow: Flow, load: FlowLoad, previous_hops: list[int]) -> None:
+    def _add_load(
+        self, flow: Flow, load: FlowLoad, previous_hops: set[int], next_hops: set[int]
+    ) -> None:
         storage_class = SOURCE_CLASS
         if flow.source.node != self._node:
             storage_class = get_traffic_class(
@@ -117,27 +158,14 @@ class ClassForecast:
             for peer in previous_hops:
                 charges = self.peer_classes.setdefault(peer, {})
                 charges[storage_class] = max(load.charge, charges.get(storage_class, 0))
+        hops = self._hops.setdefault(storage_class, (set(), set()))
+        hops[0].update(previous_hops)
+        hops[1].update(next_hops)
         self._loads.setdefault(storage_class, []).append(load)
         self.period = max(self.period, load.period)
 
-    def _select_contacts(self, links: list[int]) -> IntArray:
-        offsets = self._plan.contacts.offsets
-        rows = [np.arange(offsets[link], offsets[link + 1]) for link in links]
-        return np.concatenate([np.empty(0, np.int64), *rows])
-
-    def _find_period(self, links: list[int]) -> int:
-        """Return the longest wait for a contact on any of `links`, with a margin."""
-        key = tuple(links)
-        if key not in self._periods:
-            rows = self._select_contacts(links)
-            starts = np.sort(self._plan.contacts.start[rows])
-            ends = np.append(0, np.sort(self._plan.contacts.end[rows]))[:-1]
-            self._periods[key] = max(MIN_PERIOD, int((starts - ends).max(initial=0)) * 4 // 3)
-        return self._periods[key]
-
-    def _estimate_drain_time(self, links: list[int]) -> int:
-        plan = self._plan
-        rows = self._select_contacts(links)
-        durations = (plan.contacts.end[rows] - plan.contacts.start[rows]) / SECOND
-        volume = float((durations * plan.contacts.rate[rows]).sum()) / 8
-        return int(plan.end * min(1.0, plan.nodes[self._node].storage_bytes / max(1.0, volume)))
+    def _get_schedule(self, links: dict[int, list[int]], peers: set[int]) -> LinkSchedule:
+        key = tuple([link for peer in sorted(peers) for link in links[peer]])
+        if key not in self._schedules:
+            self._schedules[key] = LinkSchedule(self._plan, list(key))
+        return self._schedules[key]

@@ -8,7 +8,7 @@ from lighttime.plan.constants import HOUR
 from lighttime.plan.model import IntArray
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
-from lighttime.protocol.custody.class_forecast import ClassForecast, Need
+from lighttime.protocol.custody.class_forecast import MIN_PERIOD, ClassForecast, Need
 from lighttime.protocol.custody.classes import (
     LOCAL_CLASS,
     SOURCE_CLASS,
@@ -24,15 +24,16 @@ from lighttime.protocol.custody.storage_status import CreditRequest
 LENDING_SHARES: Final = (0.6, 0.9)
 MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
 _LOAD_ROW_COUNT: Final = 7
-_DIVISIONS_PER_PERIOD: Final = 2
 
 
-def share_equally(total: int, sizes: dict[int, int]) -> dict[int, int]:
-    """Return the max-min fair shares of `total`, each at most its entry in `sizes`."""
+def share_by_weight(total: int, limits: dict[int, int], weights: dict[int, int]) -> dict[int, int]:
+    """Return the weighted max-min fair shares of `total`, each at most its entry in `limits`."""
+    weight_sum = sum(weights.values())
     shares: dict[int, int] = {}
-    for size, key in sorted([(size, key) for key, size in sizes.items()]):
-        shares[key] = min(size, total // (len(sizes) - len(shares)))
+    for _, key in sorted([(limit / weights[key], key) for key, limit in limits.items()]):
+        shares[key] = min(limits[key], total * weights[key] // weight_sum)
         total -= shares[key]
+        weight_sum -= weights[key]
     return shares
 
 
@@ -40,36 +41,29 @@ def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
     """Return guarantees that sum to at most `total`.
 
     Each class first gets one bundle, in the order of `needs`. Expedited classes then share up to
-    half of the remainder, and so do the others that fit in the store. The rest goes to the
-    destinations in proportion to their unmet needs, and to the most urgent class of each.
+    half of the remainder, and so do the others that fit in the store. The rest goes to all
+    classes in proportion to their needs.
     """
     capacity = total
     guarantees: dict[int, int] = {}
     expedited: dict[int, int] = {}
     small: dict[int, int] = {}
+    limits: dict[int, int] = {}  # of what each class may still get
     for key, need in needs.items():
         guarantees[key] = need.charge if need.charge <= total else 0
         total -= guarantees[key]
+        limits[key] = max(0, min(need.size, need.max_size) - guarantees[key])
         if key >= 0 and is_expedited_class(key):
-            expedited[key] = max(0, need.size - guarantees[key])
+            expedited[key] = limits[key]
         elif key < 0 or need.size <= capacity:
-            small[key] = max(0, need.size - guarantees[key])
+            small[key] = limits[key]
     for group in (expedited, small):
-        for key, share in share_equally(total // 2, group).items():
+        for key, share in share_by_weight(total // 2, group, dict.fromkeys(group, 1)).items():
             guarantees[key] += share
+            limits[key] -= share
             total -= share
-    unmet = {
-        key: max(0, min(need.size, MAX_NEED_FACTOR * capacity) - guarantees[key])
-        for key, need in needs.items()
-    }
-    unmet_total = max(1, sum(unmet.values()))
-    shares: dict[int, int] = {}  # by destination
-    for key, size in unmet.items():
-        destination = get_class_destination(key)
-        shares[destination] = shares.get(destination, 0) + size * total // unmet_total
-    for key in sorted(unmet, reverse=True):
-        share = min(unmet[key], shares[get_class_destination(key)])
-        shares[get_class_destination(key)] -= share
+    weights = {key: min(needs[key].size, MAX_NEED_FACTOR * capacity) + 1 for key in limits}
+    for key, share in share_by_weight(total, limits, weights).items():
         guarantees[key] += share
     return guarantees
 
@@ -155,6 +149,16 @@ class StorageDivision:
     def get_requests(self, peer: int) -> dict[int, CreditRequest]:
         return self._requests.get(peer, {})
 
+    def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
+        """Return the bytes of a class that wait upstream, which excludes `next_hop`."""
+        return sum(
+            [
+                requests[traffic_class].size
+                for peer, requests in self._requests.items()
+                if peer != next_hop and traffic_class in requests
+            ]
+        )
+
     def set_requests(self, peer: int, requests: list[CreditRequest]) -> None:
         """Replace what `peer` has requested."""
         if self._requests.pop(peer, None) or requests:
@@ -185,13 +189,17 @@ class StorageDivision:
         budget = self._budget
         forecast = self.get_forecast()
         if now >= self._forecast_time:
-            self._forecast_time = now + forecast.period // _DIVISIONS_PER_PERIOD
+            self._forecast_time = now + MIN_PERIOD
             self._forecast_needs = forecast.estimate_needs(now, self._received_sizes)
         self._division_time = self._forecast_time
         needs = self._sum_requests()
         for key, need in self._forecast_needs.items():
             requested = needs.get(key, need)
-            needs[key] = Need(max(need.charge, requested.charge), max(need.size, requested.size))
+            needs[key] = Need(
+                max(need.charge, requested.charge),
+                max(need.size, requested.size),
+                need.max_size + budget.class_usage.get(key, 0),
+            )
         min_time = now - self._get_request_timeout()
         self._class_request_times = {
             key: time for key, time in self._class_request_times.items() if time >= min_time

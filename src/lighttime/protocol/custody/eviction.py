@@ -22,7 +22,13 @@ from lighttime.protocol.custody.budget import LENT_HEADROOM_FACTOR
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
-from lighttime.protocol.custody.storage_status import Claim, Precedence, Stall, StorageStatus
+from lighttime.protocol.custody.storage_status import (
+    Claim,
+    CreditRequest,
+    Precedence,
+    Stall,
+    StorageStatus,
+)
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.span import Span
@@ -70,7 +76,7 @@ class EvictionPeer:
         self.list_ranges = list_ranges
         self.enqueue_range = enqueue_range
         self.received: Stall | None = None  # in its latest signal
-        self.requested_classes: list[int] = []
+        self.requests: list[CreditRequest] = []
         self.sent: Stall | None = None  # in the latest signal to it
         self.current: Stall | None = None  # for the next signal
 
@@ -118,7 +124,7 @@ class Evictor(Timer):
             budget.full_peers.discard(peer.span.peer)
         if peer.back_pressure.is_overdue or status.stall or peer.received or peer.sent:
             peer.received = status.stall
-            peer.requested_classes = [request.traffic_class for request in status.requests]
+            peer.requests = status.requests
             if self.deadline == NEVER:
                 self._context.set_timer(self, self._context.now + has_refused * RETRY_DELAY)
 
@@ -193,12 +199,16 @@ class Evictor(Timer):
         blocked_size = sum([waiting.count * waiting.holding.charge for waiting in blocked])
         if self._budget.get_stored_size() - blocked_size >= self._budget.quota:
             node_distance = 0
-        return {
-            peer: max(
-                [node_distance] + [class_distances.get(key, 0) for key in peer.requested_classes]
-            )
-            for peer in self._waiting
-        }
+        distances: dict[EvictionPeer, int] = {}
+        is_ample = self._budget.used <= self._budget.scarcity_level
+        for peer in self._waiting:
+            distances[peer] = 0 if is_ample else node_distance
+            for key, _, charge in peer.requests:
+                if not (is_ample and self._budget.count_admissible(key, charge)):
+                    distances[peer] = max(
+                        distances[peer], node_distance, class_distances.get(key, 0)
+                    )
+        return distances
 
     def _choose_grant(
         self, distances: dict[EvictionPeer, int]

@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Final
 
+from mypy_extensions import i64
+
 from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.protocol.bp.header import Header
@@ -77,7 +79,7 @@ class BundleRange:
         self.count = count
         self.depth = depth
         self.previous_hop = previous_hop
-        self.expiry = holding.first_expiry + first * holding.interval
+        self.expiry = holding.get_expiry(first)
         self.gaps: tuple[int, ...] = NO_GAPS
         self.encoded_size = holding.encoded_size  # per bundle
         self.attempt = 0
@@ -225,6 +227,10 @@ class Holding(Timer):
                 bundle_range.split(first - bundle_range.first)
             index += 1
         return selected
+
+    def get_expiry(self, sequence: int) -> int:
+        interval: i64 = self.interval  # compiled code would box a product of large integers
+        return self.first_expiry + sequence * interval
 
     def find_first_alive(self, now: int) -> int:
         """Return the lowest sequence number whose lifetime includes `now`."""

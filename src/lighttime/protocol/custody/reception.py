@@ -67,8 +67,7 @@ class BlockReception:
         for part in self._parts:
             holding = part.holding
             first = part.first
-            if holding.first_expiry < expiry:
-                expiry = min(expiry, holding.first_expiry + first * holding.interval)
+            expiry = min(expiry, holding.get_expiry(first))
             if holding.destination == services.context.node:
                 delivered = services.delivery.find_delivered(holding.stream, first, part.end)
                 for bound in range(0, len(delivered), 2):

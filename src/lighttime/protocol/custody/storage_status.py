@@ -21,7 +21,7 @@ class Credit(NamedTuple):
 
 
 class CreditRequest(NamedTuple):
-    """Bundles of one class that a node holds for lack of credit."""
+    """Bundles of one class that lack credit, at a node and upstream of it."""
 
     traffic_class: int
     size: int
