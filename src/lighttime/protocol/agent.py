@@ -153,6 +153,7 @@ class Agent:
         for neighbor in list(self.neighbors.values()):
             ranges += neighbor.apply_plan_update()
         self.forwarder.reroute_ranges(sorted(ranges, key=_get_routing_order), QUEUED_RETRY)
+        services.route_deferral.apply_plan_update()
         for advertiser in services.advertisers.values():
             advertiser.check_credit()
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from heapq import heapify, heappop, heappush
-from typing import Final
 
 from lighttime.ledger.schema import (
     HELD_DEFERRED,
@@ -17,11 +16,9 @@ from lighttime.plan.constants import NEVER
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.ports import NextHop
-from lighttime.protocol.routing.interface import Decision, Router, RouteRequest
+from lighttime.protocol.route_batch import RouteBatch, build_route_request
+from lighttime.protocol.routing.interface import Decision, Router
 from lighttime.protocol.timers import Timer
-
-# Small bundles share one route decision up to this many encoded bytes.
-MAX_BATCH_SIZE: Final = 256_000
 
 
 def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: int) -> None:
@@ -30,75 +27,11 @@ def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: 
     )
 
 
-def _build_request(bundle_range: BundleRange) -> RouteRequest:
-    holding = bundle_range.holding
-    return RouteRequest(
-        holding.stream,
-        holding.destination,
-        holding.priority,
-        bundle_range.encoded_size,
-        holding.charge,
-        bundle_range.count,
-        bundle_range.get_expiry(),
-        holding.interval,
-        holding.link_mask,
-        bundle_range.previous_hop,
-        bundle_range.depth,
-        holding.source,
-        holding.header.source_service,
-        holding.header.destination_service,
-        holding.traffic_class,
-    )
-
-
 def _get_hold_reason(decision: Decision | None) -> int:
     """Return the HELD_* value of a decision without a next hop, and otherwise -1."""
     if decision is None or decision.next_hop >= 0:
         return -1
     return HELD_DEFERRED if decision.has_route() else HELD_NO_ROUTE
-
-
-class RouteBatch:
-    """Unrelated ranges that a router has no reason to treat differently."""
-
-    def __init__(self, head: BundleRange) -> None:
-        self.ranges = [head]
-        self.count = head.count
-        self.size = head.count * head.encoded_size
-        self.charge = head.holding.charge  # the largest
-        self.expiry = head.expiry  # the earliest
-
-    def add_range(self, bundle_range: BundleRange, has_policies: bool) -> bool:
-        """Add a range of the batch's class and source, or return False if it does not belong."""
-        head = self.ranges[0]
-        holding = bundle_range.holding
-        size = self.size + bundle_range.count * bundle_range.encoded_size
-        if (
-            size > MAX_BATCH_SIZE
-            or bundle_range.depth != head.depth
-            or bundle_range.previous_hop != head.previous_hop
-        ):
-            return False
-        if has_policies and (
-            holding.header.source_service != head.holding.header.source_service
-            or holding.header.destination_service != head.holding.header.destination_service
-        ):
-            return False
-        self.ranges.append(bundle_range)
-        self.count += bundle_range.count
-        self.size = size
-        self.charge = max(self.charge, holding.charge)
-        self.expiry = min(self.expiry, bundle_range.expiry)
-        return True
-
-    def build_request(self) -> RouteRequest:
-        request = _build_request(self.ranges[0])
-        request.size = (self.size + self.count - 1) // self.count
-        request.charge = self.charge
-        request.count = self.count
-        request.expiry = self.expiry
-        request.expiry_step = 0
-        return request
 
 
 def _join_predecessor(bundle_range: BundleRange) -> None:
@@ -225,11 +158,11 @@ class Forwarder(Timer):
         self.reroute_ranges(outdated, reason)
 
     def decide_route(self, bundle_range: BundleRange) -> Decision:
-        return self.router.route(self._context.now, _build_request(bundle_range))
+        return self.router.route(self._context.now, build_route_request(bundle_range))
 
     def estimate_route(self, bundle_range: BundleRange) -> Decision:
         """Return the decision of `decide_route` without booking its volume."""
-        return self.router.estimate_route(self._context.now, _build_request(bundle_range))
+        return self.router.estimate_route(self._context.now, build_route_request(bundle_range))
 
     def withdraw_range(self, bundle_range: BundleRange) -> None:
         self.refund_range(bundle_range)
@@ -305,20 +238,24 @@ class Forwarder(Timer):
             for index, (found, _) in enumerate(fragments)
         ]
         heapify(heap)
+        may_lack_route = [True] * len(fragments)
         while heap:
             _, stream, _, offset, index = heappop(heap)
             bundle_range, hold_reason = fragments[index]
-            if bundle_range.count > 1 and not self._stays_unrouted(bundle_range, hold_reason):
-                tail = bundle_range.split(1)
+            count = self._count_unroutable(bundle_range) if may_lack_route[index] else 0
+            may_lack_route[index] = count > 0
+            if bundle_range.count > max(1, count):
+                tail = bundle_range.split(max(1, count))
                 fragments[index] = (tail, hold_reason)
                 heappush(heap, (tail.expiry, stream, tail.first, offset, index))
             self.route_range(bundle_range, reason, hold_reason)
 
-    def _stays_unrouted(self, bundle_range: BundleRange, hold_reason: int) -> bool:
-        if hold_reason != HELD_NO_ROUTE:
-            return False
+    def _count_unroutable(self, bundle_range: BundleRange) -> int:
+        """Return how many leading bundles of a range of several have no route."""
+        if bundle_range.count == 1:
+            return 0
         decision = self.estimate_route(bundle_range)
-        return not decision.has_route() and decision.count >= bundle_range.count
+        return 0 if decision.has_route() else decision.count
 
     def _assign_rank(self, bundle_range: BundleRange) -> None:
         if not bundle_range.rank:

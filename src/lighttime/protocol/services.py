@@ -12,6 +12,7 @@ from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.route_deferral import RouteDeferral
 
 
 class NodeServices:
@@ -32,6 +33,7 @@ class NodeServices:
         self.division = division
         self.commit_now = commit_now
         self.signal_relay = SignalRelay(self.context, forwarder.router, custodian.encoder)
+        self.route_deferral = RouteDeferral(self.context, forwarder)
         self.evictor = Evictor(custodian, delivery, forwarder)
         self.advertisers: dict[int, Advertiser] = {}  # of the neighbors that keep within credit
         self.service_queue: list[Span] = []

@@ -16,7 +16,8 @@ _SAMPLE_COUNT: Final = 256
 class Need(NamedTuple):
     charge: int  # of the largest bundle
     size: int
-    max_size: int = UNLIMITED  # what its links can bring and take away within a few contacts
+    max_size: int = UNLIMITED  # what can leave before more arrives
+    inbound_size: int = UNLIMITED  # what can arrive before a full store has drained
 
 
 class FlowLoad:
@@ -122,7 +123,9 @@ class ClassForecast:
         for storage_class, loads in self._loads.items():
             inbound = self._get_schedule(self._inbound, self._hops[storage_class][0])
             outbound = self._get_schedule(self._outbound, self._hops[storage_class][1])
-            drain_end = outbound.find_volume_end(now, self._plan.nodes[self._node].storage_bytes)
+            drain_end = outbound.find_volume_end(
+                now + MIN_PERIOD, self._plan.nodes[self._node].storage_bytes
+            )
             due_size = expired_size = recent_size = peak = charge = 0
             for load in loads:
                 size = load.measure_until(drain_end + load.period)
@@ -133,16 +136,16 @@ class ClassForecast:
                     recent_size += size - load.measure_until(now - load.period)
                     peak += max(load.peak, load.submission_charge)
                     charge = max(charge, load.charge)
-            max_size = UNLIMITED
+            max_size = inbound_size = UNLIMITED
             if storage_class != SOURCE_CLASS:
-                max_size = min(
-                    inbound.measure_volume(now - inbound.delay, drain_end + inbound.delay),
-                    outbound.measure_volume(now, now + inbound.period + outbound.period),
+                max_size = outbound.measure_volume(now, now + inbound.period + outbound.period)
+                inbound_size = inbound.measure_volume(
+                    now - inbound.delay, drain_end + inbound.delay
                 )
                 passed_size = max(expired_size, received_sizes.get(storage_class, 0))
                 recent_size = max(recent_size, due_size - passed_size)
             if recent_size > 0:
-                needs[storage_class] = Need(charge, min(peak, recent_size), max_size)
+                needs[storage_class] = Need(charge, min(peak, recent_size), max_size, inbound_size)
         if self._local_charge:
             needs[LOCAL_CLASS] = Need(0, self._local_charge)
         return needs

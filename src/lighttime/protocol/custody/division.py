@@ -1,5 +1,6 @@
 """Divides a store among traffic classes, from the forecast and the neighbors' requests."""
 
+from itertools import groupby, product
 from typing import Final
 
 import numpy as np
@@ -65,7 +66,21 @@ def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
     weights = {key: min(needs[key].size, MAX_NEED_FACTOR * capacity) + 1 for key in limits}
     for key, share in share_by_weight(total, limits, weights).items():
         guarantees[key] += share
+    _lend_idle_guarantees(guarantees, needs)
     return guarantees
+
+
+def _lend_idle_guarantees(guarantees: dict[int, int], needs: dict[int, Need]) -> None:
+    """Move what a class cannot fill before the store drains to others with its destination."""
+    for _, group in groupby(sorted(needs, reverse=True), get_class_destination):
+        keys = list(group)
+        for lender, borrower in product(keys, keys):
+            idle_size = guarantees[lender] - max(needs[lender].charge, needs[lender].inbound_size)
+            need = needs[borrower]
+            size = min(idle_size, min(need.size, need.inbound_size) - guarantees[borrower])
+            if size > 0:
+                guarantees[lender] -= size
+                guarantees[borrower] += size
 
 
 def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
@@ -198,7 +213,8 @@ class StorageDivision:
             needs[key] = Need(
                 max(need.charge, requested.charge),
                 max(need.size, requested.size),
-                need.max_size + budget.class_usage.get(key, 0),
+                need.max_size,
+                need.inbound_size + budget.class_usage.get(key, 0),
             )
         min_time = now - self._get_request_timeout()
         self._class_request_times = {

@@ -1,6 +1,6 @@
 """Decides on custody of the bundles in a received block."""
 
-from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
+from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
@@ -77,7 +77,8 @@ class BlockReception:
             self._take_custody(part, first, part.end)
             services.custodian.discard_if_empty(holding)
         if self._unrouted:
-            services.forwarder.route_ranges(self._unrouted, QUEUED_NEW)
+            may_defer = not services.division.is_scarce()
+            services.route_deferral.route_ranges(self._unrouted, self.charge, may_defer)
         self._signals.schedule_signal(self.charge, expiry)
 
     def _add_parts(self, indexes: list[int]) -> None:
