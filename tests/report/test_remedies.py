@@ -195,3 +195,11 @@ def test_policy_that_forbids_the_timely_route_is_the_cause(tmp_path, link_type, 
     )
     assert advice.title == f"{title} from a to b"
     assert advice.evidence[-1].startswith("A policy restricts")
+
+
+def test_promptly_repaired_loss_does_not_explain_an_overload(run_network):
+    contacts = both_ways("a", "b", 0, 100, 1e6, 0.1, 0.005)
+    flows = [make_flow("a", "b", count=40, size=1_000_000, interval=0.1, lifetime=500)]
+    run = run_network(contacts, flows, end=1000, settings=["routing.algorithm=cgr"])
+    titles = {finding.advice.title for finding in list_findings(run, 9)}
+    assert titles and all(title.startswith("Insufficient contact capacity") for title in titles)

@@ -9,7 +9,11 @@ import numpy as np
 
 from lighttime.analysis.explain.copies import RecordSelector
 from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle, Visit
-from lighttime.analysis.explain.losses import has_lost_segments, is_block_refused
+from lighttime.analysis.explain.losses import (
+    has_lost_segments,
+    is_block_refused,
+    is_loss_negligible,
+)
 from lighttime.analysis.explain.overload import compute_explanatory_volume, measure_hop_load
 from lighttime.analysis.explain.planned_routes import PlannedRoutes
 from lighttime.analysis.explain.shortfalls import find_shortfall
@@ -320,6 +324,8 @@ class FailureClassifier:
         self, bundle: UndeliveredBundle, peer: int, start: int, end: int
     ) -> bool:
         """Return whether a block of `bundle` sent to `peer` during `start:end` lost segments."""
+        if is_loss_negligible(self.run, bundle.node, peer):
+            return False
         forwards = self._select_records(bundle, schema.FORWARD)
         sessions = forwards.session[(forwards.time >= start) & (forwards.time <= end)]
         return has_lost_segments(self.run, bundle.node, peer, sessions)

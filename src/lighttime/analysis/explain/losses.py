@@ -1,17 +1,29 @@
 """Finds the LTP blocks that lost segments, whether or not their sender learned of it."""
 
+from typing import Final
+
 import numpy as np
 
 from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
+from lighttime.plan.constants import MAX_SHORT_DELAY
 from lighttime.plan.model import IntArray
+
+_MAX_NEGLIGIBLE_LOSS: Final = 0.01
 
 
 def get_max_loss_rate(run: RecordedRun, node: int, peer: int) -> float:
     actual = run.run_config.actual
     rows = (slice(*actual.offsets[link : link + 2]) for link in run.plan.find_links(node, peer))
     return max((float(actual.loss[row].max(initial=0)) for row in rows), default=0.0)
+
+
+def is_loss_negligible(run: RecordedRun, node: int, peer: int) -> bool:
+    """Return whether the hop's losses are rare and are typically repaired within seconds."""
+    reports = select_gap_reports(run, node, peer)
+    is_prompt = len(reports) > 0 and np.median(reports.round_trip) <= 2 * MAX_SHORT_DELAY
+    return bool(is_prompt) and get_max_loss_rate(run, node, peer) <= _MAX_NEGLIGIBLE_LOSS
 
 
 def select_gap_reports(run: RecordedRun, node: int, peer: int) -> Table:

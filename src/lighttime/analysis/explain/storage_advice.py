@@ -16,6 +16,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_duration, describe_size
 
 _MIN_REPORTED_RESERVE_FRACTION: Final = 0.1
+_PEAK_FRACTION: Final = 0.9
 _MIN_ROUTED_FRACTION: Final = 0.1  # of the bytes routed to the node's busiest next hop
 _MIN_REPAIR_FRACTION: Final = 0.25  # of the storage budget
 
@@ -67,7 +68,9 @@ def describe_full_relay(classifier: FailureClassifier, node: int) -> Advice:
     name, budget = run.get_name(node), describe_size(capacity)
     peak = describe_size(run.summary.nodes[node].peak_storage_bytes)
     storage = run.read_storage(node)
-    full_times = storage.time[storage.usage >= classifier.compute_full_level(node)]
+    # One storage class can be full well below the node's budget.
+    level = min(classifier.compute_full_level(node), _PEAK_FRACTION * storage.usage.max(initial=0))
+    full_times = storage.time[storage.usage >= level]
     full_time = int(full_times.min(initial=run.end_time))
     since = f" from {run.format_time(full_time)}" if len(full_times) else ""
     evidence = [
