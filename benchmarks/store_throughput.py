@@ -51,7 +51,7 @@ def relay_payloads(store: DiskStore) -> None:
 
 
 def run_workload(workload: Callable[[DiskStore], None], directory: Path) -> None:
-    with closing(DiskStore(directory, witness_path=directory.with_suffix(".witness"))) as store:
+    with closing(DiskStore(directory, watermark_path=directory.with_suffix(".watermark"))) as store:
         store.recover()
         workload(store)
 

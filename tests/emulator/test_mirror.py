@@ -123,7 +123,7 @@ def test_restored_flag_lasts_until_snapshot(host, tmp_path):
 @pytest.mark.parametrize("damage", ["empty", "old", "ledger"])
 def test_loss_of_both_replicas_is_reported(host, tmp_path, damage):
     def create_store():
-        return host.create_store(tmp_path / "store", witness_path=tmp_path / "witness")
+        return host.create_store(tmp_path / "store", watermark_path=tmp_path / "watermark")
 
     create_damaged_store(create_store, host.directory / "0", damage)
     shutil.rmtree(tmp_path / "store")

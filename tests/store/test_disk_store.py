@@ -41,7 +41,7 @@ def test_random_workload_survives_reopening(tmp_path, seed):
     workload = Workload(seed)
     descriptor_count, thread_count = len(os.listdir("/proc/self/fd")), threading.active_count()
     for _ in range(6):
-        with closing(DiskStore(tmp_path / "store", witness_path=tmp_path / "witness")) as store:
+        with closing(DiskStore(tmp_path / "store", watermark_path=tmp_path / "watermark")) as store:
             assert not workload.verify_recovery(store)
             workload.run_steps(store, 40)
         assert b"".join(read_ledger_chunks(tmp_path / "store")) == workload.rows
@@ -52,7 +52,7 @@ def test_random_workload_survives_reopening(tmp_path, seed):
 @pytest.mark.parametrize("damage", DAMAGE_ERRORS)
 def test_damage_without_mirror_names_what_is_missing(tmp_path, damage):
     def create_store():
-        return DiskStore(tmp_path / "store", witness_path=tmp_path / "witness")
+        return DiskStore(tmp_path / "store", watermark_path=tmp_path / "watermark")
 
     create_damaged_store(create_store, tmp_path / "store", damage)
     for _ in range(2):
@@ -178,7 +178,7 @@ def test_failed_sync_ends_process(tmp_path):
 
 def test_killed_writer_loses_no_durable_commit(tmp_path):
     durable_count = FORK.RawValue("q", 0)
-    store = DiskStore(tmp_path / "store", witness_path=tmp_path / "witness")
+    store = DiskStore(tmp_path / "store", watermark_path=tmp_path / "watermark")
 
     def commit_forever():
         count = int([b"0", *store.recover().records][-1])

@@ -70,6 +70,9 @@ class FaultInjector:
         faults.append(("kill host", self._kill_host))
         supervised = [("node", self._choose_node_pid)] * 6
         supervised.append(("supervisor", lambda: self._choose_state().supervisor_lock.get_holder()))
+        supervised.append(
+            ("coordinator", lambda: self._choose_state().coordinator_lock.get_holder())
+        )
         services = [("launcher", [system.launcher]), *[("client", [*system.clients.values()])] * 5]
         if system.daemons:
             supervised.append(("mirror", lambda: self._choose_state().mirror_lock.get_holder()))

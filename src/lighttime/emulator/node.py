@@ -82,7 +82,9 @@ class EmulatedNode(ChannelOutput):
             self._restart_time = min(crash.time + crash.downtime, run_config.plan.end)
         self._start_time = max(self.now, self._journal.get_counter("down_until"))
 
-        self.payloads = Payloads(store, self._journal, run_config.payload_mode == "real")
+        self.payloads = Payloads(
+            store, self._journal, run_config.payload_mode == "real", run_config.plan.flows
+        )
         backlog = BacklogTable(state, run_config.plan, index, self._start_time)
         self._backlog: BacklogTable | None = backlog  # until the start
         self.payloads.index.recover_placements(state.placements, backlog)

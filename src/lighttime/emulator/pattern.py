@@ -18,12 +18,15 @@ def get_pad() -> bytes:
 
 def locate_payloads(header: Header, first: int, count: int) -> list[tuple[int, int]]:
     """Return the pad ranges whose concatenation is the payloads of `count` bundles."""
-    size = header.length
-    if size == header.total_length:
+    size: int = header.length
+    total_length: int = header.total_length
+    stream: int = header.stream
+    offset: int = header.offset
+    if size == total_length:
         size, count = size * count, 1
     ranges = []
     for sequence in range(first, first + count):
-        position = header.stream * STREAM_STRIDE + sequence * header.total_length + header.offset
+        position = stream * STREAM_STRIDE + sequence * total_length + offset
         start = position % PAD_SIZE
         end = start + size
         while end > 0:

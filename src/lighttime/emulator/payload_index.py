@@ -1,10 +1,13 @@
 """Where the payloads of stored bundles lie in the store's payload file."""
 
 from bisect import bisect_left
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 
+from lighttime.emulator.payload_units import ByteAddressing
+from lighttime.plan.model import Flow
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.placements import PlacementTable
@@ -38,31 +41,57 @@ def _list_extents(bounds: list[int]) -> list[tuple[int, int]]:
     ]
 
 
+class _PendingRange:
+    """Bundles `first:end` of `header`, for which consecutive changes are applied at once."""
+
+    def __init__(self, header: Header, first: int, end: int) -> None:
+        self.header = header
+        self.first = first
+        self.end = end
+
+
+class _PendingPlacement(_PendingRange):
+    """`record` is in `records`, and may grow until the journal has started another list."""
+
+    def __init__(self, header: Header, record: Placement, records: list[Record]) -> None:
+        super().__init__(header, record.first, record.first + record.count)
+        self.record = record
+        self.records = records
+        self.length: int = record.length
+        self.extent_position: int = record.extent_position
+        self.end_position: int = record.position + record.count * record.length
+
+
 class PayloadIndex:
     """The placements of stored bundles, and the reference counts of their extents."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, flows: Sequence[Flow] = ()) -> None:
         self._store = store
+        self.addressing = ByteAddressing(flows)
         self._table = PlacementTable()  # without the bundles in unexpanded backlog slices
         self._references: dict[int, int] = {}  # by extent position: stored bundles and pins
         # The ascending positions of the recovered extents that held only one bundle of the backlog.
         # Such an extent enters `_references` when it is first used.
         self._unshared_extents = memoryview(b"")
         self._unplaced_extents: set[int] = set()  # those that no record has named
+        self._added: _PendingPlacement | None = None
+        self._removed: _PendingRange | None = None  # applied after `_added`
         self.open_position = -1  # of the `SourceExtent`, until its last reference is removed
         # Unreferenced extents that the committed records may still name, as (position, size).
         self.retired_extents: list[tuple[int, int]] = []
 
     def is_empty(self) -> bool:
-        return self._table.is_empty()
+        return self._added is None and self._table.is_empty()
 
     def pin_extent(self, position: int) -> None:
+        self._apply_addition()
         count = self._references.get(position, 0)
         if not count:
             self._unplaced_extents.add(position)
         self._references[position] = count + 1
 
     def unpin_extent(self, position: int, size: int, count: int = 1) -> None:
+        self._apply_addition()
         self._references[position] -= count
         if self._references[position]:
             return
@@ -85,7 +114,10 @@ class PayloadIndex:
         if not logged.is_empty():
             for hold in backlog.other_holds:
                 header = unpack_header(hold.packed_header)
-                self._table.copy_placements(logged, header, hold.first, hold.count)
+                header, first, count = self.addressing.convert_bundles(
+                    header, hold.first, hold.count
+                )
+                self._table.copy_placements(logged, header, first, count)
         positions, sizes = backlog.index.read_extents(backlog.rows)
         positions, indexes, counts = np.unique(positions, return_index=True, return_counts=True)
         is_shared = counts > 1
@@ -108,25 +140,87 @@ class PayloadIndex:
 
     def restore_placement(self, placement: Placement) -> None:
         """Add the placement of a bundle of the backlog, whose extent is already claimed."""
-        self._table.add_placement(placement, True)
+        self._table.add_placement(placement)
         self._references.setdefault(placement.extent_position, 1)
 
-    def add_placement(self, placement: Placement, is_single: bool) -> None:
-        self._table.add_placement(placement, is_single)
-        position: int = placement.extent_position
-        count: int = placement.count
-        self._references[position] = self._references.get(position, 0) + count
-        self._unplaced_extents.discard(position)
+    def add_placement(
+        self,
+        header: Header,
+        first: int,
+        count: int,
+        position: int,
+        extent: tuple[int, int],
+        records: list[Record],
+    ) -> None:
+        """Note payloads at `position` in an `extent` (position, size), also in `records`."""
+        removed = self._removed
+        if removed is not None and first < removed.end and removed.first < first + count:
+            self.apply_changes()
+        added = self._added
+        if (
+            added is not None
+            and added.header is header
+            and added.end == first
+            and added.end_position == position
+            and added.extent_position == extent[0]
+            and added.records is records
+        ):
+            added.end += count
+            added.end_position += count * added.length
+            added.record.count = added.end - added.first
+            return
+        self._apply_addition()
+        record = Placement(
+            header.stream,
+            header.offset,
+            first,
+            count,
+            header.length,
+            position,
+            extent[0],
+            extent[1],
+        )
+        records.append(record)
+        self._added = _PendingPlacement(header, record, records)
 
     def find_placements(self, header: Header, first: int, count: int) -> list[Placement]:
+        self.apply_changes()
         return self._table.find_placements(header, first, count)
 
     def remove_placements(self, header: Header, first: int, count: int) -> None:
+        self._apply_addition()
         for removed in self._table.remove_placements(header, first, count):
             self.unpin_extent(removed.extent_position, removed.extent_size, removed.count)
 
+    def defer_removal(self, header: Header, first: int, size: int) -> None:
+        """Remove one-byte bundles together with those that follow, or in `apply_changes`."""
+        removed = self._removed
+        if removed is not None:
+            is_small = removed.end - removed.first < _MAX_SHARED_SIZE
+            if is_small and removed.header is header and removed.end == first:
+                removed.end += size
+                return
+            self.apply_changes()
+        self._removed = _PendingRange(header, first, first + size)
+
+    def apply_changes(self) -> None:
+        self._apply_addition()
+        removed, self._removed = self._removed, None
+        if removed is not None:
+            self.remove_placements(removed.header, removed.first, removed.end - removed.first)
+
     def build_snapshot(self) -> list[Record]:
+        self.apply_changes()
         return [*self._table.list_placements()]
+
+    def _apply_addition(self) -> None:
+        added = self._added
+        if added is not None:
+            self._added = None
+            self._table.add_placement(added.record)
+            position = added.extent_position
+            self._references[position] = self._references.get(position, 0) + added.end - added.first
+            self._unplaced_extents.discard(position)
 
     def _count_recovered_references(self, position: int) -> int:
         """Return the reference count of an extent. Valid until the first extent is freed."""

@@ -32,11 +32,13 @@ class PayloadVerifier:
         self._store = store
         self._port = port
         self._buffer = memoryview(b"")
+        self._pad = get_pad()
+        self._pad_view = memoryview(self._pad)
 
     def write_generated(self, header: Header, first: int, count: int, position: int) -> None:
-        for piece in generate_payloads(header, first, count):
-            self._store.write_payload(position, piece, mirrored=False)
-            position += len(piece)
+        for start, end in locate_payloads(header, first, count):
+            self._store.write_payload(position, self._pad_view[start:end], mirrored=False)
+            position += end - start
 
     def verify_generated(
         self, header: Header, first: int, count: int, position: int, gaps: tuple[int, ...]
@@ -75,13 +77,12 @@ class PayloadVerifier:
     def _match_pad(self, pad_ranges: list[tuple[int, int]], position: int) -> bool:
         if not self._buffer:
             self._buffer = allocate_buffer(_READ_SIZE)
-        pad = get_pad()
         for start, end in pad_ranges:
             while start < end:
                 size = min(end - start, _READ_SIZE)
                 data = self._buffer[:size]
                 self._store.read_payload(position, data)
-                if not pad.startswith(data, start):
+                if not self._pad.startswith(data, start):
                     return False
                 start += size
                 position += size

@@ -8,12 +8,14 @@ and becomes the stored copy when the node takes custody, so each hop writes each
 import logging
 import weakref
 from bisect import bisect_right
+from collections.abc import Sequence
 from typing import Final
 
 from lighttime.emulator.block_layout import BlockLayout, is_client_bundle
 from lighttime.emulator.frame import Frame, PayloadPieces
 from lighttime.emulator.payload_index import PayloadIndex, SourceExtent, allocate_buffer
 from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
+from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.bp.payload_port import PayloadPort
@@ -76,7 +78,9 @@ class Outbound:
 
 
 class Payloads(PayloadPort):
-    def __init__(self, store: Store, journal: Journal, generates_payloads: bool) -> None:
+    def __init__(
+        self, store: Store, journal: Journal, generates_payloads: bool, flows: Sequence[Flow]
+    ) -> None:
         self.store = store
         self._journal = journal
         self._generates_payloads = generates_payloads
@@ -84,7 +88,8 @@ class Payloads(PayloadPort):
         self._outbound: dict[int, Outbound] = {}  # by session
         self._closed_outbound: list[Outbound] = []  # still pinned
         self.zero_copy_peers: set[int] = set()  # those whose frames may carry file ranges
-        self.index = PayloadIndex(store)
+        self.index = PayloadIndex(store, flows)
+        self._addressing = self.index.addressing
         self._source_extent = SourceExtent(store, self.index)
         self._verifier = PayloadVerifier(store, self)
         # While set, extents are allocated and freed, but no payload byte is written or read.
@@ -95,7 +100,10 @@ class Payloads(PayloadPort):
         for hold in holds:
             header = unpack_header(hold.packed_header)
             if not is_client_bundle(header):
-                for placement in self.index.find_placements(header, hold.first, hold.count):
+                header, first, count = self._addressing.convert_bundles(
+                    header, hold.first, hold.count
+                )
+                for placement in self.index.find_placements(header, first, count):
                     self._write_generated(header, placement)
 
     def finish_recomputing(self, holds: list[Hold]) -> None:
@@ -226,6 +234,7 @@ class Payloads(PayloadPort):
         position = spool.position + start
         if start < 0:
             return True
+        header, first, count = self._addressing.convert_bundles(header, first, count)
         if is_client_bundle(header):
             if spool.is_damaged or self._verifier.read_intact(header, position) is None:
                 _logger.warning("a bundle from node %d failed verification, and is declined", peer)
@@ -243,6 +252,7 @@ class Payloads(PayloadPort):
         if spool is not None:
             header, start = self._locate_import(spool, block, entry_index, first)
             if start >= 0:
+                header, first, count = self._addressing.convert_bundles(header, first, count)
                 self.place_bundles(header, first, count, spool.position, spool.size, start)
 
     def close_import(self, peer: int, session: int) -> None:
@@ -255,8 +265,8 @@ class Payloads(PayloadPort):
         if self.index.is_empty():
             return
         outbound = Outbound(BlockLayout(block, self._generates_payloads))
-        for entry, header in zip(block.entries, outbound.layout.headers, strict=True):
-            for placement in self.index.find_placements(header, entry.first, entry.count):
+        for header, first, count in self._join_entries(block, outbound.layout):
+            for placement in self.index.find_placements(header, first, count):
                 self.index.pin_extent(placement.extent_position)
                 outbound.placements.append(placement)
                 outbound.headers.append(header)
@@ -269,11 +279,13 @@ class Payloads(PayloadPort):
     def close_export(self, session: int) -> None:
         if session in self._outbound:
             self._closed_outbound.append(self._outbound.pop(session))
+            self.index.apply_changes()
         self._unpin_closed_exports()
 
     def verify_bundles(self, header: Header, first: int, count: int, gaps: tuple[int, ...]) -> bool:
         if not self._generates_payloads or not header.length or self.is_recomputing:
             return True
+        header, first, count = self._addressing.convert_bundles(header, first, count)
         for found in self.index.find_placements(header, first, count):
             self._verifier.verify_generated(header, found.first, found.count, found.position, gaps)
             count -= found.count
@@ -281,8 +293,31 @@ class Payloads(PayloadPort):
 
     def release_bundles(self, header: Header, first: int, count: int) -> None:
         self._unpin_closed_exports()
-        if not self.index.is_empty():
+        if self.index.is_empty():
+            return
+        converted, first, count = self._addressing.convert_bundles(header, first, count)
+        if converted is header:
             self.index.remove_placements(header, first, count)
+        else:
+            self.index.defer_removal(converted, first, count)
+
+    def _join_entries(self, block: Block, layout: BlockLayout) -> list[tuple[Header, int, int]]:
+        """Return the converted bundles of `block` in as few ranges as possible."""
+        ranges: list[tuple[Header, int, int]] = []
+        previous: Header | None = None
+        start = end = 0
+        for entry, header in zip(block.entries, layout.headers, strict=True):
+            header, first, count = self._addressing.convert_bundles(
+                header, entry.first, entry.count
+            )
+            if header is not previous or first != end:
+                if previous is not None and start < end:
+                    ranges.append((previous, start, end - start))
+                previous, start = header, first
+            end = first + count
+        if previous is not None and start < end:
+            ranges.append((previous, start, end - start))
+        return ranges
 
     def _write_new_bytes(self, spool: Spool, start: int, data: memoryview) -> None:
         """Skip repeated bytes: they may be in custody here, and damaged at the sender by now."""
@@ -343,15 +378,19 @@ class Payloads(PayloadPort):
         self, header: Header, first: int, count: int, data: memoryview | None
     ) -> None:
         end = first + count
+        length: int = header.length
         while first < end:
-            count = min(end - first, max(1, MAX_SOURCE_EXTENT_SIZE // header.length))
-            size = count * header.length
+            count = min(end - first, max(1, MAX_SOURCE_EXTENT_SIZE // length))
+            size = count * length
             if data is None:
                 extent = self._source_extent
                 start = extent.allocate_range(header.stream, size)
-                self.place_bundles(header, first, count, extent.position, extent.size, start)
+                unit, number, unit_count = self._addressing.convert_bundles(header, first, count)
+                self.place_bundles(unit, number, unit_count, extent.position, extent.size, start)
                 if not self.is_recomputing:
-                    self._verifier.write_generated(header, first, count, extent.position + start)
+                    self._verifier.write_generated(
+                        unit, number, unit_count, extent.position + start
+                    )
             else:
                 position = self.store.allocate_extent(size)
                 self.place_bundles(header, first, count, position, size, 0)
@@ -363,12 +402,8 @@ class Payloads(PayloadPort):
         self, header: Header, first: int, count: int, position: int, size: int, start: int
     ) -> None:
         """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
-        stream, offset, length = header.stream, header.offset, header.length
-        placement = Placement(
-            stream, offset, first, count, length, position + start, position, size
-        )
-        self.index.add_placement(placement, not header.interval)
-        self._journal.placements.append(placement)
+        records = self._journal.placements
+        self.index.add_placement(header, first, count, position + start, (position, size), records)
 
     def _write_generated(self, header: Header, placement: Placement) -> None:
         if not self.is_recomputing:

@@ -22,7 +22,7 @@ from lighttime.store.payload_file import PayloadFile
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import open_replica
 from lighttime.store.replicator import Replicator
-from lighttime.store.witness import Witness
+from lighttime.store.watermark import Watermark
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -30,7 +30,7 @@ _logger: Final = logging.getLogger(__name__)
 class DiskStore:
     """A store in `directory`, which `recover` creates if needed.
 
-    `recover` raises StoreError if the store is corrupt, is behind the file at `witness_path`, or
+    `recover` raises StoreError if the store is corrupt, is behind the file at `watermark_path`, or
     is empty despite `expect_existing`, unless `replicator` can restore it from the mirror.
     """
 
@@ -41,12 +41,12 @@ class DiskStore:
         self,
         directory: Path,
         *,
-        witness_path: Path | None = None,
+        watermark_path: Path | None = None,
         expect_existing: bool = False,
         replicator: Replicator | None = None,
     ) -> None:
         self._directory = directory
-        self._witness_path = witness_path
+        self._watermark_path = watermark_path
         self._expect_existing = expect_existing
         self._replicator = replicator
         self._resources = ExitStack()
@@ -57,11 +57,11 @@ class DiskStore:
     def recover(self) -> Recovery:
         with ExitStack() as resources:
             self._lock_directory(resources)
-            witness = None
+            watermark = None
             required_sequence = int(self._expect_existing)
-            if self._witness_path is not None:
-                witness = resources.enter_context(closing(Witness(self._witness_path)))
-                required_sequence = max(required_sequence, witness.read_sequence())
+            if self._watermark_path is not None:
+                watermark = resources.enter_context(closing(Watermark(self._watermark_path)))
+                required_sequence = max(required_sequence, watermark.read_sequence())
             state = RecoveryState(self._directory, required_sequence)
             resources.callback(state.close)
             if self._replicator is not None:
@@ -72,7 +72,7 @@ class DiskStore:
             is_restored = state.restored_marker.exists()
             self._restored_marker = state.restored_marker if is_restored else None
             self._snapshot_ticket = 0
-            self._writer = LogWriter(replica, state.term, witness)
+            self._writer = LogWriter(replica, state.term, watermark)
             self._payloads = PayloadFile(self._writer)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
@@ -82,8 +82,8 @@ class DiskStore:
                 # The node acts on what it recovers, so that must be on the mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
                 self._writer.submit_group(self._payloads.take_group(), wait=True)
-            elif witness is not None:
-                witness.write_sequence(replica.version.sequence)
+            elif watermark is not None:
+                watermark.write_sequence(replica.version.sequence)
             resources.callback(self._payloads.submit_changes)
             self._resources = resources.pop_all()
         self._is_open = True

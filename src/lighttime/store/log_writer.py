@@ -10,7 +10,7 @@ from lighttime.store.file_io import sync_file
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Piece
 from lighttime.store.replica import Replica
-from lighttime.store.witness import Witness
+from lighttime.store.watermark import Watermark
 
 # Beyond this many frames that the mirror has not acknowledged, commits join the next frame.
 _MAX_FRAMES_IN_FLIGHT: Final = 4
@@ -46,7 +46,7 @@ class CommitGroup:
 class LogWriter:
     """Writes on the caller's thread until a commit does not wait, and on its own thereafter."""
 
-    def __init__(self, replica: Replica, term: int, witness: Witness | None) -> None:
+    def __init__(self, replica: Replica, term: int, watermark: Watermark | None) -> None:
         self.replica = replica
         self.replica_lock = threading.Lock()
         self.issued_ticket = 0
@@ -54,7 +54,7 @@ class LogWriter:
         self.full_mirror_disk = ""  # its description, while it is full
         self.notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.term = term
-        self._witness = witness
+        self._watermark = watermark
         self._send_frame: Callable[[Frame], None] | None = None
         self._thread: threading.Thread | None = None
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
@@ -186,8 +186,8 @@ class LogWriter:
             self._send_frame is None or self._in_flight[0][0] <= self._mirrored_sequence
         ):
             sequence, ticket = self._in_flight.popleft()
-            if self._witness is not None:
-                self._witness.write_sequence(sequence)
+            if self._watermark is not None:
+                self._watermark.write_sequence(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
             if self._thread is not None:

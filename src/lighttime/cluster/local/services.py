@@ -32,7 +32,7 @@ class HostServices:
             node if host == self._host else self._table.coordinator
             for node, host in enumerate(self._layout.node_hosts)
         ]
-        self._witness_directory = state.control_directory / "witnesses"
+        self._watermark_directory = state.control_directory / "witnesses"
         if self._run_config.speed is None or self._run_config.fast_forward:
             state.frame_directory.mkdir(exist_ok=True)
 
@@ -102,7 +102,7 @@ class HostServices:
             )
         return DiskStore(
             directory,
-            witness_path=self._witness_directory / str(node),
+            watermark_path=self._watermark_directory / str(node),
             expect_existing=layout.has_stores,
             replicator=replicator,
         )

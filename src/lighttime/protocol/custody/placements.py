@@ -28,32 +28,29 @@ def _select_placements(placements: list[Placement], first: int, end: int) -> lis
 
 
 class PlacementTable:
-    """Sorted lists of ranges. Bundles with a header each leave in any order, so they use dicts."""
+    """Sorted lists for flows. Client bundles are single and leave in any order, so use dicts."""
 
     def __init__(self) -> None:
-        self._ranges: dict[int, list[Placement]] = {}
-        self._singles: dict[int, dict[int, Placement]] = {}  # by key and sequence number
+        self._flows: dict[int, list[Placement]] = {}
+        self._clients: dict[int, dict[int, Placement]] = {}  # by key and sequence number
 
     def is_empty(self) -> bool:
-        return not self._ranges and not self._singles
+        return not self._flows and not self._clients
 
-    def add_placement(self, placement: Placement, is_single: bool = False) -> None:
-        """Add `placement`, replacing earlier ones. `is_single` is the same for a whole stream."""
+    def add_placement(self, placement: Placement) -> None:
+        """Add `placement`, replacing earlier placements of its bundles."""
         stream: int = placement.stream
         first: int = placement.first
         key = _get_key(stream, placement.offset)
-        if is_single or stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:
-            singles = self._singles.get(key)
-            if singles is None:
-                singles = self._singles[key] = {}
-            count: int = placement.count
-            for sequence in range(first, first + count):
-                part = placement if count == 1 else slice_record(placement, sequence, sequence + 1)
-                singles[sequence] = part
+        if stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:
+            by_sequence = self._clients.get(key)
+            if by_sequence is None:
+                by_sequence = self._clients[key] = {}
+            by_sequence[first] = placement
             return
-        placements = self._ranges.get(key)
+        placements = self._flows.get(key)
         if placements is None:
-            self._ranges[key] = [placement]
+            self._flows[key] = [placement]
         elif first >= placements[-1].first + placements[-1].count:
             placements.append(placement)
         else:
@@ -61,31 +58,30 @@ class PlacementTable:
 
     def find_placements(self, header: Header, first: int, count: int) -> list[Placement]:
         key = _get_key(header.stream, header.offset)
-        singles = self._singles.get(key)
-        if singles is not None:
-            return [singles[number] for number in range(first, first + count) if number in singles]
-        placements = self._ranges.get(key)
-        return [] if placements is None else _select_placements(placements, first, first + count)
+        placements = self._flows.get(key)
+        if placements is not None:
+            return _select_placements(placements, first, first + count)
+        by_sequence = self._clients.get(key)
+        return [by_sequence[first]] if by_sequence is not None and first in by_sequence else []
 
     def remove_placements(self, header: Header, first: int, count: int) -> list[Placement]:
         """Remove and return the placements of bundles `first:first + count`."""
-        key = _get_key(header.stream, header.offset)
-        singles = self._singles.get(key)
-        if singles is not None:
-            removed = [singles.pop(n) for n in range(first, first + count) if n in singles]
-            if not singles:
-                del self._singles[key]
+        removed = self.find_placements(header, first, count)
+        if not removed:
             return removed
-        placements = self._ranges.get(key)
-        if placements is None:
-            return []
-        removed = _select_placements(placements, first, first + count)
-        if len(removed) == 1 and removed[0] is placements[0]:
-            placements.pop(0)
+        key = _get_key(header.stream, header.offset)
+        placements = self._flows.get(key)
+        if placements is not None:
+            if len(removed) == 1 and removed[0] is placements[0]:
+                placements.pop(0)
+            else:
+                overwrite_range(placements, first, first + count, [])
+            if not placements:
+                del self._flows[key]
+        elif len(self._clients[key]) > 1:
+            del self._clients[key][first]
         else:
-            overwrite_range(placements, first, first + count, [])
-        if not placements:
-            del self._ranges[key]
+            del self._clients[key]
         return removed
 
     def copy_placements(
@@ -93,17 +89,16 @@ class PlacementTable:
     ) -> None:
         """Add the placements that `source` has for bundles `first:first + count`."""
         selected = source.find_placements(header, first, count)
-        if len(selected) > 1 and header.interval:
-            placements = self._ranges.setdefault(_get_key(header.stream, header.offset), [])
+        if len(selected) > 1:
+            placements = self._flows.setdefault(_get_key(header.stream, header.offset), [])
             overwrite_range(placements, first, first + count, selected)
-        else:
-            for placement in selected:
-                self.add_placement(placement, not header.interval)
+        elif selected:
+            self.add_placement(selected[0])
 
     def list_placements(self) -> list[Placement]:
         result: list[Placement] = []
-        for placements in self._ranges.values():
+        for placements in self._flows.values():
             result += placements
-        for by_sequence in self._singles.values():
+        for by_sequence in self._clients.values():
             result += by_sequence.values()
         return result

@@ -12,12 +12,12 @@ _MAGIC: Final = b"LTWITN1\n"
 _SEQUENCE_SIZE: Final = 8
 
 
-def _encode_witness(sequence: int) -> bytes:
+def _encode_watermark(sequence: int) -> bytes:
     data = _MAGIC + sequence.to_bytes(_SEQUENCE_SIZE, "little")
     return data + xxh3_64_digest(data)
 
 
-class Witness:
+class Watermark:
     """A lower bound on the durable sequence number. It is not synced, so it costs no disk I/O."""
 
     def __init__(self, path: Path) -> None:
@@ -26,12 +26,12 @@ class Witness:
 
     def read_sequence(self) -> int:
         """Return the recorded sequence number, or 0 if the file is new or damaged."""
-        data = os.pread(self._fd, len(_encode_witness(0)), 0)
+        data = os.pread(self._fd, len(_encode_watermark(0)), 0)
         sequence = int.from_bytes(data[len(_MAGIC) : len(_MAGIC) + _SEQUENCE_SIZE], "little")
-        return sequence if data == _encode_witness(sequence) else 0
+        return sequence if data == _encode_watermark(sequence) else 0
 
     def write_sequence(self, sequence: int) -> None:
-        write_range(self._fd, 0, _encode_witness(sequence))
+        write_range(self._fd, 0, _encode_watermark(sequence))
 
     def close(self) -> None:
         os.close(self._fd)
