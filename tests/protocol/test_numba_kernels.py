@@ -4,7 +4,7 @@ from pathlib import Path
 import numba
 import pytest
 
-from lighttime.protocol.numba_kernels import compile_kernel
+from lighttime.protocol.numba_kernels import _prepare_cache, compile_kernel
 
 
 def add_one(value):
@@ -31,5 +31,6 @@ def test_empty_cache_file_is_replaced(tmp_path, monkeypatch, pattern):
     assert kernel(1) == 2
     (path,) = Path(kernel.stats.cache_path).glob(pattern)
     path.write_bytes(b"")
+    _prepare_cache.cache_clear()  # as in a new process
     assert compile_kernel(double_value)(2) == 4
     assert path.stat().st_size

@@ -10,7 +10,7 @@ from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.plan.constants import ALL_LINK_TYPES, BULK, EXPEDITED, NEVER, SECOND
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing import interface
-from lighttime.protocol.routing.cost_tables import CostTables
+from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT, CostTables
 from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, RouteRequest
 from lighttime.scenario.generators.stress import generate_stress
@@ -132,3 +132,16 @@ def test_overwritten_cost_table_is_detected_and_built_again(tables):
         cost_tables.ring.add_table(1, 99, np.full(999, -1))
     assert cost_tables.ring.find_table(0, 0)[1] == 0
     np.testing.assert_equal(cost_tables.get_table(0, hop_cost, 0)[0], expected)
+
+
+def test_prefetched_period_needs_no_further_table(tables):
+    cost_tables, hop_costs = CostTables(tables, SECOND), tables["hop_costs"].tolist()
+    for start in range(0, 8000 * SECOND, 500 * SECOND):
+        for part in range(2):
+            cost_tables.prefetch_tables(start, start + 500 * SECOND, part, 2)
+    cost_tables.ring.add_table(0, 31, np.zeros(1, dtype=np.int64))
+    _, end_position = cost_tables.ring.find_table(0, 31)
+    for target in np.flatnonzero(tables["targets"][MIN_ENTRY_COUNT]).tolist():
+        for time in range(0, 8000 * SECOND, 799 * SECOND):
+            _, position = cost_tables.get_table(target // 2, hop_costs[target % 2], time)
+            assert 0 < position < end_position

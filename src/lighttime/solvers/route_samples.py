@@ -12,6 +12,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT
 from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
@@ -26,9 +27,10 @@ _EXPEDITED_DIVISOR: Final = 4
 # With fewer nodes, a search without a cost table is as fast.
 _MIN_TABLE_NODE_COUNT: Final = 32
 _EPOCH_WINDOWS_PER_NODE: Final = 6
-# Larger cost tables shorten each search, but building one delays the nodes that wait for this one.
-_ENTRIES_PER_SUBMISSION: Final = 15
-_MAX_ENTRY_COUNT: Final = 1200
+# Larger cost tables shorten each search, but take longer to build.
+_ENTRIES_PER_SUBMISSION: Final = (30, 100)  # by hop cost: a lower one makes searches wider
+_MAX_ENTRY_COUNT: Final = 2500
+_SAMPLING_ENTRY_DIVISOR: Final = 8
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
 _LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
@@ -93,14 +95,24 @@ def choose_targets(
     columns = []
     all_sources: list[int] = []
     for target, count in enumerate(counts):
-        entry_count = min(_ENTRIES_PER_SUBMISSION * count * duration // plan.end, _MAX_ENTRY_COUNT)
+        entry_count = -(-_ENTRIES_PER_SUBMISSION[target % 2] * count * duration // plan.end)
         first_source = len(all_sources)
         all_sources += sorted(sources[target]) or [target // 2]  # stands for its region
-        columns.append((duration, entry_count, first_source, len(all_sources)))
+        columns.append(
+            (duration, min(entry_count, _MAX_ENTRY_COUNT), first_source, len(all_sources))
+        )
     return {
         "targets": np.array(columns, dtype=np.int64).T.copy(),
         "target_sources": np.array(all_sources, dtype=np.int64),
     }
+
+
+def create_sampling_search(tables: dict[str, IntArray], settings: Settings) -> RouteSearch:
+    """Return a search with small cost tables, because each serves only a few samples."""
+    if "targets" in tables:
+        tables = tables | {"targets": tables["targets"].copy()}
+        tables["targets"][MIN_ENTRY_COUNT] //= _SAMPLING_ENTRY_DIVISOR
+    return RouteSearch(tables, settings.processing_delay)
 
 
 def _sample_routes(
@@ -160,7 +172,7 @@ def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntAr
         return min(flow.max_size, settings.max_bundle_size) > MAX_UNFRAGMENTED_FACTOR * limit
 
     flows = [flow for flow in _list_active_flows(plan) if is_too_large(flow, least_limit)]
-    search = RouteSearch(tables, settings.processing_delay)
+    search = create_sampling_search(tables, settings)
     limits = {}
     for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows):
         limit = int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())

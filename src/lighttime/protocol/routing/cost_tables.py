@@ -133,13 +133,29 @@ class CostTables:
         target = 2 * destination + index
         # The targets' epochs are staggered, so that their tables are not all due at once.
         duration = self._durations[target]
-        phase = duration * (target * _PHASE_STEP % _PHASE_COUNT) // _PHASE_COUNT
+        phase = duration // _PHASE_COUNT * (target * _PHASE_STEP % _PHASE_COUNT)
         epoch = (time + phase) // duration
         while True:
             table, position = self.ring.find_table(target, epoch)
             if position:
                 return table, position
             self.ring.add_table(target, epoch, self._build_table(target, epoch * duration - phase))
+
+    def prefetch_tables(self, start: int, end: int, part: int = 0, part_count: int = 1) -> None:
+        """Build the forecast's tables whose epochs begin in `start:end`; at 0, also the first ones.
+
+        Each of `part_count` processes can take one `part` of them.
+        """
+        targets = np.flatnonzero(self._targets[MIN_ENTRY_COUNT])[part::part_count]
+        durations = self._targets[EPOCH_DURATION, targets]
+        phases = durations // _PHASE_COUNT * (targets * _PHASE_STEP % _PHASE_COUNT)
+        first_times = start + -(start + phases) % durations
+        due: list[tuple[int, int]] = [] if start else [(0, target) for target in targets.tolist()]
+        for index in np.flatnonzero(first_times < end).tolist():
+            times = range(first_times.item(index), end, durations.item(index))
+            due += [(time, targets.item(index)) for time in times]
+        for time, target in sorted(due):
+            self.get_table(target // 2, self._hop_costs[target % 2], time)
 
     def _build_table(self, target: int, epoch_start: int) -> IntArray:
         fields: list[int] = self._targets[:, target].tolist()
