@@ -47,9 +47,9 @@ def test_only_the_missing_bundle_is_resent_through_the_next_station(uplink_end):
     assert run.select_records(schema.RELEASE, node="orbiter")[0].time < 3700 * SECOND
 
 
-def test_block_without_a_signal_is_resent_once_the_signal_is_overdue():
+def test_block_without_a_signal_is_resent_once_the_answer_to_a_query_omits_it():
     run = run_handover(400, outage=(0, 400))
-    assert (count_delivered(run, 4200), count_delivered(run, 4500)) == (0, BUNDLE_COUNT)
+    assert (count_delivered(run, 4800), count_delivered(run, 4900)) == (0, BUNDLE_COUNT)
 
 
 @pytest.mark.parametrize(
@@ -66,7 +66,8 @@ def test_settings_disable_each_mechanism(disabled, early_count, timely_count, re
     assert run.sum_field(schema.FORWARD, node="orbiter") == BUNDLE_COUNT + resent_count
 
 
-def test_outage_causes_no_resend_of_blocks_whose_reports_it_destroyed():
+@pytest.mark.parametrize(("outage_start", "early_count"), [(2990, 25), (4190, 35)])
+def test_outage_causes_no_resend_of_blocks_whose_reports_it_destroyed(outage_start, early_count):
     contacts = [
         *both_ways("orbiter", "first", 0, 5000, 1e6, DELAY),
         *both_ways("orbiter", "second", 5000, 20_000, 1e6, DELAY),
@@ -75,12 +76,12 @@ def test_outage_causes_no_resend_of_blocks_whose_reports_it_destroyed():
         *both_ways("second", "center", 0, 400_000, 1e8, 0.1),
     ]
     faults = [
-        make_fault("orbiter", "first", 2990, 5000),
-        make_fault("first", "orbiter", 2990, 5000),
+        make_fault("orbiter", "first", outage_start, 5000),
+        make_fault("first", "orbiter", outage_start, 5000),
     ]
     flows = [make_flow("orbiter", "center", count=40, interval=120)]
     run = run_audited(contacts, flows, faults=faults)
-    assert (count_delivered(run, 5000), count_delivered(run, 7000)) == (25, 40)
+    assert (count_delivered(run, 5000), count_delivered(run, 7000)) == (early_count, 40)
     assert run.sum_field(schema.DUPLICATE) == 0
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
-from lighttime.plan.constants import BULK, EXPEDITED, MAX_SHORT_DELAY, MINUTE, NEVER, NORMAL, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL, SECOND
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable
 from lighttime.protocol.forwarder import Forwarder
@@ -18,8 +18,6 @@ MAX_AVOIDANCE: Final = 30 * MINUTE
 LIFETIME_RESERVE_DIVISOR: Final = 4
 # A bundle that could wait for its session leaves it only for a route that saves this much time.
 MIN_RESEND_GAIN: Final = 5 * MINUTE
-# An outage may have begun this long after the last segment from the peer.
-OUTAGE_START_ERROR: Final = MINUTE
 SILENCE_REVIEW_PERIOD: Final = 120 * SECOND
 
 
@@ -49,9 +47,11 @@ class InterruptionMonitor(TransferObserver):
         self._review_timer = CallbackTimer(self._review_transfers)
         self._silence_resume_time = 0  # when a silent neighbor is expected to answer again
         self._last_report_time = 0  # of the contact that has ended
+        self._query_time = NEVER  # when the neighbor is asked which blocks of that contact arrived
+        self._answer_deadline = NEVER
         # When the sessions can go on, and what has been computed for that time.
         self._resume_time = 0
-        self._resumed_arrivals: dict[tuple[int, bool], int] = {}
+        self._arrivals: dict[tuple[int, int, int], int] = {}
         self._waiting_classes: set[tuple[int, int, int, int]] = set()
         transfers.observer = self
 
@@ -84,12 +84,13 @@ class InterruptionMonitor(TransferObserver):
             if has_open_blocks:
                 self._last_report_time = now + round_trip.inbound.get_delay()
                 self._last_report_time += round_trip.turnaround
+                self._query_time = self._find_query_time(now)
                 self._review_transfers()
         self.watch_contact()
 
-    def handle_repair(self, transfer: Transfer) -> None:
+    def handle_loss(self, transfer: Transfer) -> None:
         if self._update_resume_time():
-            self._review_transfer(transfer, True, 0)
+            self._review_transfer(transfer, 0)
 
     def handle_session_end(self) -> None:
         if not _has_data(self._span.session_counts):
@@ -128,81 +129,95 @@ class InterruptionMonitor(TransferObserver):
             return False
         if resume_time != self._resume_time:
             self._resume_time = resume_time
-            self._resumed_arrivals.clear()
+            self._arrivals.clear()
             self._waiting_classes.clear()
         return resume_time >= NEVER or self._forwarder.router.reroutes_blocks
+
+    def _find_query_time(self, window_end: int) -> int:
+        """Return when neither a query nor its answer would use the interrupted contacts."""
+        round_trip = self._span.round_trip
+        delay = round_trip.inbound.get_delay()
+        return_start, return_end = round_trip.inbound.find_window(window_end + delay)
+        if self._span.prober.is_probing() and return_start == window_end + delay:
+            window_end = return_end - delay
+        return window_end + 2 * round_trip.turnaround
 
     def _review_transfers(self) -> None:
         """Reroute the bundles of interrupted sessions that are missing or cannot wait."""
         if not self._update_resume_time():
             return
-        context = self._context
-        span = self._span
-        has_ended_silent = span.find_radio_window()[0] > context.now and span.prober.is_silent
-        if span.round_trip.inbound.get_delay() <= MAX_SHORT_DELAY:
-            has_ended_silent = span.prober.is_probing()
-        unanswered: list[Transfer] = []
-        signal_time = 0
+        undecided: list[Transfer] = []
         for transfer in self._transfers.transfers.copy():
-            export = transfer.export
-            if export is None:
+            if transfer.export is None:
                 continue
-            arrival = export.get_arrival()
-            is_overdue = has_ended_silent or export.needs_link()
-            if is_overdue and not self._is_report_lost(export):
-                self._review_transfer(transfer, True, 0)
-                continue
-            unanswered.append(transfer)
-            signal_time = max(signal_time, arrival + span.parameters.signal_delay)
-            window_start, window_end = span.round_trip.inbound.find_window(arrival)
-            if is_overdue and window_start == arrival:
-                # The signal is lost too, and the peer reroutes it when that contact ends.
-                signal_time = max(signal_time, window_end)
-        if not unanswered:
+            if transfer.is_omitted() or self._is_missing(transfer.export):
+                self._review_transfer(transfer, 0)
+            else:
+                undecided.append(transfer)
+        if not undecided:
             return
-        # The peer signals what has arrived. Whatever is left at the deadline is missing.
-        signal_deadline = NEVER
-        if span.parameters.has_selective_resend:
-            signal_deadline = self._transfers.signals.find_signal_deadline(signal_time)
-        for transfer in unanswered:
-            self._review_transfer(transfer, signal_deadline <= context.now, signal_deadline)
-        for time in (self._last_report_time, signal_deadline):
-            if context.now < time < self._resume_time:
-                context.advance_timer(self._review_timer, time)
+        now = self._context.now
+        deadline = self._query_transfers(undecided)
+        if deadline <= now or self._last_report_time <= now:
+            for transfer in undecided:
+                self._review_transfer(transfer, deadline)
+        for time in (self._last_report_time, self._query_time, deadline):
+            if now < time < self._resume_time:
+                self._context.advance_timer(self._review_timer, time)
 
-    def _is_report_lost(self, export: ExportSession) -> bool:
-        """Return whether the peer fell silent while the block was on its way.
-
-        An outage usually affects both directions at once, so such a block has probably arrived.
-        """
-        round_trip = self._span.round_trip
+    def _is_missing(self, export: ExportSession) -> bool:
+        """Return whether LTP shows that the peer lacks data of `export`."""
+        span = self._span
+        inbound = span.round_trip.inbound
         arrival = export.get_data_arrival()
-        delay = round_trip.inbound.get_delay()
-        last_heard = round_trip.inbound.last_departure
-        return (
-            delay > MAX_SHORT_DELAY
-            and arrival - delay < last_heard + OUTAGE_START_ERROR
-            and last_heard < arrival + round_trip.turnaround
-        )
+        if arrival >= NEVER:
+            return True
+        # On a long-delay link, an outage can destroy the reports of many blocks that have arrived.
+        if export.priority == EXPEDITED or not export.has_long_delay:
+            return export.needs_link() or span.prober.is_probing()
+        return export.needs_link() and inbound.last_departure > arrival + span.round_trip.turnaround
 
-    def _review_transfer(self, transfer: Transfer, is_missing: bool, signal_deadline: int) -> None:
+    def _query_transfers(self, transfers: list[Transfer]) -> int:
+        """Ask about `transfers` once their contact has ended; return when the answer is overdue."""
+        now = self._context.now
+        signals = self._transfers.signals
+        if not self._span.parameters.has_selective_resend:
+            return NEVER
+        radio_start, radio_end = self._span.find_radio_window()
+        if radio_start == now:
+            self._query_time = self._find_query_time(radio_end)
+        if self._query_time < NEVER:
+            self._answer_deadline = signals.find_answer_deadline(self._query_time)
+        if self._query_time <= now:
+            self._query_time = NEVER
+            if self._answer_deadline < self._resume_time:
+                self._answer_deadline = signals.send_query()
+                for transfer in transfers:
+                    transfer.query_count = 1
+        return self._answer_deadline
+
+    def _review_transfer(self, transfer: Transfer, deadline: int) -> None:
+        """Resend the bundles of `transfer` if that pays. They count as missing from `deadline`."""
         export = transfer.export
-        if export is None or not (is_missing or self._context.now >= self._last_report_time):
+        if export is None:
             return
-        parameters = self._span.parameters
+        context = self._context
+        is_selective = self._span.parameters.has_selective_resend
+        is_missing = deadline <= context.now
+        is_expedited = export.priority == EXPEDITED and (is_missing or not is_selective)
         for bundle_range in transfer.ranges.list_ranges():
             destination = bundle_range.holding.destination
             arrival = self._find_resumed_arrival(destination, len(export.pending) > 0)
-            if not self._can_wait(bundle_range, arrival):
-                must_resend = self._has_urgent_route(bundle_range, arrival, signal_deadline)
-            else:
-                must_resend = (
-                    is_missing
-                    and parameters.has_selective_resend
-                    and self._has_faster_route(bundle_range, arrival)
-                )
-            if must_resend:
-                if parameters.has_selective_resend and parameters.has_partial_custody:
+            is_urgent = is_expedited or not self._can_wait(bundle_range, arrival)
+            if is_urgent and not is_missing:
+                later_arrival = self._find_arrival(context.node, destination, deadline)
+                is_urgent = not self._can_wait(bundle_range, later_arrival)
+            if (
+                self._has_earlier_route(bundle_range, arrival)
+                if is_urgent
+                else is_missing and is_selective and self._has_faster_route(bundle_range, arrival)
+            ):
+                if is_selective and self._span.parameters.has_partial_custody:
                     transfer.resend_missing()
                 else:
                     transfer.cancel_export()
@@ -210,41 +225,30 @@ class InterruptionMonitor(TransferObserver):
 
     def _find_resumed_arrival(self, destination: int, is_queued: bool) -> int:
         """Return the arrival at `destination` of data that waits for the sessions to resume."""
-        key = (destination, is_queued)
-        if key not in self._resumed_arrivals:
-            peer = self._span.peer
-            round_trip = self._span.round_trip
-            departure = self._resume_time
-            if not is_queued:  # a probe and its report come first
-                departure = round_trip.find_reply_deadline(departure)
-            arrival = round_trip.outbound.find_arrival(departure) + round_trip.turnaround
-            if destination != peer and arrival < NEVER:
-                router = self._forwarder.router
-                arrival, _ = router.find_earliest_arrival(peer, destination, arrival)
-            self._resumed_arrivals[key] = min(arrival, NEVER)
-        return self._resumed_arrivals[key]
+        round_trip = self._span.round_trip
+        departure = self._resume_time
+        if not is_queued:  # a probe and its report come first
+            departure = round_trip.find_reply_deadline(departure)
+        arrival = round_trip.outbound.find_arrival(departure) + round_trip.turnaround
+        return self._find_arrival(self._span.peer, destination, arrival)
 
-    def _measure_reserve(self, bundle_range: BundleRange) -> int:
-        """Return the part of the remaining lifetime that is kept for one more failure."""
-        expiry = min(bundle_range.get_expiry(), self._context.plan.end)
-        return (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
+    def _find_arrival(self, source: int, destination: int, time: int) -> int:
+        if source == destination or time >= NEVER:
+            return min(time, NEVER)
+        key = (source, destination, time)
+        if key not in self._arrivals:
+            router = self._forwarder.router
+            self._arrivals[key], _ = router.find_earliest_arrival(source, destination, time)
+        return self._arrivals[key]
 
     def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
-        max_wait = (LIFETIME_RESERVE_DIVISOR - 1) * self._measure_reserve(bundle_range)
-        return arrival < self._context.now + max_wait and (
-            bundle_range.holding.priority < EXPEDITED or self._span.parameters.has_selective_resend
-        )
+        # The next attempt can fail too, so it must leave part of the remaining lifetime.
+        expiry = min(bundle_range.expiry, self._context.plan.end)
+        return arrival < expiry - (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
 
-    def _has_urgent_route(
-        self, bundle_range: BundleRange, arrival: int, signal_deadline: int
-    ) -> bool:
-        """Return whether a route beats `arrival`, and cannot be left until `signal_deadline`."""
+    def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         decision = self._forwarder.estimate_route(bundle_range)
-        if decision.next_hop == self._span.peer or decision.arrival >= arrival:
-            return False
-        now = self._context.now
-        last_time = min(decision.valid_until, now + self._measure_reserve(bundle_range))
-        return not now < signal_deadline < last_time
+        return decision.next_hop != self._span.peer and decision.arrival < arrival
 
     def _has_faster_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         holding = bundle_range.holding
@@ -252,9 +256,7 @@ class InterruptionMonitor(TransferObserver):
         key = (holding.destination, holding.priority, size_class, arrival)
         if key in self._waiting_classes:
             return False
-        decision = self._forwarder.estimate_route(bundle_range)
-        min_gain = MIN_RESEND_GAIN if holding.priority < EXPEDITED else 0
-        if decision.next_hop != self._span.peer and decision.arrival + min_gain < arrival:
+        if self._has_earlier_route(bundle_range, arrival - MIN_RESEND_GAIN):
             return True
         self._waiting_classes.add(key)
         return False

@@ -112,10 +112,7 @@ class SignalAggregator(Timer):
         """Ask for a signal, unless a query is outstanding. Return when its answer is overdue."""
         context = self._context
         if context.now >= self._query_deadline:
-            span = self._span
-            outbound = span.round_trip.outbound
-            arrival, _ = self._relay.find_route(context.node, span.peer, outbound, context.now)
-            deadline = self.find_signal_deadline(arrival)
+            deadline = self.find_answer_deadline(context.now)
             backoff = QUERY_BACKOFF_STEP << min(self._query_count, MAX_QUERY_BACKOFF_EXPONENT)
             self._query_count += 1
             self._query_deadline = (deadline if deadline < NEVER else context.now) + backoff
@@ -128,6 +125,13 @@ class SignalAggregator(Timer):
         self._query_deadline = self._next_answer_time = 0
         if self.deadline < NEVER:
             self._context.advance_timer(self, self._context.now)
+
+    def find_answer_deadline(self, query_time: int) -> int:
+        """Return when the answer to a query that is sent at `query_time` is overdue, or NEVER."""
+        span = self._span
+        outbound = span.round_trip.outbound
+        arrival, _ = self._relay.find_route(self._context.node, span.peer, outbound, query_time)
+        return self.find_signal_deadline(arrival)
 
     def find_signal_deadline(self, signal_time: int) -> int:
         """Return when a signal that the peer issues at `signal_time` is overdue, or NEVER."""

@@ -67,7 +67,8 @@ class Transfer(ExportObserver):
         self._is_in_flight = True  # the unsignalled bundles count against the peer's credit
         self._has_fixed_deadline = False
         self._arrival = NEVER
-        self._query_count = 0
+        self.query_count = 0
+        self._omission_time = 0  # of the latest signal whose scope has the unsignalled bundles
         self.is_abandoned = False
 
     def start(self, ranges: list[BundleRange], needs_storage: bool) -> None:
@@ -129,7 +130,7 @@ class Transfer(ExportObserver):
             self._table.context.set_timer(self, deadline)
 
     def handle_repair(self) -> None:
-        self._table.observer.handle_repair(self)
+        self._table.observer.handle_loss(self)
 
     def handle_completed(self, arrival: int) -> None:
         table = self._table
@@ -161,7 +162,7 @@ class Transfer(ExportObserver):
     def resend_missing(self) -> None:
         """End the session, and reroute the bundles that the peer has not reported as intact."""
         export = self.export
-        if export is None or not export.claimed or self.is_abandoned:
+        if export is None or not export.claimed or self.is_abandoned or self.is_omitted():
             self.cancel_export()
             return
         table = self._table
@@ -185,7 +186,7 @@ class Transfer(ExportObserver):
         if self.is_abandoned or not self.ranges.size:
             self.cancel_export()
             self._close()
-        elif self._has_fixed_deadline or self._query_count >= MAX_QUERIES:
+        elif self._has_fixed_deadline or self.query_count >= MAX_QUERIES:
             self._resend_unsignalled()
         else:
             now = table.context.now
@@ -194,7 +195,7 @@ class Transfer(ExportObserver):
                 table.context.ledger.record_timeout(
                     now, table.peer, self.session, TIMER_CUSTODY, False
                 )
-                self._query_count += 1
+                self.query_count += 1
                 deadline = table.signals.send_query()
             table.context.set_timer(self, deadline)
 
@@ -229,16 +230,26 @@ class Transfer(ExportObserver):
 
         The signal lists all acceptances from `scope_start` on, and none from `named_end` on.
         """
-        if self.export is not None or self.is_abandoned or self._has_fixed_deadline:
+        if self.is_abandoned:
             return
         unsignalled = self._unsignalled
         if not unsignalled or unsignalled[0] < scope_start or not self.ranges.size:
             return
         # Unless the signal names this block or a later one, the delay may exceed the plan's.
-        if named_end <= self.custody_id and not self._query_count:
+        if named_end <= self.custody_id and not self.query_count:
             return
-        if created > self._arrival + self._table.span.round_trip.turnaround:
+        self._omission_time = max(self._omission_time, created)
+        if not self.is_omitted():
+            return
+        if self.export is not None:
+            self._table.observer.handle_loss(self)
+        elif not self._has_fixed_deadline:
             self._resend_unsignalled()
+
+    def is_omitted(self) -> bool:
+        """Return whether a signal has shown that the unsignalled bundles did not arrive."""
+        arrival = self._arrival if self.export is None else self.export.get_arrival()
+        return self._omission_time > arrival + self._table.span.round_trip.turnaround
 
     def _split_identifiers(self, identifiers: list[int]) -> list[tuple[SentRange, int, int]]:
         """Return the parts of the ranges `identifiers` that lie in one entry each."""
@@ -318,8 +329,8 @@ class Transfer(ExportObserver):
 class TransferObserver(Timer):
     """Follows the LTP sessions of the transfers to one neighbor. The timer is for its own use."""
 
-    def handle_repair(self, transfer: Transfer) -> None:
-        """A report has listed missing data of `transfer`."""
+    def handle_loss(self, transfer: Transfer) -> None:
+        """A report or a signal has shown missing data of `transfer`."""
 
     def handle_session_end(self) -> None:
         """A transfer's session has closed."""

@@ -11,7 +11,7 @@ from lighttime.ledger.schema import (
     USE_CONTROL_RESEND,
     USE_REPAIR,
 )
-from lighttime.plan.constants import CONTROL, MILLISECOND, MINUTE, NEVER
+from lighttime.plan.constants import CONTROL, MAX_SHORT_DELAY, MILLISECOND, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
@@ -120,6 +120,7 @@ class ExportSession(DataSender):
         self.hop = table.hop
         self.session = session
         self.claimed: list[int] = []  # the block ranges that the peer has reported
+        self.has_long_delay = False  # on the link of the latest burst
         self._is_scheduled = False  # in the send queue, or being radiated
         self._is_closed = False
         self.block = block
@@ -198,6 +199,7 @@ class ExportSession(DataSender):
         if self._is_closed:
             return
         self._planned_arrival = max(self._planned_arrival, arrival)
+        self.has_long_delay = arrival - departure > MAX_SHORT_DELAY
         transmission = self.pending[0]
         if transmission.use != USE_CHECKPOINT_RESEND:
             self._data_arrival = self._planned_arrival

@@ -10,7 +10,7 @@ from lighttime.plan.settings import Settings
 
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
-BLOCKS_PER_STORE: Final = 50
+BLOCKS_PER_STORE: Final = 10
 # Without a return contact, one lost segment loses its whole block.
 MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
