@@ -20,8 +20,8 @@ from lighttime.ledger.schema import TRANSMIT
 from lighttime.plan.errors import InputError
 from lighttime.protocol.bp.decoder import decode_bundle
 from lighttime.protocol.bp.encoder import BLOCK_GREEN_GAPS
-from lighttime.tuner.outcome import create_row_reader
 from tests.support.live_run import run_tshark
+from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
@@ -202,9 +202,11 @@ def test_tshark_decodes_the_bundles_of_red_blocks(tmp_path):
 @pytest.mark.parametrize("seed", range(4))
 def test_encoded_sizes_equal_the_sizes_charged_as_airtime(tmp_path, seed):
     run_config = make_random_run_config(Random(seed), payload_mode=("real", "virtual")[seed % 2])
-    bursts = create_row_reader(capture_run(run_config, tmp_path))(TRANSMIT)
+    capture_run(run_config, tmp_path)
+    run = RecordedRun(run_config)
     sizes = [len(data) for _, data in read_segments(tmp_path)]
-    assert (len(sizes), sum(sizes)) == (bursts["segment_count"].sum(), bursts["size"].sum())
+    assert len(sizes) == run.sum_field(TRANSMIT, "segment_count")
+    assert sum(sizes) == run.sum_field(TRANSMIT, "size")
 
 
 def test_capture_is_limited_to_the_chosen_links_and_times(tmp_path):

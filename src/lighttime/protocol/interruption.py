@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
-from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable
 from lighttime.protocol.forwarder import Forwarder
@@ -18,7 +18,9 @@ MAX_AVOIDANCE: Final = 30 * MINUTE
 LIFETIME_RESERVE_DIVISOR: Final = 4
 # A bundle that could wait for its session leaves it only for a route that saves this much time.
 MIN_RESEND_GAIN: Final = 5 * MINUTE
-SILENCE_REVIEW_PERIOD: Final = 120 * SECOND
+# An overdue expedited bundle that may have arrived is resent if that saves this much time.
+MIN_SPECULATIVE_GAIN: Final = 60 * MINUTE
+SILENCE_REVIEW_PERIOD: Final = 2 * MINUTE
 
 
 def _has_data(counts: list[int]) -> bool:
@@ -167,15 +169,10 @@ class InterruptionMonitor(TransferObserver):
 
     def _is_missing(self, export: ExportSession) -> bool:
         """Return whether LTP shows that the peer lacks data of `export`."""
-        span = self._span
-        inbound = span.round_trip.inbound
-        arrival = export.get_data_arrival()
-        if arrival >= NEVER:
+        if export.has_unsent_data():
             return True
         # On a long-delay link, an outage can destroy the reports of many blocks that have arrived.
-        if export.priority == EXPEDITED or not export.has_long_delay:
-            return export.needs_link() or span.prober.is_probing()
-        return export.needs_link() and inbound.last_departure > arrival + span.round_trip.turnaround
+        return not export.has_long_delay and (export.needs_link() or self._span.prober.is_probing())
 
     def _query_transfers(self, transfers: list[Transfer]) -> int:
         """Ask about `transfers` once their contact has ended; return when the answer is overdue."""
@@ -212,6 +209,10 @@ class InterruptionMonitor(TransferObserver):
             if is_urgent and not is_missing:
                 later_arrival = self._find_arrival(context.node, destination, deadline)
                 is_urgent = not self._can_wait(bundle_range, later_arrival)
+            if not is_urgent and export.priority == EXPEDITED and export.needs_link():
+                is_urgent = True
+                arrival = min(arrival, self._find_arrival(context.node, destination, deadline))
+                arrival -= MIN_SPECULATIVE_GAIN
             if (
                 self._has_earlier_route(bundle_range, arrival)
                 if is_urgent

@@ -140,7 +140,6 @@ class ExportSession(DataSender):
         self._report_serials: list[int] | None = None
         self._initial_count = 0  # pending transmissions that carry data for the first time
         self._planned_arrival = 0  # the latest of all radiated segments
-        self._data_arrival = 0  # the same, without resent checkpoints
 
     def start(self, use: int) -> None:
         """Queue the block's first transmission, whose airtime counts as `use`."""
@@ -164,12 +163,9 @@ class ExportSession(DataSender):
         """Return when the segments that have left reach the peer."""
         return self._planned_arrival + self.hop.round_trip.outbound.excess_delay
 
-    def get_data_arrival(self) -> int:
-        """As `get_arrival`, without resent checkpoints; NEVER if other data has yet to leave."""
-        for transmission in self.pending:
-            if transmission.use != USE_CHECKPOINT_RESEND:
-                return NEVER
-        return self._data_arrival + self.hop.round_trip.outbound.excess_delay
+    def has_unsent_data(self) -> bool:
+        """Return whether data waits for its first transmission or for a repair."""
+        return any(transmission.use != USE_CHECKPOINT_RESEND for transmission in self.pending)
 
     def needs_link(self) -> bool:
         """Return whether data is unsent, reported missing, or unanswered after its deadline."""
@@ -201,8 +197,6 @@ class ExportSession(DataSender):
         self._planned_arrival = max(self._planned_arrival, arrival)
         self.has_long_delay = arrival - departure > MAX_SHORT_DELAY
         transmission = self.pending[0]
-        if transmission.use != USE_CHECKPOINT_RESEND:
-            self._data_arrival = self._planned_arrival
         is_finished = False
         if transmission.sent_count == transmission.count:
             self.pending.pop(0)
