@@ -8,8 +8,6 @@ from lighttime.store.interface import Buffer
 
 _MAX_BUFFERED_SIZE: Final = 16 << 10  # of one read or write
 _BUFFER_SIZE: Final = 64 << 10
-_MIN_WRITEBACK_SIZE: Final = 128 << 10
-_MIN_MERGED_WRITEBACK_SIZE: Final = 512 << 10
 
 
 class PayloadBuffer:
@@ -22,7 +20,6 @@ class PayloadBuffer:
         self._cached = memoryview(b"")  # read-ahead bytes, which begin at `_cached_start`
         self._cached_start = 0
         self._read_end = -1
-        self._dirty_start = self._dirty_end = 0  # adjacent writes whose writeback has not started
 
     def write_range(self, position: int, data: Buffer) -> None:
         size = len(data)
@@ -35,7 +32,7 @@ class PayloadBuffer:
             self._pending.extend(data)
             self._pending_end = position + size
         else:
-            self._write_file(position, data)
+            file_io.write_range(self._fd, position, data)
 
     def read_into(self, position: int, target: memoryview) -> None:
         size = len(target)
@@ -54,16 +51,5 @@ class PayloadBuffer:
 
     def flush_writes(self) -> None:
         if self._pending:
-            self._write_file(self._pending_end - len(self._pending), self._pending)
+            file_io.write_range(self._fd, self._pending_end - len(self._pending), self._pending)
             self._pending = bytearray()
-
-    def _write_file(self, position: int, data: Buffer) -> None:
-        size = len(data)
-        file_io.write_range(self._fd, position, data)
-        if position != self._dirty_end:
-            self._dirty_start = position
-        self._dirty_end = position + size
-        dirty_size = self._dirty_end - self._dirty_start
-        if size >= _MIN_WRITEBACK_SIZE or dirty_size >= _MIN_MERGED_WRITEBACK_SIZE:
-            file_io.start_writeback(self._fd, self._dirty_start, dirty_size)
-            self._dirty_start = self._dirty_end

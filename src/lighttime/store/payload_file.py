@@ -21,6 +21,7 @@ from lighttime.store.pieces import (
 
 # Free extents keep up to this much storage for reuse, and at most a 32nd of the free disk space.
 _MAX_SPARE_SIZE: Final = 1 << 30
+_MIN_WRITEBACK_SIZE: Final = 128 << 10
 
 
 class PayloadFile:
@@ -71,6 +72,9 @@ class PayloadFile:
         if mirrored:
             self._record_checksums(position, memoryview(data))
         self._buffer.write_range(position, data)
+        if mirrored and size >= _MIN_WRITEBACK_SIZE:
+            # A client waits for the sync. Other bytes are left to the commit's thread.
+            file_io.start_writeback(self._fd, position, size)
         self._group.is_payload_dirty = True
         if position + size > self._size:
             self._size = position + size
