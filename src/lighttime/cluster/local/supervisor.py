@@ -46,7 +46,7 @@ from lighttime.emulator.context import (
     STATUS_WIDTH,
 )
 from lighttime.emulator.node_process import warm_up
-from lighttime.emulator.sync.frame_log import LostFramesError
+from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 
 MAX_ERROR_COUNT: Final = 3
@@ -302,5 +302,6 @@ def supervise_host(request: SupervisorRequest) -> None:
 if __name__ == "__main__":
     os.chdir("/")
     warm_up()
+    get_checksum_seed()
     if encoded_request := sys.stdin.buffer.read():
         supervise_host(msgspec.msgpack.decode(encoded_request, type=SupervisorRequest))

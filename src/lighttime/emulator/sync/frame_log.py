@@ -3,6 +3,7 @@
 import os
 import struct
 from collections.abc import Iterator
+from functools import cache
 from importlib.metadata import version
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -16,8 +17,6 @@ from lighttime.store.interface import Buffer
 
 _CHUNK_HEADER: Final = struct.Struct("<Iqq")  # the size of the data, and the times of `Chunk`
 _CHECKSUM_SIZE: Final = 8
-# Another release may compute other frames, so its logs count as empty.
-_CHECKSUM_SEED: Final = xxh3_64_intdigest(version("lighttime").encode())
 _COMPRESSION_LEVEL: Final = 1
 
 
@@ -31,6 +30,12 @@ class Chunk(NamedTuple):
     data: bytes
 
 
+@cache
+def get_checksum_seed() -> int:
+    """Another release may compute other frames, so its logs count as empty."""
+    return xxh3_64_intdigest(version("lighttime").encode())
+
+
 def decode_chunk(data: Buffer) -> list[memoryview]:
     return split_descriptors(zstandard.decompress(data))
 
@@ -41,6 +46,7 @@ class FrameLog:
     def __init__(self, path: Path, required_time: int) -> None:
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         self._size = os.fstat(self._descriptor).st_size
+        self._seed: int = get_checksum_seed()
         self._buffer: list[bytes] = []
         self._latest_time = 0
         self.buffered_size = 0
@@ -64,7 +70,7 @@ class FrameLog:
             data_size, end_time, latest_time = _CHUNK_HEADER.unpack(header)
             size = min(len(header) + data_size + _CHECKSUM_SIZE, self._size - offset)
             record = os.pread(self._descriptor, size, offset)
-            if xxh3_64_digest(record[:-_CHECKSUM_SIZE], _CHECKSUM_SEED) != record[-_CHECKSUM_SIZE:]:
+            if xxh3_64_digest(record[:-_CHECKSUM_SIZE], self._seed) != record[-_CHECKSUM_SIZE:]:
                 return
             yield Chunk(end_time, latest_time, record[len(header) : -_CHECKSUM_SIZE])
             offset += size
@@ -81,7 +87,7 @@ class FrameLog:
         self.end_time = max(self.end_time, end_time)
         data = zstandard.compress(b"".join(self._buffer), _COMPRESSION_LEVEL)
         record = _CHUNK_HEADER.pack(len(data), self.end_time, self._latest_time) + data
-        record += xxh3_64_digest(record, _CHECKSUM_SEED)
+        record += xxh3_64_digest(record, self._seed)
         write_range(self._descriptor, self._size, record)
         self._size += len(record)
         self._buffer = []
