@@ -1,5 +1,6 @@
-"""The bodies of the processes that a supervisor forks: nodes, coordinator and mirror server."""
+"""The bodies of the processes that a supervisor forks."""
 
+from collections.abc import Callable
 from functools import partial
 
 from lighttime.cluster.local.host_state import HostState
@@ -8,6 +9,7 @@ from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.node_process import retain_freed_memory, run_node
+from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.table import SyncTable
@@ -75,6 +77,12 @@ class HostServices:
         )
         retain_freed_memory()
         Coordinator(context).schedule_nodes()
+
+    def list_prefetchers(self) -> list[Callable[[], None]]:
+        return [
+            partial(prefetch_cost_tables, self._run_config, self._table, part)
+            for part in range(count_prefetchers(self._run_config))
+        ]
 
     def run_mirror_server(self) -> None:
         assert self._key is not None

@@ -9,6 +9,7 @@ import ctypes
 import faulthandler
 import gc
 import logging
+import mmap
 import os
 import signal
 import sys
@@ -111,7 +112,18 @@ class Supervisor:
             main=partial(services.run_coordinator, row[:STATUS_WIDTH]),
         )
         if self._nodes:
-            self._children.insert(0, self._coordinator)
+            prefetchers = [
+                Child(
+                    name="prefetcher",
+                    description="a route prefetcher",
+                    lock=ProcessLock(state.runtime_directory / f"prefetcher-{index}.process"),
+                    row=memoryview(mmap.mmap(-1, row.nbytes)).cast("q"),
+                    log_path=state.supervisor_log_path,
+                    main=main,
+                )
+                for index, main in enumerate(services.list_prefetchers())
+            ]
+            self._children[:0] = [self._coordinator, *prefetchers]
         if self._layout.mirror_hosts:
             mirror_server = Child(
                 name="mirror-server",

@@ -1,0 +1,40 @@
+"""Builds the host's shared cost tables ahead of plan time, so that no event waits for one."""
+
+import os
+import time
+from typing import Final
+
+from lighttime.emulator.sync.table import SyncTable
+from lighttime.plan.constants import MINUTE
+from lighttime.protocol.routing.cost_tables import CostTables
+from lighttime.scenario.run_config import RunConfig
+
+_MIN_NODE_COUNT: Final = 100
+_MIN_CORE_COUNT: Final = 8
+_CORES_PER_PROCESS: Final = 12
+_LEAD_TIME: Final = 40 * MINUTE
+_STEP_TIME: Final = 5 * MINUTE
+_POLL_SECONDS: Final = 0.05
+
+
+def count_prefetchers(run_config: RunConfig) -> int:
+    core_count = len(os.sched_getaffinity(0))
+    is_large = len(run_config.plan.nodes) >= _MIN_NODE_COUNT and core_count >= _MIN_CORE_COUNT
+    if not is_large or "targets" not in run_config.routing_tables:
+        return 0
+    return max(1, core_count // _CORES_PER_PROCESS)
+
+
+def prefetch_cost_tables(run_config: RunConfig, table: SyncTable, part: int) -> None:
+    """Build one `part` of the tables until the process is killed. No result depends on it."""
+    tables = CostTables(run_config.routing_tables, run_config.settings.processing_delay)
+    part_count = count_prefetchers(run_config)
+    start = 0
+    while True:
+        plan_time = int(table.progress_times.min())
+        start = max(start, plan_time)
+        if start < min(plan_time + _LEAD_TIME, run_config.plan.end):
+            tables.prefetch_tables(start, start + _STEP_TIME, part, part_count)
+            start += _STEP_TIME
+        else:
+            time.sleep(_POLL_SECONDS)
