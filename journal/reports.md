@@ -74,7 +74,9 @@ one of three routers. Shares of the undelivered bytes:
 | 1.5 or 3 | Volumes compared | 5% | 75% | 20% |
 | 0.5 or 0.7 | Either | 100% | 0 | 0 |
 
-Its test also showed that a bundle which expired in flight was "not handed to the application".
+Two more rules came from generated plans at four times their load. An intact contact with timely
+successors is not short, and a loss that is repaired within seconds is no cause. With both, 4% remained.
+A test also showed that a bundle which expired in flight was "not handed to the application".
 
 ## Advice
 
@@ -92,7 +94,7 @@ candidates, and the tuner's `try_remedies` replays them.
 
 One replay of `relay-overflow` takes most of a minute, so the two-minute budget ended before the
 combinations, and the best advice was a ten-day lifetime for commands. The pair of defaults is
-therefore a candidate of its own. Ranking by bytes would hide the commands: causes and remedies
+therefore a candidate of its own, and recovers all 120. Ranking by bytes would hide the commands: causes and remedies
 count each flow's share.
 
 ## Network view

@@ -177,6 +177,14 @@ class FailureClassifier:
     def _is_overloaded(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether other bundles filled the hop, and no outage or idle path explains it."""
         start, end = bundle.created, bundle.expiry
+        if (
+            not self._is_link_fault(diagnosis)
+            and self.run.find_contacts(
+                self.run.passes, (diagnosis.node, diagnosis.peer), diagnosis.end, end
+            )
+            and self.routes.find_arrival(bundle, diagnosis.node, diagnosis.end) <= end
+        ):
+            return True  # an intact contact ended, and the later, timely ones had no volume either
         load = measure_hop_load(self.run, (diagnosis.node, diagnosis.peer), start, end)
         contact = measure_hop_load(
             self.run,

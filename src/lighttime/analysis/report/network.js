@@ -163,12 +163,14 @@ class NetworkView {
     this.drawLabels(new Set(this.selectedNode ? [this.selectedNode, ...neighbors] : [...namedNodes, ...this.nodes]));
   }
 
-  // A link bends to its left, which separates the two directions, and the links inside one column.
+  // A link bends to its left, which separates the two directions and avoids nodes in between.
   drawLink({ source, destination, size, isDown }, weight, isDetailed) {
     const { context } = this;
     const [dx, dy] = [destination.x - source.x, destination.y - source.y];
-    const bend = Math.abs(dx) < Math.abs(dy) / 4 ? 0.25 : 0.07;
     const [middleX, middleY] = [source.x + dx / 2, source.y + dy / 2];
+    const crossesNode = this.links.length <= MAX_DETAILED_LINK_COUNT
+      && this.nodes.some((node) => Math.hypot(node.x - middleX, node.y - middleY) < 20);
+    const bend = crossesNode || Math.abs(dx) < Math.abs(dy) / 4 ? 0.25 : 0.07;
     context.save();
     context.strokeStyle = context.fillStyle = NETWORK_COLORS[isDown ? "error" : size ? "link" : "idle"];
     context.globalAlpha = isDown ? 0.7 : Math.min(0.85, (isDetailed ? 0.45 : 0.02) + weight);
