@@ -40,4 +40,5 @@ def test_build_compiles_every_kernel_of_the_example_with_its_own_requirements():
             project["build-system"]["requires"],
         )
     )
+    build_names.add("librt")  # mypy requires it
     assert runtime_names.intersection(modules) - build_names == set()
