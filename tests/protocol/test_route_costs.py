@@ -74,6 +74,16 @@ def test_backlog_takes_half_of_a_small_relay_and_then_another_route():
     assert harness.route_bundles().next_hop == FAST
 
 
+def test_detours_from_a_silent_neighbor_stop_once_a_bundle_has_come_back():
+    harness = RouterHarness("balanced", make_triangle(0))
+    harness.neighbors[SINK].unavailable_until = 1800 * SECOND
+    assert harness.route_bundles().next_hop == FAST
+    assert harness.route_bundles(depth=4).next_hop == SINK
+    decision = harness.route_bundles(stream=1)
+    assert (decision.next_hop, decision.valid_until) == (SINK, 1800 * SECOND)
+    assert harness.route_bundles(expiry=2000 * SECOND).next_hop == FAST
+
+
 @pytest.mark.parametrize("priority", [BULK, EXPEDITED])
 def test_independent_decisions_revisit_no_node(priority):
     random = Random(priority)

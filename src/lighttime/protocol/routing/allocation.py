@@ -107,8 +107,11 @@ class CheapestAllocator(Allocator):
         decision = RouteDecision(cache, self._storage, request, route, count, level)
         decision.book_volume(now, count * request.size)
         decision.limit_block_size(request.expiry)
+        state = self._neighbors[route.next_hop]
+        if state.unavailable_until > now:  # a longer silence may justify a detour
+            decision.valid_until = min(decision.valid_until, state.unavailable_until)
         if level > get_base_level(request):  # while it waits, the backlog uses up its contact
-            backlog = self._neighbors[route.next_hop].backlog[request.priority]
+            backlog = state.backlog[request.priority]
             decision.flush_deadline -= int(backlog * route.windows[0].byte_time)
         self.cache.model.detect_overbooking(
             route.windows[0], get_base_level(request), count * request.size

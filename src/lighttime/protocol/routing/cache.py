@@ -45,7 +45,7 @@ class Route:
         self.capacity = 0  # in bundles
         self.queue_delay = 0  # on all hops
         self.departures = [0] * len(windows)  # of the first bundle
-        # The first hop whose window the bundle misses if airtime and repairs take longer, or -1.
+        # The last hop whose window the bundle misses if airtime and repairs take longer, or -1.
         self.fragile_hop = -1
         self.fallback = (-1, NEVER)  # (hop, arrival after missing it); set by `DetourRule`
 
@@ -270,11 +270,8 @@ class RouteCache:
                     step = airtime
                 time += airtime
                 late_time += 2 * airtime + _REPAIR_LATENCIES * window.latency
-                if (
-                    route.fragile_hop < 0
-                    and late_time - window.end > window.tail * window.byte_time
-                ):
-                    route.fragile_hop = hop
+                if late_time - window.end > window.tail * window.byte_time:
+                    route.fragile_hop, late_time = hop, window.end
                 # Later bundles follow at the pace of the slowest hop so far.
                 capacity = min(
                     capacity,

@@ -22,6 +22,7 @@ from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, ge
 from lighttime.protocol.routing.volume import Window
 from lighttime.protocol.timers import round_up
 
+_MAX_TRACKED_BUNDLES: Final = 64  # per silent neighbor
 _MAX_DETOUR_NEIGHBORS: Final = 3  # that are tried until a detour is loop-free
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 # The previous hop's backlog is unknown here, so a route through it looks better than it is.
@@ -38,6 +39,13 @@ class Restriction(NamedTuple):
     basis: int
     key: int  # of the search's `ready_times`
     ready_time: int = NEVER
+
+
+class _Silence:
+    def __init__(self, resume_time: int) -> None:
+        self.resume_time = resume_time
+        self.depths: dict[tuple[int, int], int] = {}  # of diverted bundles, by stream and expiry
+        self.looping_destinations: set[int] = set()
 
 
 class DetourRule:
@@ -130,6 +138,7 @@ class BalancedDetourRule(DetourRule):
         self._search = search
         self._policies = policies
         self._storage = storage
+        self._silences: dict[int, _Silence] = {}  # by neighbor
         self._node = context.node
         self._neighbors = context.neighbors
         self._plan_end: int = context.plan.end
@@ -158,24 +167,19 @@ class BalancedDetourRule(DetourRule):
         """Return whether a bundle that misses the fragile hop of `route` still arrives in time."""
         hop = route.fragile_hop
         if route.fallback[0] != hop:
-            arrival, _ = self._search.find_route(
-                route.windows[hop - 1].receiver if hop else self._node,
-                request.destination,
-                route.windows[hop].end,
-                request.size,
-                request.charge,
-                ready_times=self._policies.get_restrictions(request),
-                hop_cost=route.hop_cost,
-            )
-            route.fallback = hop, arrival
+            sender = route.windows[hop - 1].receiver if hop else self._node
+            route.fallback = hop, self._find_arrival(request, route, sender, route.windows[hop].end)
         return route.fallback[1] <= min(request.expiry, self._plan_end)
 
     def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
         if detour.detour_basis == BASIS_NEIGHBOR_FULL and len(detour.windows) > len(route.windows):
             # A longer route would take other routes' storage, so it needs a deadline at risk.
-            deadline = min(request.expiry, self._plan_end)
-            if 2 * (max(detour.arrival, estimate_hold_end(now)) - now) < deadline - now:
-                return False
+            return not self._can_wait(now, request, max(detour.arrival, estimate_hold_end(now)))
+        if detour.detour_basis == BASIS_NEIGHBOR_SILENT and self._has_detour_returned(
+            request, route.next_hop
+        ):
+            resume_time = self._neighbors[route.next_hop].unavailable_until
+            return not self._can_wait(now, request, max(detour.arrival, resume_time))
         is_visited = detour.detour_basis == BASIS_VISITED
         return not (is_visited and self._should_return(now, request, route, detour))
 
@@ -188,6 +192,37 @@ class BalancedDetourRule(DetourRule):
         if key not in detour.loop_checks:
             detour.loop_checks[key] = self._reaches_destination(request, detour)
         return detour.loop_checks[key]
+
+    def _has_detour_returned(self, request: RouteRequest, neighbor: int) -> bool:
+        """Return whether a bundle has come back that was diverted from the silent `neighbor`.
+
+        That happens if the detour leads to a node whose next hop is silent too.
+        """
+        resume_time = self._neighbors[neighbor].unavailable_until
+        silence = self._silences.get(neighbor)
+        if silence is None or silence.resume_time != resume_time:
+            silence = self._silences[neighbor] = _Silence(resume_time)
+        key = request.stream, request.expiry
+        if request.depth > silence.depths.get(key, request.depth) + 1:
+            silence.looping_destinations.add(request.destination)
+        elif len(silence.depths) < _MAX_TRACKED_BUNDLES:
+            silence.depths[key] = request.depth
+        return request.destination in silence.looping_destinations
+
+    def _can_wait(self, now: int, request: RouteRequest, time: int) -> bool:
+        """Return whether over half of the remaining lifetime is left at `time`."""
+        return 2 * (time - now) < min(request.expiry, self._plan_end) - now
+
+    def _find_arrival(self, request: RouteRequest, route: Route, node: int, time: int) -> int:
+        return self._search.find_route(
+            node,
+            request.destination,
+            time,
+            request.size,
+            request.charge,
+            ready_times=self._policies.get_restrictions(request),
+            hop_cost=route.hop_cost,
+        )[0]
 
     def _should_return(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
         """Return whether `route`, through a visited node, saves time that a missed contact lost.
