@@ -17,8 +17,7 @@ from lighttime.protocol.custody.classes import (
 MIN_EXPEDITED_RESERVE: Final = 4 * BUNDLE_STORAGE_OVERHEAD
 # Beside `full_peers`, submissions leave this many times the headroom, for those nodes to reclaim.
 LENT_HEADROOM_FACTOR: Final = 3
-BACKLOG_LENDING_SHARE: Final = 0.75  # of a backlogged class's unused guarantee
-MAX_BORROWING_FACTOR: Final = 2.0  # of its guarantee
+MAX_LOAN_SHARE: Final = 0.3  # of the store, to one class
 
 
 class LargestCharges(NamedTuple):
@@ -43,6 +42,21 @@ def find_largest_charges(plan: Plan, max_bundle_size: int) -> LargestCharges:
             charges[is_expedited] = compute_charge(size, fragment_size)
             bundle = max(bundle, min(size, fragment_size) + BUNDLE_STORAGE_OVERHEAD)
     return LargestCharges(charges[0], charges[1], bundle)
+
+
+class Allotment:
+    """Bytes by class, and the sum of those that the classes do not use."""
+
+    def __init__(self, sizes: dict[int, int], usage: dict[int, int]) -> None:
+        self._sizes = sizes
+        self.unused_size = sum([max(0, size - usage.get(key, 0)) for key, size in sizes.items()])
+
+    def get_unused_size(self, storage_class: int, usage: int) -> int:
+        return max(0, self._sizes.get(storage_class, 0) - usage)
+
+    def add_usage(self, storage_class: int, usage: int, size: int) -> None:
+        unused_size = self._sizes.get(storage_class, 0) - usage
+        self.unused_size += max(0, unused_size - size) - max(0, unused_size)
 
 
 class StorageBudget:
@@ -82,26 +96,28 @@ class StorageBudget:
         self.lending_levels: list[int] = []
         self.claimed_size = 0  # kept free for the expedited bundles that neighbors hold
         self.blocked_counts: dict[int, int] = {}  # by class: the next hops without credit for it
-        self._unused_guarantees = [0, 0]  # of all classes, and of the expedited ones
-        self._backlogged: set[int] = set()
-        self._unused_backlog_guarantees = 0
+        self._guaranteed = self._expedited = self._retained = self._floors = Allotment({}, {})
 
     def grow_headroom(self, bundle_charge: int) -> None:
         if bundle_charge > self.headroom:
             self.headroom = min(bundle_charge, self.capacity // 2)
 
-    def set_guarantees(self, guarantees: dict[int, int], backlogged: set[int]) -> None:
-        """Divide the store. The `backlogged` classes lend each other what they do not use."""
-        self._backlogged = backlogged
-        self._unused_backlog_guarantees = 0
+    def set_guarantees(
+        self, guarantees: dict[int, int], retained: dict[int, int], floors: dict[int, int]
+    ) -> None:
+        """Divide the store. A loan leaves a class its `retained` size, and nothing takes its floor."""
+        usage = self.class_usage
+        expedited = {key: size for key, size in guarantees.items() if is_expedited_class(key)}
         self.guarantees = guarantees
-        self._unused_guarantees = [0, 0]
-        for storage_class in guarantees:
-            self._add_unused_guarantee(storage_class, self._get_unused_guarantee(storage_class))
+        self._guaranteed = Allotment(guarantees, usage)
+        self._expedited = Allotment(expedited, usage)
+        self._retained = Allotment(retained, usage)
+        self._floors = Allotment(floors, usage)
 
     def get_transit_limit(self, charge: int = 0) -> int:
         """Return the storage that is divided among the classes."""
-        return max(0, self._get_ceiling(charge) - 4 * self.quota)
+        reserve = max(2 * self.quota, min(self.headroom, self.capacity // 16))
+        return max(0, self._get_ceiling(charge) - 2 * self.quota - reserve)
 
     def count_submittable(self, priority: int, charge: int, fragment_size: int) -> int:
         """Return how many local submissions of `charge` bytes each fit."""
@@ -118,53 +134,64 @@ class StorageBudget:
             limit = max(limit, min(self.capacity, self.used + charge))
         return self._count_within(limit - self.used, charge)
 
-    def count_admissible(self, traffic_class: int, charge: int) -> int:
+    def count_admissible(self, traffic_class: int, charge: int, credit: int = 0) -> int:
         """Return how many received bundles of `charge` bytes each may be taken into custody."""
-        return self._count_within(self.measure_space(traffic_class, charge, self.used), charge)
+        return self._count_within(
+            self.measure_space(traffic_class, charge, self.used, credit), charge
+        )
 
-    def measure_space(self, traffic_class: int, charge: int, used: int) -> int:
-        """Return the bytes that a class may add, in bundles of `charge`, at storage use `used`."""
+    def measure_space(self, traffic_class: int, charge: int, used: int, credit: int = 0) -> int:
+        """Return the bytes that a class may add, in bundles of `charge`, at storage use `used`.
+
+        Its advertised `credit` stays valid when the guarantees shift.
+        """
         is_expedited = is_expedited_class(traffic_class)
         if get_class_destination(traffic_class) == self._node:
             return self.measure_local_space(is_expedited, used)
         usage = self.class_usage.get(traffic_class, 0)
         allowance = max(self.quota - usage, charge) if usage < self.quota else 0
-        guarantee = self._get_unused_guarantee(traffic_class)
-        if not self.claimed_size:
-            allowance = max(allowance, guarantee)
-        share = guarantee + self.measure_shared_space(is_expedited, charge, used)
-        if traffic_class in self._backlogged and not self.blocked_counts.get(traffic_class, 0):
-            # Opposing backlogs occupy a relay at different times. A blocked one would not repay.
-            loan = self.measure_loan(charge, used) - int(guarantee * BACKLOG_LENDING_SHARE)
-            limit = int(MAX_BORROWING_FACTOR * self.guarantees[traffic_class]) - usage
-            share = max(share, min(guarantee + loan, limit))
+        guarantee = self._guaranteed.get_unused_size(traffic_class, usage)
+        share = max(credit, guarantee + self.measure_shared_space(is_expedited, charge, used))
         if self.lending_levels:
             share = max(share, self.lending_levels[get_class_urgency(traffic_class)] - used)
-        return self.measure_transit_space(is_expedited, share, allowance, charge, used)
+        if not self.blocked_counts.get(traffic_class, 0):
+            # Opposing backlogs occupy a relay at different times. A blocked one would not repay.
+            loan = self._retained.get_unused_size(traffic_class, usage) + self.measure_loan(
+                charge, used
+            )
+            limit = self.guarantees.get(traffic_class, 0) + int(MAX_LOAN_SHARE * self.capacity)
+            share = max(share, min(loan, limit - usage))
+            if not self.claimed_size:
+                allowance = max(allowance, guarantee)
+        floor = self._floors.get_unused_size(traffic_class, usage)
+        return self.measure_transit_space(is_expedited, share, allowance, charge, used, floor)
 
     def measure_shared_space(self, is_expedited: bool, charge: int, used: int) -> int:
         """Return the space outside all guarantees or, if `is_expedited`, the expedited ones."""
-        return max(0, self.get_transit_limit(charge) - used - self._unused_guarantees[is_expedited])
+        guarantees = self._expedited if is_expedited else self._guaranteed
+        return max(0, self.get_transit_limit(charge) - used - guarantees.unused_size)
 
     def measure_loan(self, charge: int, used: int) -> int:
-        """Return the shared space together with what the backlogged classes lend."""
-        kept_size = self._unused_guarantees[0] - int(
-            self._unused_backlog_guarantees * BACKLOG_LENDING_SHARE
-        )
-        return max(0, self.get_transit_limit(charge) - used - kept_size)
+        """Return the shared space together with what the classes lend."""
+        return max(0, self.get_transit_limit(charge) - used - self._retained.unused_size)
 
     def measure_transit_space(
-        self, is_expedited: bool, share: int, allowance: int, charge: int, used: int
+        self, is_expedited: bool, share: int, allowance: int, charge: int, used: int, floor: int = 0
     ) -> int:
         """Return the space for a class that may add `share` bytes, or `allowance` in a reserve."""
         if is_expedited:
             reserve_space = self._get_ceiling(charge) - used
             space = reserve_space - self.quota
         else:
-            space = self.get_transit_limit(charge) - used
-            reserve_space = space + 2 * self.quota
-            space -= self.claimed_size
-        return max(0, max(min(space, share), min(allowance, reserve_space)))
+            reserve_space = self._get_ceiling(charge) - 2 * self.quota - used
+            space = self.get_transit_limit(charge) - self.claimed_size - used
+        unprotected_space = floor + max(
+            0, self._get_ceiling(charge) - 2 * self.quota - used - self._floors.unused_size
+        )
+        space = max(min(space, share), min(allowance, reserve_space))
+        if self._floors.unused_size > floor:
+            space = min(space, unprotected_space + (2 * self.quota if is_expedited else 0))
+        return max(0, space)
 
     def measure_local_space(self, is_expedited: bool, used: int) -> int:
         if is_expedited:
@@ -198,24 +225,15 @@ class StorageBudget:
         self.class_usage[storage_class] = usage + size
         self._add_used(size)
         if self.guarantees:
-            unused = self.guarantees.get(storage_class, 0) - usage
-            self._add_unused_guarantee(storage_class, max(0, unused - size) - max(0, unused))
+            self._guaranteed.add_usage(storage_class, usage, size)
+            self._expedited.add_usage(storage_class, usage, size)
+            self._retained.add_usage(storage_class, usage, size)
+            self._floors.add_usage(storage_class, usage, size)
 
     def _add_used(self, size: int) -> None:
         self.used += size
         if self.used > self.peak:
             self.peak = self.used
-
-    def _get_unused_guarantee(self, storage_class: int) -> int:
-        guarantee = self.guarantees.get(storage_class, 0)
-        return max(0, guarantee - self.class_usage.get(storage_class, 0))
-
-    def _add_unused_guarantee(self, storage_class: int, size: int) -> None:
-        self._unused_guarantees[0] += size
-        if storage_class in self._backlogged:
-            self._unused_backlog_guarantees += size
-        if is_expedited_class(storage_class):
-            self._unused_guarantees[1] += size
 
     def _get_ceiling(self, bundle_charge: int) -> int:
         return self.capacity - max(self.headroom, bundle_charge)

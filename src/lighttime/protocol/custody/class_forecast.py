@@ -10,6 +10,8 @@ from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 
 MIN_PERIOD: Final = 10 * MINUTE
+MIN_LIFETIME_PERIODS: Final = 4
+_FLOWS_PER_REFRESH: Final = 100
 _SAMPLE_COUNT: Final = 256
 
 
@@ -18,6 +20,7 @@ class Need(NamedTuple):
     size: int
     max_size: int = UNLIMITED  # what can leave before more arrives
     inbound_size: int = UNLIMITED  # what can arrive before a full store has drained
+    is_short_lived: bool = False  # its bundles cannot miss many contacts
 
 
 class FlowLoad:
@@ -116,6 +119,9 @@ class ClassForecast:
                     previous_hops,
                     next_hops,
                 )
+        # An estimate takes time in proportion to the flows, so a hub makes fewer of them.
+        flow_count = sum([len(flows) for flows in groups.values()])
+        self.refresh_interval = MIN_PERIOD * (1 + flow_count // _FLOWS_PER_REFRESH)
 
     def estimate_needs(self, now: int, received_sizes: dict[int, int]) -> dict[int, Need]:
         """Return what each class may bring before a full store could drain."""
@@ -145,7 +151,12 @@ class ClassForecast:
                 passed_size = max(expired_size, received_sizes.get(storage_class, 0))
                 recent_size = max(recent_size, due_size - passed_size)
             if recent_size > 0:
-                needs[storage_class] = Need(charge, min(peak, recent_size), max_size, inbound_size)
+                is_short_lived = any(
+                    load.lifetime < MIN_LIFETIME_PERIODS * load.period for load in loads
+                )
+                needs[storage_class] = Need(
+                    charge, min(peak, recent_size), max_size, inbound_size, is_short_lived
+                )
         if self._local_charge:
             needs[LOCAL_CLASS] = Need(0, self._local_charge)
         return needs

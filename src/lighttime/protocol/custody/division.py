@@ -9,7 +9,7 @@ from lighttime.plan.constants import HOUR
 from lighttime.plan.model import IntArray
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
-from lighttime.protocol.custody.class_forecast import MIN_PERIOD, ClassForecast, Need
+from lighttime.protocol.custody.class_forecast import ClassForecast, Need
 from lighttime.protocol.custody.classes import (
     LOCAL_CLASS,
     SOURCE_CLASS,
@@ -20,10 +20,12 @@ from lighttime.protocol.custody.classes import (
 )
 from lighttime.protocol.custody.storage_status import CreditRequest
 
-# Unless several classes request credit, one may fill the store to a share in this range, as far as
+# Unless several classes have a backlog, one may fill the store to a share in this range, as far as
 # the guarantees of shorter-lived classes permit.
 LENDING_SHARES: Final = (0.6, 0.9)
 MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
+RETAINED_DIVISOR: Final = 4  # a class that lends retains 1/n of its guarantee
+FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
 _LOAD_ROW_COUNT: Final = 7
 
 
@@ -83,6 +85,16 @@ def _lend_idle_guarantees(guarantees: dict[int, int], needs: dict[int, Need]) ->
                 guarantees[borrower] += size
 
 
+def choose_floors(total: int, needs: dict[int, Need]) -> dict[int, int]:
+    """Return the storage that is never lent: one bundle for each class, in the order of `needs`."""
+    total //= FLOOR_DIVISOR
+    floors: dict[int, int] = {}
+    for key, need in needs.items():
+        floors[key] = need.charge if key >= 0 and need.charge <= total else 0
+        total -= floors[key]
+    return floors
+
+
 def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
     """Return `StorageBudget.lending_levels`."""
     sizes = np.zeros(URGENCY_COUNT + 1)
@@ -135,17 +147,11 @@ class StorageDivision:
 
     def count_admissible(self, peer: int, traffic_class: int, charge: int, count: int) -> int:
         """Return how many of `count` received bundles of `charge` bytes each may be stored."""
-        budget = self._budget
         if not self.is_scarce(count * charge):
             return count
         self.update_guarantees()
-        # Advertised credit stays valid when the guarantees shift.
-        space = budget.get_transit_limit(charge) - budget.claimed_size - budget.used
-        credit = min(space, self.open_credits.get(peer, {}).get(traffic_class, 0))
-        return min(
-            count,
-            max(credit // charge, budget.count_admissible(traffic_class, charge)),
-        )
+        credit = self.open_credits.get(peer, {}).get(traffic_class, 0)
+        return min(count, self._budget.count_admissible(traffic_class, charge, credit))
 
     def record_arrival(self, peer: int, traffic_class: int, size: int) -> None:
         self._received_sizes[traffic_class] = self._received_sizes.get(traffic_class, 0) + size
@@ -204,7 +210,7 @@ class StorageDivision:
         budget = self._budget
         forecast = self.get_forecast()
         if now >= self._forecast_time:
-            self._forecast_time = now + MIN_PERIOD
+            self._forecast_time = now + forecast.refresh_interval
             self._forecast_needs = forecast.estimate_needs(now, self._received_sizes)
         self._division_time = self._forecast_time
         needs = self._sum_requests()
@@ -215,20 +221,22 @@ class StorageDivision:
                 max(need.size, requested.size),
                 need.max_size,
                 need.inbound_size + budget.class_usage.get(key, 0),
+                need.is_short_lived,
             )
         min_time = now - self._get_request_timeout()
         self._class_request_times = {
             key: time for key, time in self._class_request_times.items() if time >= min_time
         }
-        is_lending = len(self._class_request_times) < 2
         limit = budget.get_transit_limit()
         guarantees = divide_storage(limit, needs)
-        backlogged = {
-            key
-            for key, need in needs.items()
-            if key >= 0 and need.size > 2 * guarantees[key] and not is_expedited_class(key)
-        }
-        budget.set_guarantees(guarantees, backlogged)
+        floors = choose_floors(limit, needs)
+        retained = guarantees.copy()
+        for key, need in needs.items():
+            if key >= 0 and (need.size > 2 * guarantees[key] or not need.is_short_lived):
+                retained[key] = max(floors[key], guarantees[key] // RETAINED_DIVISOR)
+        budget.set_guarantees(guarantees, retained, floors)
+        backlogs = {key for key, need in needs.items() if need.size > limit}
+        is_lending = len(backlogs | set(self._class_request_times)) < 2
         budget.lending_levels = (
             compute_lending_levels(limit, budget.guarantees) if is_lending else []
         )
