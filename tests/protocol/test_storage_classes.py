@@ -70,7 +70,7 @@ def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bu
     ]
     flows = [
         make_flow(bulk_source, "earth", count=500, size=20_000, priority=BULK),
-        make_flow("rover", "earth", size=200_000, start=400, lifetime=200, priority=EXPEDITED),
+        make_flow("rover", "earth", size=400_000, start=400, lifetime=200, priority=EXPEDITED),
     ]
     run_config = make_virtual_config(
         contacts, flows, storage={"relay": 2_000_000}, settings=["routing.algorithm=sabr"]

@@ -14,7 +14,7 @@ from lighttime.protocol.custody.classes import is_expedited_class
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
-from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import CreditRequest
 from lighttime.protocol.forwarder import Forwarder, record_queueing
@@ -260,16 +260,22 @@ class BackPressure(TransferClient):
         self._state.full_classes = set(charges)
 
     def _retry_refused(self) -> None:
-        """Route refused ranges again. One that was refused despite credit waits for its timer."""
-        credit = self.credit
         self._refused = {key: queue for key, queue in self._refused.items() if queue.size}
         ranges = [
             refused
-            for key, queue in self._refused.items()
+            for queue in self._refused.values()
             for refused in queue.list_ranges()
-            if credit.has_grown or not credit.has_advertised_space(key, refused.holding.charge)
+            if self._is_retry_due(refused.holding)
         ]
         self._forwarder.reroute_ranges(ranges, QUEUED_RETRY)
+
+    def _is_retry_due(self, holding: Holding) -> bool:
+        """Return False if the bundle would be sent and refused again; it waits for its timer."""
+        credit = self.credit
+        needs_reassembly = holding.is_fragment and holding.destination == self._span.peer
+        if credit.growth > 0 or (credit.growth < 0 and not needs_reassembly):
+            return True
+        return not credit.has_advertised_space(holding.traffic_class, holding.charge)
 
     def _await_credit(self, traffic_class: int) -> None:
         now = self._context.now

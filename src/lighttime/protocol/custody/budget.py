@@ -17,7 +17,7 @@ from lighttime.protocol.custody.classes import (
 MIN_EXPEDITED_RESERVE: Final = 4 * BUNDLE_STORAGE_OVERHEAD
 # Beside `full_peers`, submissions leave this many times the headroom, for those nodes to reclaim.
 LENT_HEADROOM_FACTOR: Final = 3
-MAX_LOAN_SHARE: Final = 0.3  # of the store, to one class
+MAX_LOAN_SHARE: Final = 0.5  # of the store, to one class
 
 
 class LargestCharges(NamedTuple):
@@ -105,7 +105,7 @@ class StorageBudget:
     def set_guarantees(
         self, guarantees: dict[int, int], retained: dict[int, int], floors: dict[int, int]
     ) -> None:
-        """Divide the store. A loan leaves a class its `retained` size, and nothing takes its floor."""
+        """Divide the store. Loans leave a class its `retained` size; nothing takes its floor."""
         usage = self.class_usage
         expedited = {key: size for key, size in guarantees.items() if is_expedited_class(key)}
         self.guarantees = guarantees

@@ -21,7 +21,7 @@ class StorageCredit:
         self._advertised: Credit | None = None
         self._in_flight: dict[int, int] = {}  # bytes by traffic class
         self.is_suspended = False  # the space is for the bundles of a granted claim
-        self.has_grown = False  # the latest advertisement has more space than the one before
+        self.growth = 0  # of the free storage, between the latest two advertisements
 
     def count_sendable(self, traffic_class: int, charge: int) -> int:
         """Return how many more bundles of `charge` bytes the neighbor is expected to accept."""
@@ -73,10 +73,8 @@ class StorageCredit:
                 self._in_flight[traffic_class] = size
 
     def apply_advertisement(self, credit: Credit | None) -> None:
-        previous = self._advertised
-        self.has_grown = previous is not None and (
-            credit is None or credit.free_size > previous.free_size
-        )
+        previous_size = self.capacity if self._advertised is None else self._advertised.free_size
+        self.growth = (self.capacity if credit is None else credit.free_size) - previous_size
         self._advertised = credit
 
     def _get_class_size(self, credit: Credit, traffic_class: int) -> int:

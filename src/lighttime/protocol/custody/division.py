@@ -26,6 +26,8 @@ LENDING_SHARES: Final = (0.6, 0.9)
 MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
 RETAINED_DIVISOR: Final = 4  # a class that lends retains 1/n of its guarantee
 FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
+# Among several backlogs, a short-lived class lends unless another lives 2**n times as long.
+PROTECTED_URGENCY: Final = 4
 _LOAD_ROW_COUNT: Final = 7
 
 
@@ -230,13 +232,17 @@ class StorageDivision:
         limit = budget.get_transit_limit()
         guarantees = divide_storage(limit, needs)
         floors = choose_floors(limit, needs)
+        backlogs = {key for key, need in needs.items() if need.size > limit}
+        backlogs.update(self._class_request_times)
+        is_lending = len(backlogs) < 2
+        urgency = min([get_class_urgency(key) for key in needs if key >= 0], default=0)
         retained = guarantees.copy()
         for key, need in needs.items():
-            if key >= 0 and (need.size > 2 * guarantees[key] or not need.is_short_lived):
+            is_protected = need.is_short_lived and need.size <= 2 * guarantees[key]
+            is_protected &= is_lending or get_class_urgency(key) >= urgency + PROTECTED_URGENCY
+            if key >= 0 and not is_protected:
                 retained[key] = max(floors[key], guarantees[key] // RETAINED_DIVISOR)
         budget.set_guarantees(guarantees, retained, floors)
-        backlogs = {key for key, need in needs.items() if need.size > limit}
-        is_lending = len(backlogs | set(self._class_request_times)) < 2
         budget.lending_levels = (
             compute_lending_levels(limit, budget.guarantees) if is_lending else []
         )
