@@ -85,6 +85,16 @@ def test_outage_causes_no_resend_of_blocks_whose_reports_it_destroyed(outage_sta
     assert run.sum_field(schema.DUPLICATE) == 0
 
 
+def test_blocks_of_a_lost_contact_are_repaired_one_round_trip_into_the_next():
+    contacts = [
+        *both_ways("a", "b", 0, 4000, 1e6, DELAY),
+        *both_ways("a", "b", 9000, 20_000, 1e6, DELAY),
+    ]
+    flows = [make_flow("a", "b", count=30, size=5000, interval=30)]
+    run = run_audited(contacts, flows, faults=[make_fault("a", "b", 0, 4000)])
+    assert count_delivered(run, 9020 + 3 * DELAY) == 30
+
+
 def test_signal_over_a_one_way_link_shows_the_missing_bundle_without_a_query():
     contacts = [("a", "b", 120, 9000), ("b", "c", 0, 9000), ("c", "a", 0, 9000)]
     flows = [make_flow("a", "b", count=8, size=10_000)]

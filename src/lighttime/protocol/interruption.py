@@ -88,6 +88,9 @@ class InterruptionMonitor(TransferObserver):
                 self._last_report_time += round_trip.turnaround
                 self._query_time = self._find_query_time(now)
                 self._review_transfers()
+                if span.prober.is_silent:
+                    # Probing with one would cost the next contact a round trip.
+                    span.resend_checkpoints()
         self.watch_contact()
 
     def handle_loss(self, transfer: Transfer) -> None:

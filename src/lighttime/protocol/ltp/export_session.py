@@ -251,6 +251,15 @@ class ExportSession(DataSender):
         if not self._checkpoints:
             self._send_red([self._red_length - 1, self._red_length], USE_CHECKPOINT_RESEND, 0, True)
 
+    def resend_checkpoints(self) -> None:
+        """Resend the unanswered checkpoints, whether or not they are overdue yet."""
+        if not self.pending:
+            for checkpoint in self._checkpoints:
+                checkpoint.cancel()
+                checkpoint.is_waiting = False
+                checkpoint.departure = NEVER
+                checkpoint.resend()
+
     def update_timers(self) -> None:
         for checkpoint in self._checkpoints:
             checkpoint.update_timer()

@@ -153,6 +153,11 @@ class Prober(Timer):
                 request.retry()
         self._end_silence()
 
+    def remove_resent(self) -> None:
+        """Forget the overdue requests that their session has queued again."""
+        if self._overdue is not None:
+            self._overdue = deque(request for request in self._overdue if request.departure < NEVER)
+
     def fire(self) -> None:
         if not self.is_probing() and self._probe_count:
             self.resend_lost()

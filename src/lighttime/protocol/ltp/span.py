@@ -98,6 +98,13 @@ class Span(ServiceRequester):
                 return 0
         return self.imports.receive_batch(batch, arrival)
 
+    def resend_checkpoints(self) -> None:
+        """Queue the unanswered checkpoints of all sessions on long-delay links."""
+        for export in self.exports.sessions.values():
+            if export.has_long_delay:
+                export.resend_checkpoints()
+        self.prober.remove_resent()
+
     def apply_plan_update(self) -> None:
         """Follow the contacts of a new `context.plan`. Open sessions continue."""
         context = self.context
