@@ -29,7 +29,7 @@ from lighttime.tuner.trials.runner import Observer, open_runner
 from lighttime.tuner.trials.samples import SampleModel
 
 REPLAY_SHARE: Final = 0.97  # of the budget; the rest is for start-up and the output files
-PILOT_SHARE: Final = 0.02  # of the budget
+PILOT_SHARE: Final = 0.01  # of the budget
 
 
 def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb: str) -> Scenario:

@@ -88,6 +88,11 @@ def _describe_misses(outcome: Outcome) -> str:
     return f"One sample misses {describe_size(outcome.missed_bytes)}: {join_names(parts)}."
 
 
+def _replay_remedy(experiment: Experiment, changes: Combination) -> bool:
+    experiment.replay_combinations([changes])
+    return changes in experiment.results and is_cured(changes, experiment.results[changes])
+
+
 def diagnose_misses(
     experiment: Experiment,
     fixed_keys: FixedKeys,
@@ -131,15 +136,21 @@ def diagnose_misses(
             series[change.group].append((change,))
     if sample.period and not uses_bound:
         del series["duration"]
-    steps = find_smallest_steps(experiment, series, uses_bound)
-    if steps.keys() <= set(TRAFFIC_GROUPS):
+    if proof:  # no luck with the losses can hide a proved shortfall
+        experiment = replace(experiment, samples=[sample], results={(): outcomes[:1]})
+    brackets = find_smallest_steps(experiment, series, uses_bound)
+    if brackets.keys() <= set(TRAFFIC_GROUPS):
         combined = combine_kinds(experiment, series, corrections)
         series |= combined
-        steps |= find_smallest_steps(experiment, combined, uses_bound)
-    remedies = [series[kind][steps[kind]] for kind in sorted(steps, key=steps.__getitem__)]
+        brackets |= find_smallest_steps(experiment, combined, uses_bound)
+    steps = {kind: bracket.upper_step for kind, bracket in brackets.items()}
+    remedies = []
     scope = "replay of part of the traffic" if sample.period else "replay"
-    for remedy in remedies:
-        lines.append(f"Fix, verified by {scope}: {' and '.join(c.description for c in remedy)}.")
+    for kind in sorted(steps, key=steps.__getitem__):
+        remedies.append(series[kind][steps[kind]])
+        text = " and ".join(change.description for change in remedies[-1])
+        caveat = "; a smaller change may suffice" * bool(brackets[kind].list_next_steps(1))
+        lines.append(f"Fix, verified by {scope}: {text}{caveat}.")
     if not remedies:
         lines.append("None of the changes that were replayed delivers everything.")
         if names := [
@@ -149,13 +160,12 @@ def diagnose_misses(
         ]:
             lines.append(f"Nothing of {join_names(names)} arrives: check contacts and policies.")
 
-    relaxed_settings = None
+    relaxed = None
     if LIFETIME_GROUP in steps:
-        relaxation = series[LIFETIME_GROUP][steps[LIFETIME_GROUP]]
         fraction = (1 + CHANGE_FRACTIONS[steps[LIFETIME_GROUP]]) * (1 + margin) - 1
-        wider = tuple(fixed_keys.filter_changes([relax_lifetimes(plan, outcomes, fraction)]))
-        experiment.replay_combinations([wider])
-        if wider in experiment.results and is_cured(wider, experiment.results[wider]):
-            relaxation = wider
-        relaxed_settings = change_settings(settings, relaxation)
-    return Diagnosis(bool(proof), *sizes, bound_bytes, remedies, lines, relaxed_settings)
+        changes = fixed_keys.filter_changes([relax_lifetimes(plan, outcomes, fraction)])
+        smallest = series[LIFETIME_GROUP][steps[LIFETIME_GROUP]]
+        relaxed = change_settings(
+            settings, changes if _replay_remedy(experiment, tuple(changes)) else smallest
+        )
+    return Diagnosis(bool(proof), *sizes, bound_bytes, remedies, lines, relaxed)

@@ -50,8 +50,8 @@ def _find_first_possible_step(plan: Plan, settings: Settings, steps: Series) -> 
 
 def find_smallest_steps(
     experiment: Experiment, series: dict[str, Series], uses_bound: bool
-) -> dict[str, int]:
-    """Return, for each of `series` that cures the samples, the least step found to do so.
+) -> dict[str, Bracket]:
+    """Return, for each of `series` that cures the samples, the bracket of the least such step.
 
     The bound is cheaper than a replay, and covers the whole plan even if the samples do not.
     """
@@ -60,8 +60,10 @@ def find_smallest_steps(
     if uses_bound:
         find = partial(_find_first_possible_step, runner.model.corrected_plan, experiment.settings)
         first_steps = runner.map_function(find, series.values(), experiment.deadline)
+    missed_share = max(item.missed_bytes / item.offered_bytes for item in experiment.results[()])
+    likely_step = bisect_left(CHANGE_FRACTIONS, missed_share)
     brackets = {
-        kind: Bracket(step_count, step + 3 if step else step_count, step_count, {step - 1: False})
+        kind: Bracket(step_count, max(step, likely_step) + 3, step_count, {step - 1: False})
         for kind, step in zip(series, first_steps, strict=True)
         if step is not None
     }
@@ -79,8 +81,7 @@ def find_smallest_steps(
             changes = series[kind][step]
             brackets[kind].results[step] = is_cured(changes, experiment.results[changes])
         open_kinds = list(dict(finished))
-    steps = {kind: bracket.upper_step for kind, bracket in brackets.items()}
-    return {kind: step for kind, step in steps.items() if step < step_count}
+    return {kind: item for kind, item in brackets.items() if item.upper_step < step_count}
 
 
 def combine_kinds(

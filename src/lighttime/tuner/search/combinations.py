@@ -11,7 +11,7 @@ from lighttime.scenario.changes import Change
 from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import list_trials
+from lighttime.tuner.trials.worker import Trial, list_trials
 
 Combination = tuple[Change, ...]
 
@@ -40,11 +40,20 @@ class Experiment:
     # The combinations that finished every sample.
     results: dict[Combination, list[Outcome]] = field(default_factory=dict)
 
+    def start_combinations(self, combinations: Iterable[Combination]) -> None:
+        """Occupy the free workers with the first of `combinations`."""
+        self.runner.start_trials(self._list_trials(combinations), self.deadline, self.timeout)
+
+    def _list_trials(self, combinations: Iterable[Combination]) -> list[Trial]:
+        return [
+            trial
+            for item in combinations
+            for trial in list_trials(self.settings, self.samples, item)
+        ]
+
     def replay_combinations(self, combinations: Iterable[Combination]) -> None:
         pending = [item for item in dict.fromkeys(combinations) if item not in self.results]
-        trials = [
-            trial for item in pending for trial in list_trials(self.settings, self.samples, item)
-        ]
+        trials = self._list_trials(pending)
         outcomes = iter(self.runner.run_trials(self.label, trials, self.deadline, self.timeout))
         for combination in pending:
             finished = [outcome for _ in self.samples if (outcome := next(outcomes))]
@@ -53,7 +62,7 @@ class Experiment:
 
     def get_max_seconds(self, combination: Combination) -> float:
         results = map(self.runner.get_result, list_trials(self.settings, self.samples, combination))
-        return max(result.seconds for result in results)
+        return max(result.seconds + result.setup_seconds for result in results)
 
     def compare_combinations(self, before: Combination, after: Combination) -> Comparison | None:
         if before in self.results and after in self.results:
@@ -87,6 +96,7 @@ class Experiment:
                 is_simpler = set(combination) < set(best) and not improves_on(combination, best)
                 if (
                     combination not in visited
+                    and set(combination) <= set(changes)
                     and improves_on((), combination)
                     and (is_simpler or improves_on(best, combination))
                 ):

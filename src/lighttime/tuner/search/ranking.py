@@ -120,7 +120,7 @@ class Comparison:
         if self.delivers_more:
             return True
         if self.is_worse or self._class_slowdown > MAX_CLASS_SLOWDOWN / 2:
-            return False
+            return self.saves_much_airtime and not self.is_worse
         return (
             min(self._priority_slowdowns) < -MIN_LATENCY_GAIN
             or self._waste_increase < -MIN_AIRTIME_CHANGE

@@ -1,7 +1,6 @@
 """The two stages that change settings: the protocol search, and the choice of limits."""
 
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
@@ -69,19 +68,24 @@ class SettingsSearch:
         corrections = self.list_corrections(settings)
         proposals = propose_changes(hops, settings, list(outcomes.values()))
         changes = corrections + self._filter_changes(settings, proposals)
-        samples, deadline = sort_worst_first(outcomes), self.budget.allocate_time(0.25)
+        share = 0.25 if all(item.is_on_time for item in outcomes.values()) else 0.45
+        samples, deadline = sort_worst_first(outcomes), self.budget.allocate_time(share)
         count = self.budget.count_trials(deadline) // (2 * len(changes) + 1)
-        create_experiment = partial(Experiment, self.runner, timeout=self.budget.timeout)
-        screening = create_experiment(
-            "Trying changes", settings, samples[: min(SCREENING_SAMPLE_COUNT, count or 1)], deadline
+        screening = Experiment(
+            self.runner,
+            "Trying changes",
+            settings,
+            samples[: min(SCREENING_SAMPLE_COUNT, count or 1)],
+            deadline,
         )
         # Poor settings replay slowly, so the search continues from corrected ones if it can.
         first_round = [combine_mildest(corrections)]
+        screening.start_combinations([*first_round, *zip(corrections)])
         screening.replay_combinations([(), *first_round])
         if (effect := screening.compare_combinations((), *first_round)) and effect.is_better:
             screening.timeout = compute_timeout(screening.get_max_seconds(*first_round))
         else:
-            first_round.clear()
+            first_round, screening.timeout = [], self.budget.timeout
         best = screening.find_best_combination(changes, first_round=first_round)
         self.tried_count += len(screening.results.keys() - {()})
         self.tradeoffs = [
@@ -93,9 +97,13 @@ class SettingsSearch:
         ]
         if not best:
             return []
+        self.budget.trial_seconds = screening.get_max_seconds(best)
         deadline = self.budget.allocate_time(0.25)
-        count = max(len(screening.samples), self.budget.count_trials(deadline) // len(best))
-        final = create_experiment("Verifying changes", settings, samples[:count], deadline)
+        has_time = self.budget.remaining_seconds > 4 * self.budget.trial_seconds
+        count = max(
+            len(screening.samples), has_time * self.budget.count_trials(deadline) // len(best)
+        )
+        final = Experiment(self.runner, "Verifying changes", settings, samples[:count], deadline)
         final.replay_combinations([(), best])
         if best in final.results:
             best = final.find_best_combination(best)

@@ -105,12 +105,12 @@ class Validator:
         if len(failures) <= MAX_PAIRED_FAILURE_SHARE * PAIRED_SAMPLE_COUNT:
             self.replay_samples(settings)
             failures = self.get_validation(settings).failed_samples
-        if not failures:
+        if not failures or settings == start:
             return True
         comparison = self.compare_settings(unlimited, settings, failures)
         if comparison is None or comparison.delivers_less:
             return False
-        if paired and paired.delivers_more and not any(item.is_on_time for item in paired.before):
+        if paired and not any(item.is_on_time for item in paired.before):
             return True
         samples = list(dict.fromkeys(failures + self.samples))
         if len(failures) > MAX_PAIRED_FAILURE_SHARE * self.get_validation(settings).finished_count:
