@@ -14,7 +14,7 @@ from lighttime.protocol.custody.classes import is_expedited_class
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
-from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import CreditRequest
 from lighttime.protocol.forwarder import Forwarder, record_queueing
@@ -265,15 +265,17 @@ class BackPressure(TransferClient):
             refused
             for queue in self._refused.values()
             for refused in queue.list_ranges()
-            if self._is_retry_due(refused.holding)
+            if self._is_retry_due(refused)
         ]
         self._forwarder.reroute_ranges(ranges, QUEUED_RETRY)
 
-    def _is_retry_due(self, holding: Holding) -> bool:
+    def _is_retry_due(self, refused: BundleRange) -> bool:
         """Return False if the bundle would be sent and refused again; it waits for its timer."""
         credit = self.credit
+        holding = refused.holding
         needs_reassembly = holding.is_fragment and holding.destination == self._span.peer
-        if credit.growth > 0 or (credit.growth < 0 and not needs_reassembly):
+        is_informed = credit.growth != 0 or refused.attempt <= 1
+        if credit.growth > 0 or (is_informed and not needs_reassembly):
             return True
         return not credit.has_advertised_space(holding.traffic_class, holding.charge)
 

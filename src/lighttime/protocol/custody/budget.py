@@ -77,7 +77,7 @@ class StorageBudget:
         largest_expedited = max(largest_charges.expedited, MIN_EXPEDITED_RESERVE)
         expedited_reserve = max(2 * self.quota, min(largest_expedited, capacity // 16))
         reserve = max(2 * self.quota, min(largest_charges.bundle, capacity // 16))
-        reserve += min(inbound_charge, capacity // 4)
+        reserve += min(inbound_charge, capacity // 8)
         self._expedited_limit = capacity - self.quota
         self.shared_limit = capacity - expedited_reserve - reserve  # of bulk and normal submissions
         self.scarcity_level = self.shared_limit // 2
@@ -100,14 +100,18 @@ class StorageBudget:
 
     def grow_headroom(self, bundle_charge: int) -> None:
         if bundle_charge > self.headroom:
-            self.headroom = min(bundle_charge, self.capacity // 2)
+            self.headroom = min(bundle_charge, self.capacity // 4)
 
     def set_guarantees(
         self, guarantees: dict[int, int], retained: dict[int, int], floors: dict[int, int]
     ) -> None:
         """Divide the store. Loans leave a class its `retained` size; nothing takes its floor."""
         usage = self.class_usage
-        expedited = {key: size for key, size in guarantees.items() if is_expedited_class(key)}
+        expedited = {
+            key: size
+            for key, size in guarantees.items()
+            if key == SOURCE_CLASS or is_expedited_class(key)
+        }
         self.guarantees = guarantees
         self._guaranteed = Allotment(guarantees, usage)
         self._expedited = Allotment(expedited, usage)
@@ -167,7 +171,7 @@ class StorageBudget:
         return self.measure_transit_space(is_expedited, share, allowance, charge, used, floor)
 
     def measure_shared_space(self, is_expedited: bool, charge: int, used: int) -> int:
-        """Return the space outside all guarantees or, if `is_expedited`, the expedited ones."""
+        """Return the space outside all guarantees or, if `is_expedited`, those that bind it."""
         guarantees = self._expedited if is_expedited else self._guaranteed
         return max(0, self.get_transit_limit(charge) - used - guarantees.unused_size)
 
@@ -236,7 +240,7 @@ class StorageBudget:
             self.peak = self.used
 
     def _get_ceiling(self, bundle_charge: int) -> int:
-        return self.capacity - max(self.headroom, bundle_charge)
+        return self.capacity - max(self.headroom, min(bundle_charge, self.capacity // 4))
 
     def _count_within(self, free_size: int, charge: int) -> int:
         if free_size >= charge:

@@ -45,12 +45,13 @@ def share_by_weight(total: int, limits: dict[int, int], weights: dict[int, int])
 def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
     """Return guarantees that sum to at most `total`.
 
-    Each class first gets one bundle, in the order of `needs`. Expedited classes then share up to
-    half of the remainder, and so do the others that fit in the store. The rest goes to all
-    classes in proportion to their needs.
+    Each class first gets one bundle, in the order of `needs`. Three groups then share up to half of
+    the remainder each: the node's own submissions, expedited classes, and others that fit in the
+    store. The rest goes to all classes in proportion to their needs.
     """
     capacity = total
     guarantees: dict[int, int] = {}
+    own: dict[int, int] = {}
     expedited: dict[int, int] = {}
     small: dict[int, int] = {}
     limits: dict[int, int] = {}  # of what each class may still get
@@ -58,11 +59,13 @@ def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
         guarantees[key] = need.charge if need.charge <= total else 0
         total -= guarantees[key]
         limits[key] = max(0, min(need.size, need.max_size) - guarantees[key])
-        if key >= 0 and is_expedited_class(key):
+        if key == SOURCE_CLASS:
+            own[key] = limits[key]
+        elif key >= 0 and is_expedited_class(key):
             expedited[key] = limits[key]
         elif key < 0 or need.size <= capacity:
             small[key] = limits[key]
-    for group in (expedited, small):
+    for group in (own, expedited, small):
         for key, share in share_by_weight(total // 2, group, dict.fromkeys(group, 1)).items():
             guarantees[key] += share
             limits[key] -= share
