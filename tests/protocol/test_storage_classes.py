@@ -80,6 +80,16 @@ def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bu
     assert run.select_records(schema.QUEUE, stream=1, peer=1, reason=schema.HELD_NEIGHBOR_FULL)
 
 
+def test_credit_ends_on_a_long_link_once_the_relay_forwards_at_once():
+    """One store per round trip would need 20,000 s."""
+    contacts = [
+        *both_ways("a", "relay", 0, 9000, 40_000, 500),
+        *both_ways("relay", "b", 2000, 9000, 1e7, 0.1),
+    ]
+    flows = [make_flow("a", "b", count=1000, size=20_000, interval=0.1)]
+    run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
+
+
 def test_report_about_a_bundle_that_expired_in_its_queue_precedes_the_next_bulk_block():
     flows = [
         make_flow("a", "b", size=200_000, priority=BULK),

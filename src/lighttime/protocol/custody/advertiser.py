@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MAX_SHORT_DELAY
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT, SignalAggregator
@@ -45,7 +45,7 @@ class Advertiser(Timer):
         budget = self._budget
         division = self._division
         peer = self._span.peer
-        if not is_required and not division.is_scarce():
+        if not is_required and not self._needs_credit():
             if self._advertisers:
                 self._advertisers.pop(peer, None)
                 division.open_credits.pop(peer, None)
@@ -89,6 +89,23 @@ class Advertiser(Timer):
         if self._has_credit_grown():
             self._signals.request_signal(0)
 
+    def _needs_credit(self) -> bool:
+        budget = self._budget
+        if not self._division.is_scarce():
+            return False
+        if (
+            budget.used > budget.scarcity_level
+            or self._span.round_trip.inbound.get_delay() <= MAX_SHORT_DELAY
+        ):
+            return True
+        # Credit would limit a relay that forwards at once to one store per round trip.
+        self._division.update_guarantees()
+        return any(
+            budget.measure_space(key, charge, budget.used)
+            < max(charge, budget.class_usage.get(key, 0))
+            for key, charge in self._list_classes()
+        )
+
     def _list_classes(self) -> list[tuple[int, int]]:
         """Return the classes to advertise, each with the charge of a bundle."""
         peer = self._span.peer
@@ -103,6 +120,8 @@ class Advertiser(Timer):
         budget = self._budget
         used = budget.used - self.reserved_size
         growth = budget.capacity - used - self._free_size
+        if not self._needs_credit():
+            return True
         if growth > budget.capacity // GROWTH_DIVISOR or (growth > 0 and not used):
             return True
         self._division.update_guarantees()
