@@ -14,6 +14,7 @@ from lighttime.plan.units import describe_size
 def print_saved(directory: Path, bundles: list[Bundle], results: list[SaveResult]) -> int:
     """Print a line for each bundle, and return the number of corrupt ones."""
     prefix = str(directory / "_")[:-1]
+    size_texts = {size: describe_size(size) for size in {bundle.size for bundle in bundles}}
     lines = []
     for bundle, result in zip(bundles, results, strict=True):
         if isinstance(result, CorruptPayloadError):
@@ -21,7 +22,7 @@ def print_saved(directory: Path, bundles: list[Bundle], results: list[SaveResult
             print(f"error: {subject} was damaged on a disk, and is not saved", file=sys.stderr)
             continue
         name = "already saved" if result is None else prefix + result
-        line = f"{name}: {describe_size(bundle.size)} from {bundle.source} as {bundle.bundle_id}"
+        line = f"{name}: {size_texts[bundle.size]} from {bundle.source} as {bundle.bundle_id}"
         if bundle.missing_ranges:
             ranges = ", ".join(f"{start}:{end}" for start, end in bundle.missing_ranges)
             line += f"; missing green bytes {ranges}"

@@ -67,6 +67,9 @@ class Converter:
     def __init__(self, run_config: RunConfig) -> None:
         self.nodes = run_config.plan.nodes
         self.find_endpoint = cache(NodeResolver(self.nodes).find_endpoint)
+        self._format_source = cache(
+            lambda *numbers: format_endpoint(self.nodes, Endpoint(*numbers))
+        )
         self._external_nodes = map_external_nodes(run_config)
 
     def find_destination(self, text: str) -> tuple[Endpoint, tuple[int, int] | None]:
@@ -132,7 +135,7 @@ class Converter:
 
     def build_bundle(self, entry: BundleEntry, payload: bytes) -> Bundle:
         metadata = decode_metadata(entry.metadata)
-        source = format_endpoint(self.nodes, Endpoint(entry.source, entry.source_service))
+        source = self._format_source(entry.source, entry.source_service)
         return Bundle(
             number=entry.number,
             bundle_id=self.format_bundle_id(entry.stream, entry.sequence),

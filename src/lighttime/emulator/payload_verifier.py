@@ -58,8 +58,7 @@ class PayloadVerifier:
         A green part has no end-to-end checksum, since any hop may lose some of it. The store's
         checksums cover the bytes that did arrive.
         """
-        payload = allocate_buffer(header.length)
-        self._store.read_payload(position, payload)
+        payload = self._store.copy_payload(position, header.length)
         if header.green_length and not self._store.verify_payload(position, header.length):
             return None
         return payload if match_red_part(header, payload) else None

@@ -148,6 +148,7 @@ class Payloads(PayloadPort):
         position = self.index.find_placements(header, sequence, 1)[0].position
         payload = self._verifier.read_repaired(header, position)
         if payload is not None and gaps:
+            payload = memoryview(bytearray(payload))
             zero_gaps(payload, gaps)
         return payload
 

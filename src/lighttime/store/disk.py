@@ -144,6 +144,9 @@ class DiskStore:
     def read_payload(self, position: int, target: memoryview) -> None:
         self._payloads.read_payload(position, target)
 
+    def copy_payload(self, position: int, size: int) -> memoryview:
+        return self._payloads.copy_payload(position, size)
+
     def flush_payloads(self) -> int:
         return self._payloads.flush_payloads()
 

@@ -79,6 +79,9 @@ class Store(Protocol):
     def read_payload(self, position: int, target: memoryview) -> None:
         """Fill `target` from the payload file."""
 
+    def copy_payload(self, position: int, size: int) -> memoryview:
+        """Return a copy of bytes of the payload file, which may be read-only."""
+
     def flush_payloads(self) -> int:
         """Return a descriptor that reads all payload writes so far, or -1 if there is no file."""
 

@@ -113,6 +113,9 @@ class MemoryStore:
     def read_payload(self, position: int, target: memoryview) -> None:
         target[:] = memoryview(self._payload)[position : position + len(target)]
 
+    def copy_payload(self, position: int, size: int) -> memoryview:
+        return memoryview(self._payload[position : position + size])
+
     def flush_payloads(self) -> int:
         return -1
 

@@ -6,8 +6,10 @@ from typing import Final
 from lighttime.store import file_io
 from lighttime.store.interface import Buffer
 
-_MAX_BUFFERED_SIZE: Final = 16 << 10  # of one read or write
-_BUFFER_SIZE: Final = 64 << 10
+_MAX_COPIED_SIZE: Final = 16 << 10  # of one read or write
+_READ_AHEAD_SIZE: Final = 64 << 10
+_MAX_PENDING_SIZE: Final = 1 << 20
+_MAX_PENDING_COUNT: Final = 512  # below IOV_MAX
 
 
 class PayloadBuffer:
@@ -15,41 +17,56 @@ class PayloadBuffer:
 
     def __init__(self, fd: int) -> None:
         self._fd = fd
-        self._pending = bytearray()  # unwritten bytes, which end at `_pending_end`
-        self._pending_end = 0
-        self._cached = memoryview(b"")  # read-ahead bytes, which begin at `_cached_start`
-        self._cached_start = 0
+        self._pending: list[Buffer] = []  # the unwritten bytes `_pending_start:_pending_end`
+        self._pending_start = self._pending_end = 0
+        self._cached = memoryview(b"")  # the read-ahead bytes `_cached_start:_cached_end`
+        self._cached_start = self._cached_end = 0
         self._read_end = -1
 
     def write_range(self, position: int, data: Buffer) -> None:
         size = len(data)
-        if -size < position - self._cached_start < len(self._cached):
-            self._cached = memoryview(b"")
-        is_small = size <= _MAX_BUFFERED_SIZE
-        if not is_small or position != self._pending_end or len(self._pending) >= _BUFFER_SIZE:
+        if position < self._cached_end and self._cached_start < position + size:
+            self._cached_end = 0
+        if position != self._pending_end:
             self.flush_writes()
-        if is_small:
-            self._pending.extend(data)
-            self._pending_end = position + size
-        else:
-            file_io.write_range(self._fd, position, data)
+            self._pending_start = position
+        self._pending_end = position + size
+        is_mutable = not isinstance(data.obj if isinstance(data, memoryview) else data, bytes)
+        self._pending.append(bytes(data) if is_mutable and size <= _MAX_COPIED_SIZE else data)
+        if (
+            (is_mutable and size > _MAX_COPIED_SIZE)
+            or self._pending_end - self._pending_start >= _MAX_PENDING_SIZE
+            or len(self._pending) >= _MAX_PENDING_COUNT
+        ):
+            self.flush_writes()
 
     def read_into(self, position: int, target: memoryview) -> None:
         size = len(target)
-        offset = position - self._cached_start
-        if offset < 0 or offset + size > len(self._cached):
-            self.flush_writes()
-            if size <= _MAX_BUFFERED_SIZE and position == self._read_end:
-                self._cached = memoryview(os.pread(self._fd, _BUFFER_SIZE, position))
-                self._cached_start = position
-                offset = 0
-        self._read_end = position + size
-        if 0 <= offset <= len(self._cached) - size:
-            target[:] = self._cached[offset : offset + size]
+        if size <= _MAX_COPIED_SIZE:
+            target[:] = self.read_range(position, size)
         else:
+            self.flush_writes()
             file_io.read_padded(self._fd, position, target)
+
+    def read_range(self, position: int, size: int) -> memoryview:
+        """Return read-only bytes, with zeros beyond the end of the file."""
+        end = position + size
+        is_sequential = position == self._read_end and size <= _MAX_COPIED_SIZE
+        self._read_end = end
+        if position < self._cached_start or end > self._cached_end:
+            self.flush_writes()
+            data = os.pread(self._fd, _READ_AHEAD_SIZE if is_sequential else size, position)
+            view = memoryview(data.ljust(size, b"\0"))
+            if not is_sequential:
+                return view
+            self._cached = view
+            self._cached_start = position
+            self._cached_end = position + len(view)
+        return self._cached[position - self._cached_start : end - self._cached_start]
 
     def flush_writes(self) -> None:
         if self._pending:
-            file_io.write_range(self._fd, self._pending_end - len(self._pending), self._pending)
-            self._pending = bytearray()
+            size = self._pending_end - self._pending_start
+            file_io.write_parts(self._fd, self._pending_start, self._pending, size)
+            self._pending = []
+            self._pending_start = self._pending_end

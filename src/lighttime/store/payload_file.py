@@ -74,7 +74,7 @@ class PayloadFile:
         self._buffer.write_range(position, data)
         if mirrored and size >= _MIN_WRITEBACK_SIZE:
             # A client waits for the sync. Other bytes are left to the commit's thread.
-            file_io.start_writeback(self._fd, position, size)
+            file_io.start_writeback(self.flush_payloads(), position, size)
         self._group.is_payload_dirty = True
         if position + size > self._size:
             self._size = position + size
@@ -85,6 +85,9 @@ class PayloadFile:
     def find_damaged(self, position: int, size: int) -> list[Piece]:
         pieces = self._pieces.find_overlapping(position, size)
         return find_damaged_pieces(self.flush_payloads(), pieces)
+
+    def copy_payload(self, position: int, size: int) -> memoryview:
+        return self._buffer.read_range(position, size)
 
     def flush_payloads(self) -> int:
         self._buffer.flush_writes()
