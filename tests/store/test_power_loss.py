@@ -79,6 +79,11 @@ def test_power_loss_at_any_sync_keeps_durable_commits(tmp_path, monkeypatch):
         store.recover()
         checker = PowerLossChecker(tmp_path / "store", tmp_path / "copy")
         monkeypatch.setattr(os, "pwrite", checker.record_write)
+        monkeypatch.setattr(
+            os,
+            "pwritev",
+            lambda fd, parts, offset: checker.record_write(fd, b"".join(parts), offset),
+        )
         monkeypatch.setattr(os, "fdatasync", checker.record_sync)
         for index in range(100):
             position = store.allocate_extent(EXTENT_SIZE)

@@ -74,7 +74,9 @@ class ClientConnection(Connection):
         elif isinstance(request, Submit):
             self._send_reply(self._submit_offers(request, payloads or memoryview(b""), failure))
         elif isinstance(request, Upload):
-            result = self._port.upload_chunk(self, request, payloads or memoryview(b""), failure)
+            result = self._port.submissions.upload_chunk(
+                self, request, payloads or memoryview(b""), failure
+            )
             self._send_reply(Submitted([] if result is None else [result]))
         elif not self._port.claim_mailbox(request.kind, request.service, request.receiver_id, self):
             endpoint = f"{self._port.node_name}:{request.service}"
@@ -97,8 +99,8 @@ class ClientConnection(Connection):
             return Failure("invalid", f"expected {size} payload bytes, received {len(payloads)}")
         if failure is None:
             for service, key in request.released_keys:
-                self._port.release_key(service, key)
-        return Submitted(self._port.submit_offers(request.offers, payloads, failure))
+                self._port.submissions.release_key(service, key)
+        return Submitted(self._port.submissions.submit_offers(request.offers, payloads, failure))
 
     def _reply_or_wait(
         self, request: MailboxRequest, reply: Reply, parts: list[memoryview], may_wait: bool

@@ -53,7 +53,9 @@ class Gateway:
             offer, payload = self._build_offer(data)
         except BundleError as error:
             return self._refuse_bundle(Failure("invalid", str(error)))
-        (result,) = self._port.submit_offers([offer], payload, self._port.begin_request())
+        (result,) = self._port.submissions.submit_offers(
+            [offer], payload, self._port.begin_request()
+        )
         return self._refuse_bundle(result) if isinstance(result, Failure) else None
 
     def export_bundle(self, entry: BundleEntry, payload: bytes) -> bytes:
