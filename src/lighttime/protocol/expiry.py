@@ -84,14 +84,18 @@ class Expiry:
     def _may_have_left(self, bundle_range: BundleRange) -> bool:
         holding = bundle_range.holding
         expiry = bundle_range.get_expiry()
-        latest_expiry = self._forwarded_expiries.get(holding.stream, self._start_time)
+        latest_expiry = self._forwarded_expiries.get(holding.stream, -1)
         if bundle_range.may_be_forwarded:
             expiry = min(expiry + (bundle_range.count - 1) * holding.interval, self._context.now)
             self._forwarded_expiries[holding.stream] = max(latest_expiry, expiry)
             return True
-        # The copy has returned to its source, or may repeat one that was forwarded and expired.
-        is_repeat = holding.source == self._context.node or expiry <= latest_expiry
-        return is_repeat and bundle_range.depth > 0
+        if not bundle_range.depth:
+            return False
+        # The copy has returned to its source, or may repeat one that was forwarded and then expired
+        # or was lost in a crash.
+        created: int = holding.header.origin + bundle_range.first * holding.interval
+        is_repeat = expiry <= latest_expiry or created < self._start_time
+        return is_repeat or holding.source == self._context.node
 
     def _replace_with_report(self, ranges: list[BundleRange], reason: int) -> BundleRange:
         context = self._context
