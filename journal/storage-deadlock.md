@@ -1,5 +1,7 @@
 # Storage deadlocks
 
+[Storage classes](storage-classes.md) and a smaller eviction have replaced this design.
+
 ## Problem
 
 The reserves of a budget fit submissions of up to an eighth of it. With larger ones, 24 of the first
@@ -24,7 +26,7 @@ reach the same state, because no forecast sizes the reserves for them.
 
 We had concluded that two 100 kB nodes cannot swap two 70 kB submissions. They can, in fragments: each
 one that leaves makes space for one that arrives. So the source chooses a fragment size that leaves a
-slot free, and deadlocked nodes [exchange](../docs/architecture.md#deadlock-resolution) bundles.
+slot free, and deadlocked nodes exchange bundles.
 
 | Design | Deadlocks |
 |---|---|

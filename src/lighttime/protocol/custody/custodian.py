@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Final
 
 from lighttime.ledger.schema import MERGE, STATE_NO_ROUTE, STORE
-from lighttime.plan.constants import MINUTE, NEVER, SECOND
+from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
@@ -196,7 +196,7 @@ class Custodian:
     def schedule_expiry(self, bundle_range: BundleRange) -> None:
         expiry = bundle_range.get_expiry()
         holding = bundle_range.holding
-        if expiry < holding.deadline and expiry < NEVER:
+        if expiry < holding.deadline and expiry < self.context.plan_end:
             period = min(MAX_EXPIRY_PERIOD, max(MIN_EXPIRY_PERIOD, holding.lifetime // 10))
             deadline = max(expiry + 1, min(round_up(expiry + 1, period), self.context.plan_end))
             self.context.advance_timer(holding, deadline)
