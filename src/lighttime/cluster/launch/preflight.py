@@ -3,27 +3,40 @@
 Only a lower bound refuses a run. The expected use, which is a heuristic, causes a warning.
 """
 
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
 
+from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import Machine
-from lighttime.plan.constants import HOUR, SECOND
-from lighttime.plan.model import FloatArray, Flow, Plan
+from lighttime.plan.arrays import sort_unique
+from lighttime.plan.constants import EXPEDITED, HOUR, MINUTE, SECOND
+from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
+from lighttime.plan.settings import LtpSettings
 from lighttime.plan.units import describe_size
 from lighttime.scenario.run_config import PayloadMode
+from lighttime.solvers.traffic_profile import sample_traffic
 
 _TIME_STEP_COUNT: Final = 256
-_TRANSIT_TIME: Final = 6 * HOUR  # the assumed time between leaving the source and delivery
-_COPY_COUNT: Final = 2  # a bundle awaiting a custody signal is stored twice
 _BASE_DESCRIPTOR_COUNT: Final = 24
 _MIN_NODE_DISK: Final = 1_500_000
-_EXPECTED_NODE_DISK: Final = 12_000_000
 _MIN_NODE_MEMORY: Final = 2_000_000
-_EXPECTED_NODE_MEMORY: Final = 20_000_000
-_BASE_MEMORY: Final = 300_000_000
+# The rest is fitted to measured runs (journal/check.md).
+_COPY_COUNT: Final = 2  # a bundle awaiting a custody signal is stored twice
+# Each store keeps the space of its own peak, so bytes occupy disk far longer than they travel.
+_TRANSIT_TIME_PER_LATENCY: Final = 20
+_MIN_TRANSIT_TIME: Final = 5 * MINUTE
+_MAX_TRANSIT_TIME: Final = 6 * HOUR
+_NODE_DISK: Final = {"virtual": 4_000_000, "real": 7_000_000}
+_TRANSFER_DISK: Final = 450  # ledger and frame log, per range of bundles and hop
+_BASE_MEMORY: Final = 190_000_000
+_NODE_MEMORY: Final = 9_000_000
+_INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
+_AUDIT_WORKER_MEMORY: Final = 80_000_000
+_DISK_PER_AUDIT_WORKER: Final = 12_000_000
 
 
 @dataclass(frozen=True)
@@ -42,14 +55,24 @@ class PreflightResult:
     warnings: list[str] = field(default_factory=list)  # the run may not fit
 
 
-def _count_offered_bytes(flow: Flow, times: FloatArray) -> FloatArray:
-    counts = np.ceil((np.minimum(times, flow.end) - flow.start) / flow.interval)
-    return np.asarray(np.maximum(counts, 0) * flow.size)
+def _count_offered_bytes(flow: Flow, times: IntArray) -> FloatArray:
+    counts = flow.count_before(times)
+    if flow.submissions:
+        return flow.sum_sizes(counts).astype(np.float64)
+    return counts.astype(np.float64) * flow.size
 
 
-def _estimate_payload_bytes(plan: Plan, nodes: Sequence[int]) -> tuple[float, float]:
-    """Return the peak backlog that sources cannot transmit, and the expected peak of live data."""
-    times = np.linspace(0, plan.end, _TIME_STEP_COUNT + 1)
+def _count_ranges(flow: Flow, plan_end: int) -> int:
+    """Return the ranges in which a source dispatches `flow`, under default settings."""
+    count = flow.count_submissions(plan_end)
+    if flow.submissions or flow.priority == EXPEDITED:
+        return count
+    return min(count, 1 + count * flow.interval // LtpSettings().aggregation_time)
+
+
+def _estimate_payload_bytes(plan: Plan, transit_time: int) -> tuple[FloatArray, ...]:
+    """Return, by time: each source's least and expected backlog, and the bytes in transit."""
+    times = np.linspace(0, plan.end, _TIME_STEP_COUNT + 1).astype(np.int64)
     offered, unexpired, capacity = np.zeros((3, len(plan.nodes), len(times)))
     in_transit = np.zeros(len(times))
     for flow in plan.flows:
@@ -58,8 +81,9 @@ def _estimate_payload_bytes(plan: Plan, nodes: Sequence[int]) -> tuple[float, fl
         unexpired[flow.source.node] += flow_bytes - _count_offered_bytes(
             flow, times - flow.lifetime
         )
-        transit_time = min(flow.lifetime, _TRANSIT_TIME)
-        in_transit += flow_bytes - _count_offered_bytes(flow, times - transit_time)
+        in_transit += flow_bytes - _count_offered_bytes(
+            flow, times - min(flow.lifetime, transit_time)
+        )
     contacts = plan.contacts
     volumes = (contacts.end - contacts.start) / SECOND * contacts.rate / 8
     steps = np.searchsorted(times[:-1], contacts.start)
@@ -71,10 +95,59 @@ def _estimate_payload_bytes(plan: Plan, nodes: Sequence[int]) -> tuple[float, fl
     queue = np.minimum(surplus - np.minimum.accumulate(surplus, axis=1), unexpired)
     open_time = np.bincount(contacts.link, contacts.end - contacts.start, len(plan.link_source))
     queue[plan.link_source[open_time >= plan.end / 2]] = 0  # these sources transmit at once
-    queue = np.clip(queue, backlog, budgets[:, None])
-    selected = list(nodes)
-    live = queue[selected].sum(axis=0) + _COPY_COUNT * in_transit * len(nodes) / len(plan.nodes)
-    return backlog[selected].sum(axis=0).max(), min(live.max(), budgets[selected].sum())
+    return backlog, np.clip(queue, backlog, budgets[:, None]), in_transit
+
+
+class ResourceModel:
+    """What is computed once for a plan, to estimate the needs of any set of its nodes."""
+
+    def __init__(self, plan: Plan, payload_mode: PayloadMode) -> None:
+        self._plan = plan
+        self._payload_mode = payload_mode
+        hop_count, latency = sample_traffic(plan)
+        range_count = sum(_count_ranges(flow, plan.end) for flow in plan.flows)
+        self._record_bytes = _TRANSFER_DISK * range_count * hop_count
+        listed_count = sum(len(flow.submissions.times) for flow in plan.flows if flow.submissions)
+        self._input_row_count = len(plan.contacts.start) + listed_count
+        ends = np.sort([plan.link_source, plan.link_destination], axis=0)
+        pairs = np.divmod(sort_unique(ends[0] * len(plan.nodes) + ends[1]), len(plan.nodes))
+        self._neighbor_counts = np.bincount(np.concatenate(pairs), minlength=len(plan.nodes))
+        if payload_mode == "real":
+            transit_time = _MIN_TRANSIT_TIME + int(_TRANSIT_TIME_PER_LATENCY * latency)
+            self._payloads = _estimate_payload_bytes(plan, min(_MAX_TRANSIT_TIME, transit_time))
+
+    def _find_payload_peaks(self, nodes: list[int]) -> tuple[float, float]:
+        """Return the least and the expected peak of the payload bytes on `nodes`."""
+        if self._payload_mode != "real":
+            return 0, 0
+        backlog, queue, in_transit = self._payloads
+        share = len(nodes) / len(self._plan.nodes)
+        live = queue[nodes].sum(axis=0) + _COPY_COUNT * in_transit * share
+        budget = sum(self._plan.nodes[node].storage_bytes for node in nodes)
+        return backlog[nodes].sum(axis=0).max(), min(float(live.max()), budget)
+
+    def estimate_nodes(self, nodes: Sequence[int]) -> ResourceEstimate:
+        """Estimate the peak needs of `nodes` as processes on one machine."""
+        count = len(nodes)
+        backlog, live = self._find_payload_peaks(list(nodes))
+        record_bytes = int(self._record_bytes * count / len(self._plan.nodes))
+        worker_count = min(
+            record_bytes // _DISK_PER_AUDIT_WORKER,
+            count,
+            len(os.sched_getaffinity(0)),
+            MAX_WORKER_COUNT,
+        )
+        # The audit starts when the nodes have ended.
+        memory = max(_NODE_MEMORY * count, _AUDIT_WORKER_MEMORY * worker_count)
+        neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
+        return ResourceEstimate(
+            descriptor_count=_BASE_DESCRIPTOR_COUNT + 2 * neighbor_count,
+            task_count=2 * count + 3,
+            min_memory_bytes=_MIN_NODE_MEMORY * count,
+            expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
+            min_disk_bytes=_MIN_NODE_DISK * count + int(backlog),
+            expected_disk_bytes=_NODE_DISK[self._payload_mode] * count + record_bytes + int(live),
+        )
 
 
 def estimate_resources(
@@ -82,17 +155,7 @@ def estimate_resources(
 ) -> ResourceEstimate:
     """Estimate the peak needs of `nodes` (default: all) as processes on one machine."""
     nodes = range(len(plan.nodes)) if nodes is None else nodes
-    backlog, live = _estimate_payload_bytes(plan, nodes) if payload_mode == "real" else (0, 0)
-    pairs = np.unique(np.sort([plan.link_source, plan.link_destination], axis=0), axis=1)
-    neighbor_counts = np.bincount(pairs.ravel(), minlength=len(plan.nodes))[list(nodes)]
-    return ResourceEstimate(
-        descriptor_count=_BASE_DESCRIPTOR_COUNT + int(neighbor_counts.max(initial=0)),
-        task_count=2 * len(nodes) + 2,
-        min_memory_bytes=_MIN_NODE_MEMORY * len(nodes),
-        expected_memory_bytes=_BASE_MEMORY + _EXPECTED_NODE_MEMORY * len(nodes),
-        min_disk_bytes=_MIN_NODE_DISK * len(nodes) + int(backlog),
-        expected_disk_bytes=_EXPECTED_NODE_DISK * len(nodes) + int(live),
-    )
+    return ResourceModel(plan, payload_mode).estimate_nodes(nodes)
 
 
 def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> PreflightResult:

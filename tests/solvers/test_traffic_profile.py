@@ -1,0 +1,10 @@
+from lighttime.plan.constants import SECOND
+from lighttime.solvers.traffic_profile import sample_traffic
+from tests.support.scenarios import make_flow, make_scenario
+
+
+def test_profile_covers_only_traffic_with_a_route():
+    contacts = [("a", "b", 0, 10), ("b", "c", 100, 110)]
+    flows = [make_flow("a", "c"), make_flow("c", "a"), make_flow("a", "b", count=0)]
+    assert sample_traffic(make_scenario(contacts, flows).plan) == (2, 102 * SECOND)
+    assert sample_traffic(make_scenario(contacts).plan) == (0, 0)
