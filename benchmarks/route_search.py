@@ -52,7 +52,7 @@ def load_plan(name: str) -> Plan:
     if kind == "mesh":
         return generate_mesh(int(node_count))
     if kind == "stress":
-        return generate_stress(0, nodes=int(node_count)).plan
+        return generate_stress(0, nodes=int(node_count), days=1).plan
     return (generate_halcyon() if name == "halcyon" else load_scenario(name)).plan
 
 

@@ -123,17 +123,6 @@ def test_bundle_outside_the_forecast_is_sent_first():
     assert decision.queue_tier < 0
 
 
-@pytest.mark.parametrize(
-    ("loss", "settings", "expected"),
-    [(0.001, [], 28_000), (0.0, [], 0), (0.001, ["ltp.block_size=1 MB"], 0)],
-)
-def test_blocks_are_small_where_a_repair_would_be_late(loss, settings, expected):
-    run_config = make_mixed_lifetimes(loss, settings=settings)
-    decision = route_bundle(run_config, "early", 3000, 3200 * SECOND, 3 * SECOND, 1)
-    assert decision.next_hop >= 0
-    assert decision.max_block_size == expected
-
-
 def test_flows_with_equal_endpoints_and_intervals_keep_their_own_routes():
     contacts = [
         *both_ways("rover", "early", 1000, 1200),
@@ -164,7 +153,7 @@ def test_last_hop_is_not_paced_by_the_storage_of_the_destination():
     ]
     flows = [make_flow("rover", "earth", count=600, size=5000, lifetime=3000)]
     run_config = make_run_config(contacts, flows, storage={"earth": 1_000_000}, end=12_000)
-    node, *_, release_times, _, _, _ = run_config.routing_tables["flow_schedule"]
+    node, *_, release_times, _, _ = run_config.routing_tables["flow_schedule"]
     assert set(release_times[node == 1]) == {2100 * SECOND}
 
 

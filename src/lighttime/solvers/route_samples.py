@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain
+from operator import attrgetter
 from typing import Final
 
 import numpy as np
@@ -12,7 +13,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT
+from lighttime.protocol.routing.cost_tables import END_SOURCE, FIRST_SOURCE, MIN_ENTRY_COUNT
 from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
@@ -29,8 +30,8 @@ _MIN_TABLE_NODE_COUNT: Final = 32
 _EPOCH_WINDOWS_PER_NODE: Final = 6
 # Larger cost tables shorten each search, but take longer to build.
 _ENTRIES_PER_SUBMISSION: Final = (30, 100)  # by hop cost: a lower one makes searches wider
-_MAX_ENTRY_COUNT: Final = 2500
-_SAMPLING_ENTRY_DIVISOR: Final = 8
+_MAX_ENTRIES_PER_NODE: Final = 3
+_SAMPLING_ENTRIES_PER_SOURCE: Final = 4
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
 _LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
@@ -95,11 +96,17 @@ def choose_targets(
     columns = []
     all_sources: list[int] = []
     for target, count in enumerate(counts):
-        entry_count = -(-_ENTRIES_PER_SUBMISSION[target % 2] * count * duration // plan.end)
+        is_lower_cost = hop_costs[target % 2] == hop_costs[1]
+        entry_count = -(-_ENTRIES_PER_SUBMISSION[is_lower_cost] * count * duration // plan.end)
         first_source = len(all_sources)
         all_sources += sorted(sources[target]) or [target // 2]  # stands for its region
         columns.append(
-            (duration, min(entry_count, _MAX_ENTRY_COUNT), first_source, len(all_sources))
+            (
+                duration,
+                min(entry_count, _MAX_ENTRIES_PER_NODE * node_count),
+                first_source,
+                len(all_sources),
+            )
         )
     return {
         "targets": np.array(columns, dtype=np.int64).T.copy(),
@@ -110,8 +117,10 @@ def choose_targets(
 def create_sampling_search(tables: dict[str, IntArray], settings: Settings) -> RouteSearch:
     """Return a search with small cost tables, because each serves only a few samples."""
     if "targets" in tables:
-        tables = tables | {"targets": tables["targets"].copy()}
-        tables["targets"][MIN_ENTRY_COUNT] //= _SAMPLING_ENTRY_DIVISOR
+        targets = tables["targets"].copy()
+        limits = _SAMPLING_ENTRIES_PER_SOURCE * (targets[END_SOURCE] - targets[FIRST_SOURCE])
+        targets[MIN_ENTRY_COUNT] = targets[MIN_ENTRY_COUNT].clip(max=limits)
+        tables = tables | {"targets": targets}
     return RouteSearch(tables, settings.processing_delay)
 
 
@@ -147,7 +156,7 @@ def _sample_routes(
         return windows
 
     last_time = min(plan.end, max((flow.end for flow in flows), default=0))
-    for flow in flows:
+    for flow in sorted(flows, key=attrgetter("destination.node")):
         submission_count = flow.count_submissions(plan.end)
         count = min(max_count, submission_count)
         min_volume = _MIN_LINK_SHARE * flow.count_bytes(plan.end)

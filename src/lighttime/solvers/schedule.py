@@ -8,19 +8,16 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.constants import EXPEDITED, MAX_SHORT_DELAY, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.plan.model import Flow, IntArray, Plan
-from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.settings import Settings
-from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT
+from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SELECTIVE_DIRECT_WAIT
 from lighttime.protocol.routing.graph import (
     DELAY,
     END,
-    FIRST_ROW,
     LINK,
     START,
     WINDOW_OFFSET,
-    compute_window_volumes,
 )
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.assignments import (
@@ -57,11 +54,7 @@ _VALUE_PER_PRIORITY: Final = 0.5
 _HOP_COST: Final = 0.01
 _PLAN_DURATION_COST: Final = 0.05
 
-# Where a repair is costly, blocks are sized so that this share of them needs one.
-_REPAIRED_BLOCK_SHARE: Final = 0.02
-_MAX_BLOCKS_PER_WINDOW: Final = 2000
-
-_FIELD_COUNT: Final = 10
+_FIELD_COUNT: Final = 9
 
 
 def build_schedule(
@@ -79,7 +72,10 @@ def build_schedule(
     sizes, priorities = np.array([(flow.size, flow.priority) for flow in flows]).T[:, demands.flow]
     sizes += BUNDLE_HEADER_SIZE
     signal_times = find_signal_times(
-        graph, search, int(sizes @ demands.count), partial(_find_signal_arrival, plan, search)
+        graph,
+        search,
+        int(sizes @ demands.count),
+        partial(_find_signal_arrival, plan, settings, search),
     )
     margins = ((signal_times - graph.start) // _MARGINS_PER_ROUND_TRIP).clip(max=_MAX_SIGNAL_MARGIN)
     margins += (graph.end - graph.start) // 2
@@ -102,15 +98,19 @@ def build_schedule(
     route_sizes = sum_route_sizes(graph, path_flow, release_times, search.windows)
     assignments = round_route_sizes(route_sizes, demands, sizes)
     assignments = reassign_late_submissions(assignments, flows, search)
-    table = _build_table(plan, settings, search.windows, flows, merge_assignments(assignments))
+    table = _build_table(plan, search.windows, flows, merge_assignments(assignments))
     return table, residual
 
 
 def _can_model(plan: Plan, settings: Settings, flows: list[Flow]) -> bool:
-    """Return whether there are no link policies, no fragments and no sources that can be full."""
+    """Return whether there are no policies, listed flows, fragments or sources that can be full."""
     live_bytes: Counter[int] = Counter()
     for flow in flows:
-        if flow.size > settings.max_bundle_size or flow.end + flow.lifetime >= NEVER:
+        if (
+            flow.submissions
+            or flow.size > settings.max_bundle_size
+            or flow.end + flow.lifetime >= NEVER
+        ):
             return False
         live_count = flow.count_submissions(flow.start + flow.lifetime)
         live_bytes[flow.source.node] += live_count * flow.size
@@ -124,10 +124,11 @@ def _shorten_lifetime(flow: Flow) -> Flow:
 
 
 def _find_signal_arrival(
-    plan: Plan, search: RouteSearch, node: int, destination: int, time: int
+    plan: Plan, settings: Settings, search: RouteSearch, node: int, destination: int, time: int
 ) -> int:
     """Follow a custody signal, for which each node prefers a direct contact to an earlier route."""
     windows, offsets = search.windows, search.links[WINDOW_OFFSET]
+    max_wait = SELECTIVE_DIRECT_WAIT if settings.custody.selective_resend else MAX_DIRECT_WAIT
     while node != destination:
         _, route = search.find_route(node, destination, time)
         if not route:
@@ -135,7 +136,7 @@ def _find_signal_arrival(
         window = route[0]
         for link in plan.find_links(node, destination):
             direct = bisect_right(windows[END].data, time, offsets[link], offsets[link + 1])
-            if direct < offsets[link + 1] and windows[START, direct] <= time + MAX_DIRECT_WAIT:
+            if direct < offsets[link + 1] and windows[START, direct] <= time + max_wait:
                 window = direct
         departure = max(time, windows.item(START, window))
         time = departure + windows.item(DELAY, window) + search.processing_delay
@@ -159,38 +160,13 @@ def _pace_arcs(
     return np.asarray(np.maximum(release_times, windows[START, indexes]))
 
 
-def _choose_block_limits(
-    plan: Plan, settings: Settings, windows: IntArray
-) -> tuple[IntArray, IntArray]:
-    """Return each window's maximum block size, or 0, and the expiry below which it applies.
-
-    One lost segment delays its whole block by a round trip, or until the link's next window. That
-    is costly if the bundles expire before then, or if the sender's storage is small.
-    """
-    senders, receivers = plan.link_source[windows[LINK]], plan.link_destination[windows[LINK]]
-    loss, volumes = plan.contacts.loss[windows[FIRST_ROW]], compute_window_volumes(windows)
-    block_sizes, expiries = np.zeros_like(volumes), np.full_like(volumes, NEVER)
-    has_next = np.diff(windows[LINK], append=-1) == 0
-    for window in np.flatnonzero((loss > 0) & (windows[DELAY] > MAX_SHORT_DELAY)):
-        hop = get_hop_settings(settings, plan.format_hop(senders[window], receivers[window]))
-        if settings.ltp.block_size or hop.block_size:
-            continue
-        size = _REPAIRED_BLOCK_SHARE / loss[window] * settings.ltp.segment_size
-        block_sizes[window] = size.clip(volumes[window] // _MAX_BLOCKS_PER_WINDOW, volumes[window])
-        if has_next[window] and plan.nodes[senders[window]].storage_bytes > 4 * volumes[window]:
-            expiries[window] = windows[START, window + 1] + 2 * windows[DELAY, window + 1]
-    return block_sizes, expiries
-
-
 def _build_table(
     plan: Plan,
-    settings: Settings,
     windows: IntArray,
     flows: list[Flow],
     assignments: list[Assignment],
 ) -> IntArray:
     """Return one column per hop of `assignments`, with the fields of `ScheduleAllocator`."""
-    block_sizes, expiries = _choose_block_limits(plan, settings, windows)
     senders = plan.link_source[windows[LINK]]
     streams = {flow.name: stream for stream, flow in enumerate(plan.flows)}
     columns = []
@@ -198,13 +174,11 @@ def _build_table(
         flow = flows[index]
         if flow.priority == EXPEDITED:
             continue
-        first_expiry = flow.start + flow.lifetime + first * flow.interval
-        last_expiry = first_expiry + (end - first - 1) * flow.interval
+        last_expiry = flow.start + flow.lifetime + (end - 1) * flow.interval
         due_time = NEVER  # the last departure from the next node that keeps the route
         for depth, (window, release_time) in reversed(list(enumerate(route))):
             arrival = windows[END, route[-1][0]] + windows[DELAY, route[-1][0]]
-            block_size = block_sizes[window] if first_expiry < expiries[window] else 0
-            entry = (last_expiry, end - first, window, release_time, arrival, due_time, block_size)
+            entry = (last_expiry, end - first, window, release_time, arrival, due_time)
             columns.append((senders[window], streams[flow.name], depth, *entry))
             due_time = min(due_time - windows.item(DELAY, window), windows.item(END, window))
     return np.array(sorted(columns), dtype=np.int64).reshape(-1, _FIELD_COUNT).T.copy()

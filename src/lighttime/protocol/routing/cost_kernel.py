@@ -30,6 +30,7 @@ from lighttime.protocol.routing.graph import (
 from lighttime.protocol.routing.primitives import HEAP, find_first_above, pop_label, push_label
 
 ENTRY_LENGTH: Final = 3
+_ROWS_PER_LABEL: Final = 3
 
 # Columns of a label. The first four are its order.
 _KEY: Final = 0  # its floor or, once settled, the least floor of the labels that it has yet to add
@@ -111,12 +112,13 @@ def build_cost_table(
     processing_delay: int,
     hop_cost: int,
     max_hops: int,
-) -> tuple[int, bool]:
-    """Write a cost table to `table`; return its length and whether `max_hops` limited it.
+) -> tuple[int, bool, bool]:
+    """Write a cost table to `table`; return (length, is limited in hops, is truncated).
 
     The search runs backward from `destination` in the order of the floors. It ends when the costs
     of all `sources` are known up to `epoch_end`, when those of their regions are known for another
-    half epoch, or when `labels` is full. The table has at most one entry per label.
+    half epoch, or, truncated, after work in proportion to `labels`. It has at most one entry per
+    label.
     """
     node_count = nodes.shape[1] - 1
     # Element 2 * node is the node's last settled label; the next one is 1 if its cost is needed.
@@ -129,6 +131,7 @@ def build_cost_table(
         node_labels[2 * source + 1] = source != destination
     pending_count, final_key, unused = len(sources), 0, -1
     bound = omitted_floor = NEVER
+    remaining_rows, is_truncated = _ROWS_PER_LABEL * len(labels), False
     region_end = epoch_end + (epoch_end - epoch_start) // 2
     labels[0, _KEY] = labels[0, _FLOOR] = epoch_start
     labels[0, _NEGATED_LAST_DEPARTURE] = -NEVER
@@ -199,6 +202,10 @@ def build_cost_table(
                     break
                 cursor += 1
 
+            remaining_rows -= 1
+            if not remaining_rows:
+                bound, is_truncated = key, True
+                break
             sender, start, end, latency = nodes[REGION, node], epoch_start, NEVER, 0
             if row >= 0:
                 sender, start = inbound[row, PEER], max(inbound[row, START], epoch_start)
@@ -220,7 +227,7 @@ def build_cost_table(
                 child = label_count
                 label_count += 1
             else:
-                bound = key
+                bound, is_truncated = key, True
                 break
             labels[child, _KEY] = labels[child, _FLOOR] = next_floor
             labels[child, _NEGATED_LAST_DEPARTURE] = -next_departure
@@ -246,4 +253,4 @@ def build_cost_table(
             table[index + 2] = labels[label, _DURATION]
             label = labels[label, _NEXT]
     table[node_count + 1] = length
-    return length, is_limited
+    return length, is_limited, is_truncated

@@ -30,8 +30,8 @@ NO_TABLE: Final = np.empty(0, dtype=np.int64)
 _ELEMENT_SIZE: Final = 8
 _MAX_RING_LENGTH: Final = (256 << 20) // _ELEMENT_SIZE
 _TABLES_PER_TARGET: Final = 3  # that the ring holds, at twice their least entry count
-_LABELS_PER_ENTRY: Final = 16
-_MIN_LABEL_COUNT: Final = 2048
+_LABELS_PER_ENTRY: Final = 6
+_MIN_LABEL_COUNT: Final = 1024
 _EPOCHS_PER_TARGET: Final = 32  # directory entries, for nodes that are at different plan times
 _PHASE_COUNT: Final = 89
 _PHASE_STEP: Final = 55
@@ -169,9 +169,10 @@ class CostTables:
         labels = _map_array(label_count * WORKSPACE_WIDTH, mmap.MAP_PRIVATE)
         min_length = compute_table_length(node_count, fields[MIN_ENTRY_COUNT])
         max_hops = 0
+        previous_table: IntArray | None = None
         while True:
             max_hops += 1 + max_hops // 5
-            length, is_limited = build_cost_table(
+            length, is_limited, is_truncated = build_cost_table(
                 nodes,
                 inbound,
                 sources[fields[FIRST_SOURCE] : fields[END_SOURCE]],
@@ -185,5 +186,8 @@ class CostTables:
                 self._hop_costs[target % 2],
                 max_hops,
             )
-            if length >= min_length or not is_limited:
+            if is_truncated and previous_table is not None:
+                return previous_table
+            if is_truncated or length >= min_length or not is_limited:
                 return table[:length]
+            previous_table = table[:length].copy()

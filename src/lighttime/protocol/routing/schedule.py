@@ -26,8 +26,8 @@ class ScheduleAllocator(Allocator):
     sent first.
 
     The "flow_schedule" `table` is sorted. Its fields are the node; the stream and depth of a
-    `RouteRequest`; and the last expiry, bundle count, window, release time, arrival, due time and
-    maximum block size of an entry.
+    `RouteRequest`; and the last expiry, bundle count, window, release time, arrival and due time
+    of an entry.
     """
 
     def __init__(
@@ -65,7 +65,7 @@ class ScheduleAllocator(Allocator):
         return self._route_excess(now, request, is_omitted=not request.depth)
 
     def _route_scheduled(self, now: int, request: RouteRequest, entry: list[int]) -> Decision:
-        index, release_time, arrival, due_time, max_block_size = entry[2:]
+        index, release_time, arrival, due_time = entry[2:6]
         window = self._cache.model.get_window(index, now)
         state = self._neighbors[window.receiver]
         is_missed = window.end <= max(now, state.unavailable_until)
@@ -75,7 +75,7 @@ class ScheduleAllocator(Allocator):
         if release_time > now:
             return Decision(-1, request.count, release_time, arrival, [window.first_row])
         decision = Decision(window.receiver, request.count, window.end, arrival, [window.first_row])
-        decision.due_time, decision.max_block_size = due_time, max_block_size
+        decision.due_time = due_time
         decision.basis = BASIS_SCHEDULE
         return decision
 
