@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import MAX_SHORT_DELAY, SECOND
+from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.plan.model import IntArray, Plan
 from lighttime.protocol.routing.primitives import find_previous_greater
 
@@ -28,8 +28,8 @@ RECEIVER: Final = 1
 TYPE_BIT: Final = 2
 
 # Fields of the "nodes" table. After the nodes, it has a column for each region, a set of nodes that
-# low-delay links connect, and one for the last offset. The windows between regions are also their
-# inbound windows.
+# low-delay links connect, and one for the last offset. A region's inbound windows are the union of
+# those from each other region.
 LINK_OFFSET: Final = 0
 NUMBER_RANK: Final = 1  # rank of the ipn node number
 STORAGE: Final = 2
@@ -88,14 +88,14 @@ def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     senders, receivers = plan.link_source[windows[LINK]], plan.link_destination[windows[LINK]]
     regions = _find_regions(plan, windows)
     column_count = int(regions.max(initial=-1)) + 2
-    rows = windows[START].argsort(kind="stable")
-    senders, receivers = senders[rows], receivers[rows]
-    outbound, outbound_offsets = _build_timeline(windows, rows, senders, receivers, column_count)
-    is_crossing = regions[senders] != regions[receivers]
-    rows = np.append(rows, rows[is_crossing])
-    senders = np.append(senders, regions[senders[is_crossing]])
-    receivers = np.append(receivers, regions[receivers[is_crossing]])
-    inbound, inbound_offsets = _build_timeline(windows, rows, receivers, senders, column_count)
+    timeline = windows[: SKIP + 1].T.copy()
+    timeline[:, WINDOW] = np.arange(len(timeline))
+    timeline[:, PEER] = receivers
+    outbound, outbound_offsets = _sort_timeline(timeline, senders, column_count)
+    timeline[:, PEER] = senders
+    merged, merged_receivers = _merge_region_windows(timeline, regions[senders], regions[receivers])
+    timeline, receivers = np.vstack((timeline, merged)), np.append(receivers, merged_receivers)
+    inbound, inbound_offsets = _sort_timeline(timeline, receivers, column_count)
 
     node_count = len(plan.nodes)
     ranks = {number: rank for rank, number in enumerate(sorted(node.number for node in plan.nodes))}
@@ -106,7 +106,7 @@ def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     nodes[IS_TRANSIT, :node_count] = [node.transit for node in plan.nodes]
     nodes[IS_TRANSIT, node_count:] = True
     nodes[OUTBOUND_OFFSET], nodes[INBOUND_OFFSET] = outbound_offsets, inbound_offsets
-    np.maximum.at(nodes[MAX_INBOUND_DELAY], receivers, windows[DELAY, rows])
+    np.maximum.at(nodes[MAX_INBOUND_DELAY], receivers, timeline[:, DELAY])
     nodes[REGION] = np.append(regions, np.arange(node_count, column_count))
     link_fields = [
         windows[LINK].searchsorted(np.arange(len(plan.link_source) + 1)),
@@ -132,15 +132,33 @@ def _find_regions(plan: Plan, windows: IntArray) -> IntArray:
     return np.asarray(len(plan.nodes) + np.unique(roots, return_inverse=True)[1])
 
 
-def _build_timeline(
-    windows: IntArray, rows: IntArray, owners: IntArray, peers: IntArray, column_count: int
+def _merge_region_windows(
+    timeline: IntArray, senders: IntArray, receivers: IntArray
 ) -> tuple[IntArray, IntArray]:
-    """Return the timeline of the windows `rows`, sorted by start, and each owner's first row."""
+    """Return the regions' inbound rows and their receivers, given each row's two regions."""
+    rows = np.flatnonzero(senders != receivers)
+    keys = np.array([timeline[rows, DELAY] // MAX_SHORT_DELAY, senders[rows], receivers[rows]])
+    order = np.lexsort((timeline[rows, START], *keys))
+    timeline, keys = timeline[rows[order]], keys[:, order]
+    # Each group of equal keys is shifted past the earlier ones, in seconds.
+    shifts = np.diff(keys, prepend=-1).any(axis=0).cumsum() * (NEVER // SECOND + 1)
+    reached = np.maximum.accumulate(timeline[:, END] // SECOND + shifts)
+    firsts = np.flatnonzero(timeline[:, START] // SECOND + shifts > np.append(0, reached)[:-1])
+    merged = timeline[firsts]
+    merged[:, END] = np.maximum.reduceat(timeline[:, END], firsts)
+    merged[:, DELAY] = np.minimum.reduceat(timeline[:, DELAY], firsts)
+    merged[:, PEER] = keys[1, firsts]
+    return merged, keys[2, firsts]
+
+
+def _sort_timeline(
+    timeline: IntArray, owners: IntArray, column_count: int
+) -> tuple[IntArray, IntArray]:
+    """Return `timeline` by owner and start, with its SKIP column, and each owner's first row."""
+    order = timeline[:, START].argsort(kind="stable")
     # A stable sort of 16-bit keys is a radix sort.
-    order = owners.astype(np.min_scalar_type(column_count)).argsort(kind="stable")
-    timeline = windows[: SKIP + 1].T.copy().take(rows[order], axis=0)
-    timeline[:, PEER] = peers[order]
-    timeline[:, WINDOW] = rows[order]
+    order = order[owners.astype(np.min_scalar_type(column_count))[order].argsort(kind="stable")]
+    timeline = timeline.take(order, axis=0)
     skips = np.empty_like(order)
     find_previous_greater(timeline[:, END].copy(), skips)
     timeline[:, SKIP] = skips

@@ -75,7 +75,7 @@ class ScheduleAllocator(Allocator):
         if release_time > now:
             return Decision(-1, request.count, release_time, arrival, [window.first_row])
         decision = Decision(window.receiver, request.count, window.end, arrival, [window.first_row])
-        decision.due_time = due_time
+        decision.due_time, decision.flush_deadline = due_time, release_time
         decision.basis = BASIS_SCHEDULE
         return decision
 
