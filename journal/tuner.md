@@ -7,7 +7,8 @@ machine with a load average of 20-70.
 
 The sections up to "ION's workbook" describe the first design, whose sizing code is in
 `experiments/witness_sizing/`. "Second design" replaces its sizing, its criterion and its weights.
-Today's sizing and criterion are in [tuner-sizing.md](tuner-sizing.md).
+The third is in [tuner-sizing.md](tuner-sizing.md), and the current one in
+[tuner-requirements.md](tuner-requirements.md).
 
 ## Limits are not search dimensions
 
