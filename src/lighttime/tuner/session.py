@@ -24,7 +24,7 @@ from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
 from lighttime.tuner.search.stages import MeasuredChange, Outcomes, SettingsSearch, sort_worst_first
-from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validator
+from lighttime.tuner.search.validation import MIN_SAMPLE_COUNT, VALIDATION_SAMPLE_COUNT, Validator
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample, Sampler
 from lighttime.tuner.trials.worker import Trial, list_trials
@@ -161,22 +161,25 @@ class TuningSession:
         Return its failures.
         """
         result = self._result
+        samples = self._unseen_samples = self._sampler.draw_samples(
+            purpose, VALIDATION_SAMPLE_COUNT
+        )
         changes = self._required_changes + self._search.find_changes(self._start, outcomes)
         result.set_changes(changes)
         options: list[Option] = [(changes, []), (self._required_changes, [])]
         if limits := self._derive_limits(self._measure_settings(result.settings, list(outcomes))):
             options.insert(0, (changes, limits))
         share = 0.5 if self._list_failures(list(outcomes)) else 1  # the rest is for the diagnosis
-        samples = self._unseen_samples = self._sampler.draw_samples(
-            purpose, VALIDATION_SAMPLE_COUNT
-        )
         validator = Validator(self._runner, samples, self._budget.allocate_time(share))
         for changes, limits in options:
             result.set_changes(changes)
             unlimited = result.settings
             result.set_changes(changes, limits)
-            if validator.accepts_settings(result.settings, unlimited, self._start):
-                break
+            if validator.accepts_settings(result.settings, unlimited, self._start) and (
+                validator.get_validation(result.settings).has_verdict
+                or not (limits or all(item.is_on_time for item in outcomes.values()))
+            ):
+                break  # without a verdict, only a cure for misses is worth the risk
         validator.compare_settings(result.starting_settings, result.settings, samples[:8])
         result.validation = validator.get_validation(result.settings)
         result.before = validator.get_validation(result.starting_settings)
@@ -188,6 +191,11 @@ class TuningSession:
             return []
         if self._result.period_count > 1:
             # A period starts with empty stores, so only a whole run shows slowly growing backlogs.
+            # That run can take all remaining time, so the least validation precedes it.
+            samples = self._unseen_samples[: max(MIN_SAMPLE_COUNT, self._runner.worker_count)]
+            validator = Validator(self._runner, samples, self._budget.deadline)
+            if not validator.accepts_settings(settings, settings, self._start):
+                return []
             confirmation = self._confirmer.confirm_settings(settings)
             self._budget.reserved_seconds = 1.2 * self._confirmer.run_seconds
             trial_count = self._budget.count_trials(self._budget.allocate_time(1))

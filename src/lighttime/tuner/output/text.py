@@ -19,7 +19,7 @@ _MAX_BRIEF_ROW_COUNT: Final = 30
 
 def _describe_validation(validation: Validation, period_count: int) -> str:
     count, failure_count = validation.finished_count, len(validation.failed_samples)
-    if not (validation.has_passed or validation.has_failed):
+    if not validation.has_verdict:
         return (
             f"NOT validated: the budget ended after {count} of {len(validation.samples)} samples. "
             "Repeat the command to continue."

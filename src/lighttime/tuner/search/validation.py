@@ -63,6 +63,10 @@ class Validation:
         return len(self.failed_samples) * MIN_SAMPLE_COUNT > self.finished_count
 
     @property
+    def has_verdict(self) -> bool:
+        return self.has_passed or self.has_failed
+
+    @property
     def has_passed(self) -> bool:
         has_evidence = self.finished_count >= min(MIN_SAMPLE_COUNT, len(self.samples))
         return has_evidence and not self.has_failed
