@@ -16,6 +16,7 @@ from lighttime.protocol.timers import CallbackTimer, round_up
 # is due.
 MAX_AVOIDANCE: Final = 30 * MINUTE
 LIFETIME_RESERVE_DIVISOR: Final = 4
+EXPIRY_TOLERANCE_DIVISOR: Final = 32
 # A bundle that could wait for its session leaves it only for a route that saves this much time.
 MIN_RESEND_GAIN: Final = 5 * MINUTE
 # An overdue expedited bundle that may have arrived is resent if that saves this much time.
@@ -47,14 +48,17 @@ class InterruptionMonitor(TransferObserver):
         self._reroute_queued = reroute_queued
         self._silence_start = NEVER
         self._review_timer = CallbackTimer(self._review_transfers)
+        self._expedited_timer = CallbackTimer(self._review_expedited)
         self._silence_resume_time = 0  # when a silent neighbor is expected to answer again
         self._last_report_time = 0  # of the contact that has ended
         self._query_time = NEVER  # when the neighbor is asked which blocks of that contact arrived
         self._answer_deadline = NEVER
         # When the sessions can go on, and what has been computed for that time.
         self._resume_time = 0
+        self._queued_arrival = 0  # at the neighbor
+        self._repair_arrival = 0  # the same, after a probe and its report
         self._arrivals: dict[tuple[int, int, int], int] = {}
-        self._waiting_classes: set[tuple[int, int, int, int]] = set()
+        self._failed_expiries: dict[tuple[int, int, int, int], int] = {}
         transfers.observer = self
 
     def watch_contact(self) -> None:
@@ -106,7 +110,9 @@ class InterruptionMonitor(TransferObserver):
     def handle_silence(self) -> None:
         now = self._context.now
         if self._state.unavailable_until > now:
-            self._context.advance_timer(self._review_timer, round_up(now, SILENCE_REVIEW_PERIOD))
+            if self._span.session_counts[EXPEDITED]:
+                deadline = round_up(now, SILENCE_REVIEW_PERIOD)
+                self._context.advance_timer(self._expedited_timer, deadline)
             return
         round_trip = self._span.round_trip
         resume_time, window_end = round_trip.outbound.find_window(now)
@@ -134,8 +140,12 @@ class InterruptionMonitor(TransferObserver):
             return False
         if resume_time != self._resume_time:
             self._resume_time = resume_time
+            round_trip = self._span.round_trip
+            repair_time = round_trip.find_reply_deadline(resume_time)
+            self._queued_arrival = round_trip.outbound.find_arrival(resume_time)
+            self._repair_arrival = round_trip.outbound.find_arrival(repair_time)
             self._arrivals.clear()
-            self._waiting_classes.clear()
+            self._failed_expiries.clear()
         return resume_time >= NEVER or self._forwarder.router.reroutes_blocks
 
     def _find_query_time(self, window_end: int) -> int:
@@ -147,13 +157,16 @@ class InterruptionMonitor(TransferObserver):
             window_end = return_end - delay
         return window_end + 2 * round_trip.turnaround
 
-    def _review_transfers(self) -> None:
+    def _review_expedited(self) -> None:
+        self._review_transfers(EXPEDITED)
+
+    def _review_transfers(self, min_priority: int = BULK) -> None:
         """Reroute the bundles of interrupted sessions that are missing or cannot wait."""
         if not self._update_resume_time():
             return
         undecided: list[Transfer] = []
         for transfer in self._transfers.transfers.copy():
-            if transfer.export is None:
+            if transfer.export is None or transfer.export.priority < min_priority:
                 continue
             if transfer.is_omitted() or self._is_missing(transfer.export):
                 self._review_transfer(transfer, 0)
@@ -205,9 +218,11 @@ class InterruptionMonitor(TransferObserver):
         is_selective = self._span.parameters.has_selective_resend
         is_missing = deadline <= context.now
         is_expedited = export.priority == EXPEDITED and (is_missing or not is_selective)
+        peer_time = self._queued_arrival if export.has_unsent_data() else self._repair_arrival
+        peer_time += self._span.round_trip.turnaround
         for bundle_range in transfer.ranges.list_ranges():
             destination = bundle_range.holding.destination
-            arrival = self._find_resumed_arrival(destination, len(export.pending) > 0)
+            arrival = self._find_arrival(self._span.peer, destination, peer_time)
             is_urgent = is_expedited or not self._can_wait(bundle_range, arrival)
             if is_urgent and not is_missing:
                 later_arrival = self._find_arrival(context.node, destination, deadline)
@@ -216,25 +231,16 @@ class InterruptionMonitor(TransferObserver):
                 is_urgent = True
                 arrival = min(arrival, self._find_arrival(context.node, destination, deadline))
                 arrival -= MIN_SPECULATIVE_GAIN
-            if (
-                self._has_earlier_route(bundle_range, arrival)
-                if is_urgent
-                else is_missing and is_selective and self._has_faster_route(bundle_range, arrival)
+            if not is_urgent and not (is_missing and is_selective):
+                continue
+            if self._has_earlier_route(
+                bundle_range, arrival if is_urgent else arrival - MIN_RESEND_GAIN
             ):
                 if is_selective and self._span.parameters.has_partial_custody:
                     transfer.resend_missing()
                 else:
                     transfer.cancel_export()
                 return
-
-    def _find_resumed_arrival(self, destination: int, is_queued: bool) -> int:
-        """Return the arrival at `destination` of data that waits for the sessions to resume."""
-        round_trip = self._span.round_trip
-        departure = self._resume_time
-        if not is_queued:  # a probe and its report come first
-            departure = round_trip.find_reply_deadline(departure)
-        arrival = round_trip.outbound.find_arrival(departure) + round_trip.turnaround
-        return self._find_arrival(self._span.peer, destination, arrival)
 
     def _find_arrival(self, source: int, destination: int, time: int) -> int:
         if source == destination or time >= NEVER:
@@ -251,16 +257,20 @@ class InterruptionMonitor(TransferObserver):
         return arrival < expiry - (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
 
     def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
-        decision = self._forwarder.estimate_route(bundle_range)
-        return decision.next_hop != self._span.peer and decision.arrival < arrival
+        """Return whether a route through another neighbor beats `arrival`.
 
-    def _has_faster_route(self, bundle_range: BundleRange, arrival: int) -> bool:
+        A failure stands for all similar bundles that expire no later, within a tolerance.
+        """
         holding = bundle_range.holding
         size_class = bundle_range.encoded_size.bit_length()
-        key = (holding.destination, holding.priority, size_class, arrival)
-        if key in self._waiting_classes:
+        key = (holding.stream, holding.priority, size_class, arrival)
+        expiry = bundle_range.expiry
+        if expiry <= self._failed_expiries.get(key, -1):
             return False
-        if self._has_earlier_route(bundle_range, arrival - MIN_RESEND_GAIN):
+        decision = self._forwarder.estimate_route(bundle_range)
+        if decision.next_hop != self._span.peer and decision.arrival < arrival:
             return True
-        self._waiting_classes.add(key)
+        self._failed_expiries[key] = (
+            expiry + (expiry - self._context.now) // EXPIRY_TOLERANCE_DIVISOR
+        )
         return False
