@@ -9,12 +9,11 @@ import time
 from dataclasses import dataclass, replace
 from typing import Final
 
-from lighttime.planning.derived import derive_limits
-from lighttime.tuner.bracket import Bracket
-
 from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import MIN_STORED_BUNDLES
+from lighttime.planning.derived import derive_limits
 from lighttime.protocol.custody.budget import find_largest_charges
+from lighttime.tuner.bracket import Bracket
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.samples import Sample

@@ -3,9 +3,8 @@
 from collections import Counter
 from typing import Final
 
-from lighttime.tuner.outcome import Outcome
-
 from lighttime.plan.model import Plan
+from lighttime.tuner.outcome import Outcome
 
 BACK_PRESSURE_LOAD: Final = 0.45  # of a budget, from about which a node slows its senders
 FULL_LOAD: Final = 0.85

@@ -12,15 +12,15 @@ from collections.abc import Sequence
 from typing import Final
 
 import optuna
+from optuna.distributions import BaseDistribution, CategoricalDistribution, IntDistribution
+
+from lighttime.plan.constants import SECOND
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.runner import TrialRunner
 from lighttime.tuner.samples import Sample, spread_windows
 from lighttime.tuner.space import ALGORITHM, Candidate, Parameter, SearchSpace
 from lighttime.tuner.sufficiency import Outcomes
 from lighttime.tuner.worker import Trial
-from optuna.distributions import BaseDistribution, CategoricalDistribution, IntDistribution
-
-from lighttime.plan.constants import SECOND
 
 GENERATION_SIZE: Final = 32
 MAX_GENERATIONS: Final = 12

@@ -10,6 +10,10 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Final
 
+from lighttime.plan.constants import SECOND
+from lighttime.plan.fragments import MIN_STORED_BUNDLES
+from lighttime.protocol.custody.budget import find_largest_charges
+from lighttime.solvers.derived import derive_limits
 from lighttime.tuner.causes import BACK_PRESSURE_LOAD, CauseFinder, list_full_stores
 from lighttime.tuner.evaluation import Evaluator
 from lighttime.tuner.limit_search import LimitSearch
@@ -23,11 +27,6 @@ from lighttime.tuner.working_set import (
     WorkingSet,
     rank_peak_windows,
 )
-
-from lighttime.plan.constants import SECOND
-from lighttime.plan.fragments import MIN_STORED_BUNDLES
-from lighttime.protocol.custody.budget import find_largest_charges
-from lighttime.solvers.derived import derive_limits
 
 MIN_SUBMISSIONS_PER_BUDGET: Final = 4
 WINDOW_COUNT: Final = 32  # that join the working set at once, at most

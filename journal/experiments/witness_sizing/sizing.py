@@ -8,11 +8,10 @@ import math
 from dataclasses import dataclass
 from typing import Final
 
-from lighttime.tuner.lifetimes import PROBE_COUNT, Lifetimes
-
 from lighttime.plan.constants import SECOND
 from lighttime.protocol.custody.budget import find_largest_charges
 from lighttime.tuner.evaluation import Evaluator
+from lighttime.tuner.lifetimes import PROBE_COUNT, Lifetimes
 from lighttime.tuner.outcome import Outcome
 from lighttime.tuner.samples import Sample
 from lighttime.tuner.sufficiency import MAX_WASTE_RATIO, Outcomes, is_sufficient
