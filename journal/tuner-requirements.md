@@ -40,5 +40,10 @@ Unless stated otherwise, times here come from a shared 32-core machine with a lo
 - **Bisecting remedies from the largest change** left "send 3% of the traffic" as the only verified fix
   for a 7% shortfall when time ran out. It now starts near the shortfall, above what the capacity bound
   excludes, and says when a bracket stayed open.
+- **Periods passed where the whole plan failed.** On a 17-node plan whose backlog builds over 85 h, 16 h
+  periods were all on time with settings under which a whole run refused 1.76 MB. The bound is now withheld
+  unless the periods reach the whole run's storage peaks, and the start gets a whole run too.
+- **A whole run before any validation** used 330 s of a 450 s budget at 1,000 nodes without finishing,
+  and left no evidence at all. Thirty samples now precede it.
 - **`END.peak_storage` restarted at a crash** (284 kB against the audit's 1.44 MB), which would have
   undersized budgets. The test that compares a trial with the audit found it.

@@ -12,6 +12,7 @@ from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner import session, tuning
 from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner.output.tables import tabulate_comparison
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search.limits import Limit
@@ -133,7 +134,7 @@ def test_slow_plan_is_tuned_on_periods_and_confirmed_whole(tune, monkeypatch):
     summary = result.confirmation.summary
     assert 0 < result.validation.outcomes[0].offered_bytes < summary.bytes.offered / 4
     assert result.settings.nodes["rover*"].storage > 1.4 * summary.nodes[0].peak_storage_bytes
-    assert "per period" in "".join(list_verdicts(result))
+    assert "bound no miss rate" in "".join(list_verdicts(result))
 
 
 def test_miss_that_no_period_shows_is_cured_by_whole_runs(tune, monkeypatch):
@@ -143,6 +144,8 @@ def test_miss_that_no_period_shows_is_cured_by_whole_runs(tune, monkeypatch):
     result = tune(scenario)
     assert all(outcome.is_on_time for outcome in result.before.outcomes)
     assert result.get_exit_status() == 0
+    missed_count = str(result.starting_run.missed_count)
+    assert tabulate_comparison(result).rows[0] == ("Missed in a whole run", missed_count, "0")
 
 
 @pytest.mark.parametrize(

@@ -43,8 +43,7 @@ class Confirmation:
         if self.missed_count != other.missed_count:
             return self.missed_count > other.missed_count
         return any(
-            latency.p99
-            > (1 + MAX_CLASS_SLOWDOWN / 2) * other.summary.latency.get(name, latency).p99
+            latency.p99 > (1 + MAX_CLASS_SLOWDOWN) * other.summary.latency.get(name, latency).p99
             for name, latency in self.summary.latency.items()
         )
 

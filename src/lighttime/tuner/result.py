@@ -69,6 +69,7 @@ class TuningResult:
     before: Validation | None = None  # of the starting settings
     validation: Validation | None = None
     confirmation: Confirmation | None = None
+    starting_run: Confirmation | None = None  # a whole run, if the samples are periods
     contingencies: list[Contingency] = field(default_factory=list)  # worst first
     diagnosis: Diagnosis | None = None
     notes: list[str] = field(default_factory=list)

@@ -223,7 +223,7 @@ class TuningSession:
         runner.start_trials(trials[: runner.worker_count // 2], budget.deadline, budget.timeout)
         self._choose_confirmed_option()
         if result.settings != settings:
-            result.notes.append("The search's result failed its confirming run, and was replaced.")
+            result.notes.append("Whole runs did not support the search's result; it was replaced.")
             validator = Validator(runner, self._unseen_samples, budget.deadline)
             validator.replay_samples(result.settings)
             result.validation = validator.get_validation(result.settings)
@@ -246,23 +246,26 @@ class TuningSession:
             is_rejected = unlimited is not None
         result.set_changes(result.changes, [] if is_rejected else limits)
         result.confirmation = confirmer.confirm_settings(result.settings)
-        if result.period_count == 1:
-            return
-        # Periods can hide congestion, so the search may have missed its cure, or caused it.
-        corrections = list(map(MeasuredChange, self._search.list_corrections(self._start)))
-        for changes in self._required_changes + corrections, self._required_changes:
-            best, best_changes = result.confirmation, result.changes
-            if (
-                not best
-                or best.is_on_time
-                or self._budget.remaining_seconds < confirmer.run_seconds
-            ):
-                return
+        if result.period_count > 1 and result.confirmation:
+            # Periods can hide congestion, so the search may have missed its cure, or caused it.
+            if not result.confirmation.is_on_time:
+                corrections = map(MeasuredChange, self._search.list_corrections(self._start))
+                self._adopt_if_better([*self._required_changes, *corrections])
+            if result.changes != self._required_changes:
+                self._adopt_if_better(self._required_changes)
+            result.starting_run = confirmer.get_confirmation(result.starting_settings)
+
+    def _adopt_if_better(self, changes: list[MeasuredChange]) -> None:
+        """If time permits, compare `changes` with the result in a whole run."""
+        result, confirmer = self._result, self._confirmer
+        if result.confirmation and self._budget.remaining_seconds > confirmer.run_seconds:
+            previous = result.changes, result.limits
             result.set_changes(changes)
-            result.confirmation = confirmer.confirm_settings(result.settings)
-            if not (result.confirmation and best.is_worse_than(result.confirmation)):
-                result.set_changes(best_changes)
-                result.confirmation = best
+            confirmation = confirmer.confirm_settings(result.settings)
+            if confirmation and result.confirmation.is_worse_than(confirmation):
+                result.confirmation = confirmation
+            else:
+                result.set_changes(*previous)
 
     def _diagnose_misses(self, samples: list[Sample], proof: CapacityBound | None) -> None:
         result, search = self._result, self._search

@@ -54,7 +54,19 @@ def tabulate_comparison(result: TuningResult) -> TextTable:
     if after and not (result.has_misses and all(item.is_on_time for item in after)):
         old_values = summarize_outcomes(before)
         rows = [(name, old_values[name], new) for name, new in summarize_outcomes(after).items()]
-    title = f"Means over the unseen samples that both settings replayed ({len(after)})"
+    unit = (
+        "samples"
+        if result.period_count == 1
+        else f"periods (1/{result.period_count} of the traffic)"
+    )
+    if rows and result.period_count > 1:
+        runs = result.starting_run, result.confirmation
+        old, new = (f"{run.missed_count:,}" if run else "not run" for run in runs)
+        rows = [
+            ("Missed in a whole run", old, new),
+            *((f"{name} per period", old, new) for name, old, new in rows),
+        ]
+    title = f"Means over the unseen {unit} that both settings replayed ({len(after)})"
     return TextTable(title, ("", "Before", "After"), rows)
 
 

@@ -14,10 +14,24 @@ from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.validation import CONFIDENCE, Validation
 
 RELAXED_NAME: Final = "relaxed.toml"
+MIN_BACKLOG_SHARE: Final = 0.8
 _MAX_BRIEF_ROW_COUNT: Final = 30
 
 
-def _describe_validation(validation: Validation, period_count: int) -> str:
+def _reproduces_backlogs(validation: Validation, confirmation: Confirmation | None) -> bool:
+    """Return whether the samples came near the whole run's peaks, in sum and at full nodes."""
+    if confirmation is None:
+        return False
+    peaks = list(map(max, zip(*(item.peak_storage for item in validation.outcomes), strict=True)))
+    nodes = confirmation.summary.nodes
+    return sum(peaks) >= MIN_BACKLOG_SHARE * sum(node.peak_storage_bytes for node in nodes) and all(
+        peak >= MIN_BACKLOG_SHARE * node.peak_storage_bytes
+        for peak, node in zip(peaks, nodes, strict=True)
+        if node.storage_bytes and 2 * node.peak_storage_bytes > node.storage_bytes
+    )
+
+
+def _describe_validation(validation: Validation, result: TuningResult) -> str:
     count, failure_count = validation.finished_count, len(validation.failed_samples)
     if not validation.has_verdict:
         return (
@@ -32,9 +46,11 @@ def _describe_validation(validation: Validation, period_count: int) -> str:
     text = f"Validation: {count - failure_count} of {count} unseen samples "
     text += "delivered everything on time."
     unit = "replay"
-    if period_count > 1:
+    if (period_count := result.period_count) > 1:
         text += f" Each had the traffic of only one of {period_count} periods, and empty stores."
         unit = "period"
+        if not _reproduces_backlogs(validation, result.confirmation):
+            return f"{text} They do not show a whole run's backlogs, so they bound no miss rate."
     if failure_count < count:
         text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below "
         text += f"{validation.failure_rate_bound:.1%} per {unit}."
@@ -86,7 +102,7 @@ def list_verdicts(result: TuningResult) -> list[str]:
         for item in result.tradeoffs
     ]
     if result.validation:
-        lines.append(_describe_validation(result.validation, result.period_count))
+        lines.append(_describe_validation(result.validation, result))
     lines += _describe_margins(result)
     if result.confirmation:
         lines.append(_describe_confirmation(result.confirmation))
