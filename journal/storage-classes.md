@@ -73,6 +73,7 @@ Idle guarantees first cost much on overloaded two-way plans with long delays (MB
 | All classes lend | 4,588 | 4,756 | 3,657 |
 | All classes lend, without a limit | 4,788 | 4,894 | 3,656 |
 | No guarantees | 4,864 | 4,928 | 3,655 |
+| Chosen: floors, loans up to half the store, none from much shorter-lived classes | 4,733 | 4,860 | 3,613 |
 
 We suspected the space kept for held expedited bundles. Removing it changed nothing.
 

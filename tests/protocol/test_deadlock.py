@@ -114,7 +114,8 @@ def test_incomplete_submissions_do_not_slow_a_small_destination():
         pytest.param(16_891, id="relay is full of fragments that the destination refuses"),
         pytest.param(12_176, id="the same on a one-way ring"),
         pytest.param(7819, id="crash restores an exchanged copy"),
-        pytest.param(6017, id="router defers the senior submission"),
+        pytest.param(600_145, id="a neighbor grants a claim after its last contact"),
+        pytest.param(6017, id="router defers the claiming submission"),
     ],
 )
 def test_simulated_deadlock_is_resolved(seed):

@@ -21,6 +21,7 @@ from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.cursor import compute_volume
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Flow, Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
@@ -245,9 +246,8 @@ class Traffic(Timer):
         self.windows = OutboundWindows(context.plan, context.node)
         self.next_time = NEVER  # `submit_due` has no effect before this time
         self._sources: dict[int, FlowSource] = {
-            index: FlowSource(self, index, flow)
-            for index, flow in enumerate(context.plan.flows)
-            if flow.source.node == context.node
+            index: FlowSource(self, index, context.plan.flows[index])
+            for index in get_flow_table(context.plan).list_source_flows(context.node)
         }
         # An entry is a lower bound of the next submission time, followed by the bits of the flow
         # index: integers compare faster than tuples.

@@ -1,9 +1,11 @@
 """Storage accounting and the limits of admission."""
 
-from operator import attrgetter
 from typing import Final, NamedTuple
 
+import numpy as np
+
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import Plan
 from lighttime.protocol.custody.classes import (
@@ -29,12 +31,13 @@ class LargestCharges(NamedTuple):
 
 
 def find_largest_charges(plan: Plan, max_bundle_size: int) -> LargestCharges:
+    table = get_flow_table(plan)
     charges = [0, 0]
     bundle = 0
     for is_expedited in (False, True):
-        flows = [flow for flow in plan.flows if (flow.priority == EXPEDITED) == is_expedited]
-        if flows:
-            largest = max(flows, key=attrgetter("max_size"))
+        indexes = np.flatnonzero((table.priorities == EXPEDITED) == is_expedited)
+        if len(indexes):
+            largest = plan.flows[int(indexes[table.max_sizes[indexes].argmax()])]
             size = largest.max_size
             fragment_size = choose_fragment_size(
                 plan, max_bundle_size, largest.source.node, largest.destination.node, size

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, SECOND, UNLIMITED
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
@@ -83,7 +84,6 @@ class ClassForecast:
         self._schedules: dict[tuple[int, ...], LinkSchedule] = {}  # by links
         self._hops: dict[int, tuple[set[int], set[int]]] = {}  # previous and next, by class
         self._loads: dict[int, list[FlowLoad]] = {}  # by class
-        self._local_charge = 0
         self.peer_classes: dict[int, dict[int, int]] = {}  # bundle charges, by previous hop
         self.period = MIN_PERIOD  # the longest of any load
         self._outbound, self._inbound = plan.group_links_by_neighbor(node)
@@ -93,13 +93,15 @@ class ClassForecast:
                 (previous_hop, next_hop, size)
             )
         groups: dict[tuple[int, int, int], list[Flow]] = {}
-        for flow in plan.flows:
+        table = get_flow_table(plan)
+        is_candidate = np.isin(table.sources, loads[-1]) & np.isin(table.destinations, loads[1])
+        for index in np.flatnonzero(is_candidate).tolist():
+            flow = plan.flows[index]
             key = (flow.source.node, flow.destination.node, flow.priority)
             if key in hops and flow.count_submissions(plan.end):
                 groups.setdefault(key, []).append(flow)
-            if flow.destination.node == node:
-                charge = compute_charge(flow.max_size, max_bundle_size)
-                self._local_charge = max(self._local_charge, charge)
+        size = int(table.max_sizes[table.destinations == node].max(initial=0))
+        self._local_charge = compute_charge(size, max_bundle_size) if size else 0
         for key, flows in groups.items():
             previous_hops = {hop[0] for hop in hops[key] if hop[0] >= 0}
             next_hops = {hop[1] for hop in hops[key]}

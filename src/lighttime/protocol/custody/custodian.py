@@ -7,6 +7,7 @@ from typing import Final
 
 from lighttime.ledger.schema import MERGE, STATE_NO_ROUTE, STORE
 from lighttime.plan.constants import MINUTE, SECOND
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
@@ -62,12 +63,9 @@ class Custodian:
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
         self.backlog: LazyBundles | None = None
-        sizes = [
-            flow.max_size for flow in context.plan.flows if flow.destination.node == context.node
-        ]
-        inbound_charge = (
-            compute_charge(max(sizes), context.settings.max_bundle_size) if sizes else 0
-        )
+        table = get_flow_table(context.plan)
+        size = int(table.max_sizes[table.destinations == context.node].max(initial=0))
+        inbound_charge = compute_charge(size, context.settings.max_bundle_size) if size else 0
         self.budget = self.create_budget(context.node, inbound_charge)
 
     def create_budget(self, node: int, inbound_charge: int = 0) -> StorageBudget:

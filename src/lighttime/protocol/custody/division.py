@@ -113,6 +113,14 @@ def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
     ]
 
 
+def _is_new(request: CreditRequest, previous: dict[int, CreditRequest]) -> bool:
+    """Return whether `request` calls for a division before the periodic one."""
+    known = previous.get(request.traffic_class)
+    if known is None or request.charge > known.charge or is_expedited_class(request.traffic_class):
+        return request != known
+    return request.size > 2 * known.size
+
+
 class StorageDivision:
     """Keeps the guarantees of `budget` current.
 
@@ -187,7 +195,10 @@ class StorageDivision:
 
     def set_requests(self, peer: int, requests: list[CreditRequest]) -> None:
         """Replace what `peer` has requested."""
-        if self._requests.pop(peer, None) or requests:
+        previous = self._requests.pop(peer, {})
+        if len(previous) != len(requests) or any(
+            _is_new(request, previous) for request in requests
+        ):
             self._division_time = 0
         if requests:
             self._requests[peer] = {request.traffic_class: request for request in requests}

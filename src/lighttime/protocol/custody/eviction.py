@@ -93,6 +93,13 @@ class EvictionPeer:
             return False
         return grant.depth > 0 or grant.precedence == get_precedence(holding, sequence)
 
+    def find_link_types(self) -> int:
+        """Return the mask of the link types to the peer, or 0 after the last planned contact."""
+        span = self.span
+        if span.round_trip.outbound.find_window(span.context.now)[0] >= NEVER:
+            return 0
+        return sum([transmitter.type_bit for transmitter in span.transmitters])
+
     def get_distance(self) -> int:
         return 0 if self.received is None else self.received.distance
 
@@ -180,11 +187,12 @@ class Evictor(Timer):
                 peer.signals.send_query()
 
     def _list_waiting(self, peer: EvictionPeer) -> list[BundleRange]:
+        link_types = peer.find_link_types()
         if self._custodian.backlog is not None:
             for bundle_range in peer.list_ranges():
                 if bundle_range.owner is not None:  # else its slice is already expanded
                     bundle_range.holding.expand_ranges()
-        return peer.list_ranges()
+        return [found for found in peer.list_ranges() if found.holding.link_mask & link_types]
 
     def _measure_distances(self, blocked: list[BundleRange]) -> dict[EvictionPeer, int]:
         """Return for each peer the hops to a node whose progress would let its bundles in."""
@@ -293,9 +301,7 @@ class Evictor(Timer):
         claim = None if peer.received is None else peer.received.claim
         if claim is not None and claim.depth and claim[:2] < shortage[:2]:
             return []
-        if peer.span.round_trip.outbound.find_window(self._context.now)[0] >= NEVER:
-            return []
-        link_types = sum([transmitter.type_bit for transmitter in peer.span.transmitters])
+        link_types = peer.find_link_types()
         min_priority = EXPEDITED if peer.back_pressure.has_expedited(ALL_LINK_TYPES) else 0
         return [
             bundle_range

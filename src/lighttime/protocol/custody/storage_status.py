@@ -56,7 +56,8 @@ EMPTY_STATUS: Final = cbor2.dumps([0])
 
 def encode_status(status: StorageStatus) -> bytes:
     """Return a CBOR array of the fields up to the last one that is not empty."""
-    fields: list[object] = [status.flags, status.credit, status.requests, status.stall]
+    credit = None if status.credit is None else list(status.credit)  # lists encode faster
+    fields: list[object] = [status.flags, credit, list(map(list, status.requests)), status.stall]
     while len(fields) > 1 and not fields[-1]:
         fields.pop()
     return cbor2.dumps(fields)
