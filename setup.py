@@ -35,6 +35,7 @@ COMPILED_PATTERNS = [
             "application",
             "block_layout",
             "channel",
+            "client_submissions",
             "client_upload",
             "committer",
             "deferred_commits",

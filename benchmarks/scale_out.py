@@ -11,36 +11,41 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
 
-from lighttime.cluster.launch.status import get_run_status
-from lighttime.plan.errors import InputError
+from lighttime.cluster.launch.deployment import Deployment, merge_node_statuses
+from lighttime.cluster.manifest import read_manifest
 
 SAMPLE_PERIOD_SECONDS = 0.5
 PRINT_PERIOD_SECONDS = 10
+
+
+def sample_plan_times(process: subprocess.Popen, run_directory: Path):
+    """Yield the plan seconds that all nodes have reached, without the probes of `status`."""
+    while process.poll() is None and not (run_directory / "run.json").exists():
+        time.sleep(SAMPLE_PERIOD_SECONDS)
+    with closing(Deployment.open(run_directory, read_manifest(run_directory))) as deployment:
+        while process.poll() is None:
+            nodes = merge_node_statuses(deployment.layout, deployment.poll_hosts())
+            yield min(node.plan_time for node in nodes) / 1e9
+            time.sleep(SAMPLE_PERIOD_SECONDS)
 
 
 def sample_progress(process: subprocess.Popen, run_directory: Path, start: float) -> list[float]:
     """Return the wall seconds since `start` at which the slowest node had advanced."""
     advance_times = []
     plan_time = printed_plan_time = printed_wall_time = 0.0
-    while process.poll() is None:
-        time.sleep(SAMPLE_PERIOD_SECONDS)
-        with suppress(InputError):  # the run directory does not exist yet
-            status = get_run_status(run_directory)
-            wall_time = time.monotonic() - start
-            if status.plan_time_s > plan_time:
-                plan_time = status.plan_time_s
-                advance_times.append(wall_time)
-            if wall_time >= printed_wall_time + PRINT_PERIOD_SECONDS:
-                speed = (plan_time - printed_plan_time) / (wall_time - printed_wall_time)
-                print(
-                    f"{wall_time:.0f} s: {plan_time / 3600:.2f} h, {speed:.0f}x, {status.state}",
-                    flush=True,
-                )
-                printed_plan_time, printed_wall_time = plan_time, wall_time
+    for sample in sample_plan_times(process, run_directory):
+        wall_time = time.monotonic() - start
+        if sample > plan_time:
+            plan_time = sample
+            advance_times.append(wall_time)
+        if wall_time >= printed_wall_time + PRINT_PERIOD_SECONDS:
+            speed = (plan_time - printed_plan_time) / (wall_time - printed_wall_time)
+            print(f"{wall_time:.0f} s: {plan_time / 3600:.2f} h, {speed:.0f}x", flush=True)
+            printed_plan_time, printed_wall_time = plan_time, wall_time
     return advance_times
 
 
@@ -57,12 +62,14 @@ def main() -> None:
         seconds = time.monotonic() - start
         if process.returncode:
             sys.exit(f"run exited with status {process.returncode}")
+        host_count = len(set(read_manifest(run_directory).layout.node_hosts))
         summary = json.loads((run_directory / "summary.json").read_text())
     first, last = advance_times[0], advance_times[-1]
     stall = max((after - before for before, after in pairwise(advance_times)), default=0)
     bundles = summary["bundles"]
     print(
-        f"{seconds:.1f} s wall: start {first:.1f} s, replay {last - first:.1f} s, "
+        f"{seconds:.1f} s wall on {host_count} hosts: "
+        f"start {first:.1f} s, replay {last - first:.1f} s, "
         f"collection and audit {seconds - last:.1f} s; longest stall {stall:.1f} s; "
         f"{sum(node['restarts'] for node in summary['nodes'])} restarts, "
         f"{bundles['delivered']}/{bundles['offered']} delivered, digest {summary['digest'][:8]}"

@@ -33,9 +33,13 @@ def wait_for_nodes(launcher, run_directory):
     sys.exit(f"run exited with status {launcher.returncode}")
 
 
+def read_cpu_seconds(pid):
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+
 def sample_counters(table, pids):
     """Return wall seconds, plan seconds, the grant count, and each node's CPU seconds."""
-    cpu_times = [int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9 for pid in pids]
+    cpu_times = list(map(read_cpu_seconds, pids))
     grant_count = table.rows[:, GRANT_NUMBER].sum()
     return np.array([time.monotonic(), table.progress_times.min() / 1e9, grant_count, *cpu_times])
 

@@ -18,6 +18,7 @@ from lighttime.cluster.launch import provisioning
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import Monitor, StatusCallback
+from lighttime.cluster.launch.preflight import ResourceModel
 from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
@@ -77,9 +78,10 @@ class Launcher:
             if hosts_file:
                 key = read_key(hosts_file.key_file)
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
-            layout = provisioning.create_layout(run_config, hosts_file, machines)
+            model = ResourceModel(run_config.plan, run_config.payload_mode)
+            layout = provisioning.create_layout(run_config, model, hosts_file, machines)
             if preflight and not in_process:
-                result = provisioning.check_machines(run_config, layout, machines)
+                result = provisioning.check_machines(model, layout, machines)
                 raise_problems(result.problems)
                 for warning in result.warnings:
                     self.on_warning(warning)

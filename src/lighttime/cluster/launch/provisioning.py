@@ -11,7 +11,7 @@ from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.host import Host
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
-from lighttime.cluster.launch.preflight import PreflightResult, check_resources, estimate_resources
+from lighttime.cluster.launch.preflight import PreflightResult, ResourceModel, check_resources
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, HostState
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, update_manifest
@@ -45,7 +45,10 @@ def hold_daemons(
 
 
 def create_layout(
-    run_config: RunConfig, hosts_file: HostsFile | None, machines: list[Machine]
+    run_config: RunConfig,
+    model: ResourceModel,
+    hosts_file: HostsFile | None,
+    machines: list[Machine],
 ) -> Layout:
     names = [node.name for node in run_config.plan.nodes]
     layout = Layout(secrets.token_hex(8), names, [0] * len(names), run_config.speed)
@@ -59,7 +62,7 @@ def create_layout(
         if any(host.weight for host in hosts):
             return False
         candidate = msgspec.structs.replace(layout, node_hosts=node_hosts)
-        result = check_machines(run_config, candidate, machines)
+        result = check_machines(model, candidate, machines)
         return not result.problems and not result.warnings
 
     forecast = LoadForecast(run_config)
@@ -97,13 +100,11 @@ def create_manifest(
 
 
 def check_machines(
-    run_config: RunConfig, layout: Layout, machines: list[Machine]
+    model: ResourceModel, layout: Layout, machines: list[Machine]
 ) -> PreflightResult:
     combined = PreflightResult()
     for index, machine in enumerate(machines):
-        estimate = estimate_resources(
-            run_config.plan, run_config.payload_mode, layout.get_nodes(index)
-        )
+        estimate = model.estimate_nodes(layout.get_nodes(index))
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machine, name)
         combined.problems.extend(result.problems)

@@ -8,6 +8,7 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import retain_freed_memory, run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
@@ -16,6 +17,7 @@ from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.interface import Store
+from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 
 
@@ -29,6 +31,7 @@ class HostServices:
         self._key = key
         self._run_config = load_run_config(state.input_directory)
         share_cost_tables(self._run_config.routing_tables)
+        EmulatedNode(self._run_config, 0, MemoryStore())  # fills the caches of the plan
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator

@@ -31,7 +31,9 @@ _MAX_BATCH_SIZE: Final = 256_000
 # While this many bytes wait for the network or for the nodes, their source is not read.
 _MAX_UNSENT_SIZE: Final = 32_000_000
 # While its nodes are busy, a host starts a round at most once in this time per other host.
-_BUSY_ROUND_PERIOD: Final = MILLISECOND
+_BUSY_ROUND_PERIOD: Final = MILLISECOND // 4
+# It also waits for them to reach the target time of the last round, but no longer than this.
+_MAX_ROUND_DELAY: Final = 20 * MILLISECOND
 _LOG_PERIOD: Final = 250 * MILLISECOND
 
 
@@ -123,7 +125,13 @@ class HostExchange(MeshHandler):
             self._log_time = now + _LOG_PERIOD
             self._write_logs(int(bounds[self._schedule.nodes].min()))
         record = b""
-        is_due = not is_busy or now >= self._round_time
+        is_due = not is_busy or (
+            now >= self._round_time
+            and (
+                now >= self._round_time + _MAX_ROUND_DELAY
+                or bounds[self._schedule.nodes].min() >= self._rounds.target_time
+            )
+        )
         if is_due and not self._outbox.posts and self._rounds.can_start_round():
             self._round_time = now + _BUSY_ROUND_PERIOD * len(self._links)
             record = self._start_round()

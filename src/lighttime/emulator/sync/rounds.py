@@ -44,6 +44,8 @@ class Rounds:
         self._graph = build_contact_graph(run_config, np.ones(node_count, np.bool_))
         self._event_times = np.zeros(node_count, np.int64)
         self.sent = Round(0)
+        self._min_latency = run_config.settings.processing_delay
+        self.target_time = 0  # the last round lets every node reach this time
         self._is_applied = True
         self._last_blank_number = 0
         self._latest_numbers = dict.fromkeys(host_nodes, -1)
@@ -90,7 +92,7 @@ class Rounds:
         ordered.append(self.sent)
         receivers = _join_arrays([message.receivers for message in ordered])
         np.minimum.at(times, receivers, _join_arrays([message.frame_times for message in ordered]))
-        compute_safe_times(self._graph, times)
+        self.target_time = compute_safe_times(self._graph, times) + self._min_latency
         nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
         bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
 
