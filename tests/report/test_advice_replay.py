@@ -5,9 +5,12 @@ import re
 import shlex
 import shutil
 
+from lighttime.analysis.explain.candidates import list_candidate_changes
+from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.cli.remedies import find_remedies
+from lighttime.scenario.changes import Attempt
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -52,3 +55,21 @@ def test_comparison_puts_the_setting_that_a_replay_confirms_first(tmp_path, caps
         "with 30 more bundles after the deadline",
         "routing.algorithm cgr balanced recovers 0 B of 30 kB",
     ]
+
+
+def test_partial_recovery_is_not_rounded_to_the_undelivered_size(failing_run):
+    baseline = Attempt((), 10**9, 755_000_000, 2, 0, 0, 0, [2])
+    attempt = Attempt((), 10**9, 20_000, 1, 0, 0, 0, [1])
+    assert describe_effect(failing_run, baseline, attempt) == "recovers all but 20 kB of 755 MB"
+
+
+def test_sabr_is_a_candidate_only_on_a_plan_with_quotas(tmp_path, failing_run):
+    def list_assignments(run):
+        return [item for change in list_candidate_changes(run) for item in change.assignments]
+
+    contacts = both_ways("relay", "earth", 1000, 1100, 8000)
+    contacts += both_ways("a", "relay", 0, 2000) + both_ways("b", "relay", 0, 2000)
+    flows = [make_flow(source, "earth", name=source, count=20, size=5000) for source in "ab"]
+    congested_run = create_run(tmp_path, make_run_config(contacts, flows))
+    assert "routing.algorithm=sabr" in list_assignments(congested_run)
+    assert "routing.algorithm=sabr" not in list_assignments(failing_run)

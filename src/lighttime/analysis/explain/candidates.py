@@ -93,6 +93,8 @@ def _list_strategy_changes(run: FinishedRun) -> Iterator[Change]:
         yield from _assign_values(
             {"routing.algorithm": "balanced", "timers.policy": "plan"}, "strategy"
         )
+    if "forecast" in run.run_config.routing_tables:  # `sabr` holds no bundle for a later quota
+        yield from _assign_values({"routing.algorithm": "sabr"}, "strategy")
 
 
 def _list_timer_changes(classifier: FailureClassifier) -> Iterator[Change]:

@@ -36,6 +36,8 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
         text = f"loses {describe_size(-recovered_size)} more"
     elif not attempt.undelivered_count:
         text = f"recovers all {missing_size}" if recovered_size else "still delivers everything"
+    elif recovered_size and describe_size(recovered_size) == missing_size:
+        text = f"recovers all but {describe_size(attempt.undelivered_bytes)} of {missing_size}"
     else:
         text = f"recovers {describe_size(recovered_size)} of {missing_size}"
     before = dict(enumerate(baseline.undelivered_counts))
