@@ -49,3 +49,26 @@ A first `run` of the example took 14.7 s, and a later one 3.2 s; the difference 
 Numba identifies a source file by its content, so its cache survives installation. It is also keyed by
 processor and Numba version; a wheel that was built elsewhere compiles at first use, as before. These
 figures are from a loaded machine, without mypyc.
+
+## Memory and disk
+
+The old estimate was a constant per node plus six hours of traffic, twice. It omitted ledgers, audit
+workers and the input. The constants in `preflight.py` are fitted to a dozen runs of 2 to 100 nodes, with
+memory as the peak sum of all processes' proportional set sizes.
+
+A wrong guess was that payload disk follows latency. On a 100-node relay plan, nine tenths of the bytes
+can arrive in 22 minutes, yet the stores took 16 hours of traffic, because each keeps the space of its
+own peak. So the model multiplies latency by 20, up to the old six hours.
+
+These runs were not used for the fit. All but the last have real payloads.
+
+| Plan | Memory, MB: estimated | Measured | Disk, MB: estimated | Measured |
+|---|---|---|---|---|
+| `constellation`, 150 nodes, 6 h, seed 211 | 1,546 | 2,097 | 2,028 | 1,607 |
+| `crossing`, 12 nodes, 2 d, seed 212 | 754 | 449 | 553 | 460 |
+| `solar-system`, 40 nodes, 12 h, seed 213 | 554 | 664 | 621 | 518 |
+| `products`, 0.3 d, seed 214 | 372 | 425 | 121 | 83 |
+| `timer-storm` | 208 | 360 | 576 | 877 |
+| Halcyon's contacts for a year, sparse traffic | 620 | 672 | 43 | 164 |
+
+The last row missed the contact tables of the input; that term was added afterwards.

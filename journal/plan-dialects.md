@@ -46,7 +46,8 @@ on 6,000 misspellings takes 1.8 s.
 
 One flow per row would make a million streams. A key that included the lifetime would do the same to a
 list with absolute deadlines. So a flow is a class, source, destination and priority, and its rows are
-columns in one memory-mapped file.
+columns in one memory-mapped file. At first all flows shared one array of names, which was then saved
+once per flow: 3,044 flows made 1.6 GB of a 2.5 MB list. Each flow now has only its own names.
 
 The list shares the CSV reader of plans. That parsed each distinct date in Python, which is too slow for
 a million. It now zeroes the minutes and seconds, parses each distinct hour with the same code, and adds

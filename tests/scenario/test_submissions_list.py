@@ -92,6 +92,16 @@ def test_names_and_deadlines_follow_their_rows_into_a_saved_run(load_list, tmp_p
     assert (flow.get_deadlines(np.arange(2)) // SECOND).tolist() == [5, 51]
 
 
+def test_saved_run_has_each_name_once(load_list, tmp_path):
+    rows = "".join(f"product{index}.dat,{index},a,b,1,class{index % 3}\n" for index in range(9))
+    scenario = load_list(f"name,time,source,destination,size,flow\n{rows}")
+    save_run_config(build_run_config(scenario), tmp_path / "input")
+    assert (tmp_path / "input" / "packed.npy").read_bytes().count(b"product4.dat") == 1
+    assert (
+        load_run_config(tmp_path / "input").plan.flows[1].get_submission_name(1) == "product4.dat"
+    )
+
+
 def test_list_may_be_empty(load_list):
     assert load_list(f"name,{HEADER}").plan.flows == []
 

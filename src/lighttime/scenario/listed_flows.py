@@ -75,18 +75,27 @@ def _parse_rows(table: CsvTable, plan: Plan) -> SubmissionList:
         require_values(meaning, (values > 0) | is_unstated, "does not end after the submission")
 
     stated_lifetimes = np.where(lifetimes > 0, lifetimes, NEVER)
-    rows = SubmissionList(
+    return SubmissionList(
         times,
         sizes,
         np.where(lifetimes > 0, lifetimes, plan.end + SECOND).clip(max=MAX_PLAN_TIME + SECOND),
         np.where(has_deadline, deadlines, stated_lifetimes),
     )
-    if "name" not in table.cells:
-        return rows
-    lengths = table.cells["name"].str.len_bytes().to_numpy().astype(np.int64)
-    ends = lengths.cumsum()
-    text = np.frombuffer(table.cells["name"].str.join().item().encode(), dtype=np.uint8)
-    return structs.replace(rows, name_bounds=np.stack((ends - lengths, ends), 1), name_text=text)
+
+
+class _NameTable:
+    """Encoded names, from which each flow takes only the text of its own rows."""
+
+    def __init__(self, names: pl.Series) -> None:
+        self._offsets = np.append(0, names.str.len_bytes().to_numpy().cumsum(dtype=np.int64))
+        self._text = np.frombuffer(names.str.join().item().encode(), dtype=np.uint8)
+
+    def add_names(self, rows: SubmissionList, first_row: int) -> SubmissionList:
+        offsets = self._offsets[first_row : first_row + len(rows.times) + 1]
+        bounds = np.stack((offsets[:-1], offsets[1:]), axis=1) - offsets[0]
+        return structs.replace(
+            rows, name_bounds=bounds, name_text=self._text[offsets[0] : offsets[-1]]
+        )
 
 
 def _list_warnings(table: CsvTable, times: IntArray, plan: Plan) -> list[str]:
@@ -137,7 +146,9 @@ def build_listed_flows(table: CsvTable, plan: Plan, warnings: list[str]) -> list
         .group_by(keys.columns, maintain_order=True)
         .agg("row")
     )
-    rows = rows.select_rows(groups["row"].explode().drop_nulls().to_numpy().astype(np.int64))
+    order = groups["row"].explode().drop_nulls().to_numpy().astype(np.int64)
+    rows = rows.select_rows(order)
+    names = _NameTable(table.cells["name"].gather(order)) if "name" in table.cells else None
     flows, first_row = [], 0
     for *key, row_count in groups.with_columns(pl.col("row").list.len()).iter_rows():
         source, destination = sources[key[1]], destinations[key[2]]
@@ -145,6 +156,8 @@ def build_listed_flows(table: CsvTable, plan: Plan, warnings: list[str]) -> list
         name = classes[key[0]] or derive_name_stem(node_names)
         flow = Flow(name, source, destination, source, 0, 0, 0, 0, 0, priorities[key[3]])
         flow_rows = rows.select_rows(slice(first_row, first_row + row_count))
+        if names:
+            flow_rows = names.add_names(flow_rows, first_row)
         flows.append(attach_submissions(flow, flow_rows))
         first_row += row_count
     # The flow index is a stream number, which must not depend on the order or spelling of rows.

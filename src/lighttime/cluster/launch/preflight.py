@@ -32,6 +32,7 @@ _MIN_TRANSIT_TIME: Final = 5 * MINUTE
 _MAX_TRANSIT_TIME: Final = 6 * HOUR
 _NODE_DISK: Final = {"virtual": 4_000_000, "real": 7_000_000}
 _TRANSFER_DISK: Final = 450  # ledger and frame log, per range of bundles and hop
+_CONTACT_DISK: Final = 220  # in the run's input
 _BASE_MEMORY: Final = 190_000_000
 _NODE_MEMORY: Final = 9_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
@@ -139,6 +140,9 @@ class ResourceModel:
         )
         # The audit starts when the nodes have ended.
         memory = max(_NODE_MEMORY * count, _AUDIT_WORKER_MEMORY * worker_count)
+        disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
+            self._plan.contacts.start
+        )
         neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
         return ResourceEstimate(
             descriptor_count=_BASE_DESCRIPTOR_COUNT + 2 * neighbor_count,
@@ -146,7 +150,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count,
             expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
             min_disk_bytes=_MIN_NODE_DISK * count + int(backlog),
-            expected_disk_bytes=_NODE_DISK[self._payload_mode] * count + record_bytes + int(live),
+            expected_disk_bytes=disk + record_bytes + int(live),
         )
 
 
