@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from dataclasses import replace
 
 import pytest
@@ -12,6 +13,7 @@ from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
+from lighttime.emulator.sync.table import HAS_INPUT
 from lighttime.plan.constants import BULK, CONTROL, SECOND
 from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import run_until_output, start_local_nodes
@@ -69,6 +71,16 @@ def test_restarted_receiver_gets_the_unlogged_frames_and_no_node_gets_one_twice(
         host.table.logged_times[1] = 22 * SECOND + 1
         sender.outbox.drop_logged_messages()
         assert not sender.outbox.retained
+
+
+def test_other_threads_run_while_a_node_waits_for_a_grant():
+    with start_line() as host:
+        clock = host.syncs[0].clock
+        clock.wait_for_wake(0, 0)
+        deadline = time.monotonic() + 19
+        threading.Timer(0.05, clock.wake_process, (0, HAS_INPUT)).start()
+        clock.wait_for_wake(0, 20 * SECOND)
+        assert time.monotonic() < deadline
 
 
 def create_paced_loop(host):

@@ -8,6 +8,7 @@ import platform
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Final, cast
 
 import numpy as np
@@ -74,7 +75,7 @@ def wake_process(row: int, wake_descriptor: int) -> None:
         _sendto(wake_descriptor, row, 1, _MSG_DONTWAIT, address, SOCKET_ADDRESS_SIZE)
 
 
-@compile_kernel
+@partial(compile_kernel, nogil=True)  # the store's thread runs meanwhile
 def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
     """Poll for `spin_time` and sleep for `timeout` nanoseconds. Return the grant number."""
     if spin_time and load_word(row) != _NOTIFIED:
