@@ -44,7 +44,7 @@ test-installed: $(VENV)/.installed-dev install
 test-lowest: LOWEST := build/lowest
 test-lowest:
 	$(PYTHON) -m venv $(LOWEST)
-	sed -n 's/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > $(LOWEST)/constraints.txt
+	sed -n '/^dependencies/,/^]/s/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > $(LOWEST)/constraints.txt
 	LIGHTTIME_COMPILE=0 $(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile \
 		--constraint $(LOWEST)/constraints.txt . hypothesis pytest pytest-xdist
 	$(LOWEST)/bin/pytest --quiet tests/docs/test_readme.py tests/ledger tests/transport
