@@ -94,7 +94,7 @@ def test_failure_scenario_comes_with_naive_settings(run_command, name):
     [
         ("halcion", "did you mean 'halcyon'"),
         ("halcyon --nodes 20", "--nodes does not apply"),
-        ("stress --nodes 9", "--nodes must be from 10 to 3000"),
+        ("stress --nodes 9", "--nodes must be from 10 to 10000"),
         ("halcyon --light-time 15", "--light-time must be from 4min to 22min"),
     ],
 )

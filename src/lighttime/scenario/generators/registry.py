@@ -23,7 +23,7 @@ _MODULES: Final = {
 }
 _OPTION_RANGES: Final = {
     "seed": (0, MAX_SEED),
-    "nodes": (10, 3000),
+    "nodes": (10, 10_000),
     "days": (0.01, 60),
     "light_time": (4 * MINUTE, 22 * MINUTE),
     "scale": (0.0001, 10),
