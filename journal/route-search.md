@@ -1,5 +1,7 @@
 # Route search and cache
 
+[hop-costs.md](hop-costs.md) describes the search that replaced the one below.
+
 **Problem.** A node routes every run of bundles that it stores. At 1,000 nodes the plan has
 1.2 million contacts, and 1,000 processes cannot each build a graph of them.
 
