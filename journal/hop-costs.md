@@ -80,6 +80,12 @@ to 83,260 s and made four times as many decisions. They now need a plan in which
 not fit. That test first ignored custody round trips, and a small relay behind a 300 s link delivered 54
 bundles instead of at least 280.
 
+A bundle used to be held until its quota's contact. In the flow, waiting costs the same at every node,
+so on three plans of other shapes, sources filled up and refused submissions, or fragments were released
+just in time for their last downlink and missed it. Without holds those plans deliver everything, and no
+family of 60 congested plans lost anything (0.00 to +0.13 points), because credit now protects the
+relays. The holds are deleted.
+
 On the six worst tight-storage plans of seeds 3000-3119:
 
 | Change | Delivered bytes |

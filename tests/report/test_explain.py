@@ -68,17 +68,17 @@ def test_fragments_repairs_and_crashes_are_events(tmp_path):
     )
 
 
-def test_wait_for_a_quota_is_not_a_missing_route(tmp_path):
+def test_wait_for_a_schedule_is_not_a_missing_route(tmp_path):
     """The relay stores only part of the backlog, so the rest waits for the second pass."""
     contacts = []
     for start in (100, 3000):
         contacts += both_ways("a", "relay", start, start + 500)
         contacts += both_ways("relay", "b", start + 1000, start + 1500)
-    flow = make_flow("a", "b", count=30, size=100_000)
+    flow = make_flow("a", "b", count=600, size=5000, interval=0.05)
     run_config = make_run_config(
         contacts, [flow], storage={"relay": 2_000_000}, payload_mode="virtual"
     )
-    explanation = explain_bundle(create_run(tmp_path, run_config), "flow0:29")
+    explanation = explain_bundle(create_run(tmp_path, run_config), "flow0:599")
     assert_events(explanation, ("a", "held: it has a route"), ("b", "delivered"))
     assert "no route" not in explanation.format_text()
 

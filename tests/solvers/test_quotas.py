@@ -57,6 +57,17 @@ def test_quota_is_not_used_by_a_bundle_that_would_expire_on_its_link():
     assert not router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).has_route()
 
 
+def test_no_bundle_is_held_for_the_time_of_its_quota():
+    run_config = make_shared_relay("balanced")
+    plan, tables = run_config.plan, run_config.routing_tables
+    flow = plan.flows[1]
+    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(flow.source.node)}
+    router = create_router(plan, run_config.settings, tables, flow.source.node, neighbors)
+    fields = (1, flow.destination.node, NORMAL, flow.size, flow.size, 1, plan.end)
+    for _ in range(100):
+        assert router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).next_hop >= 0
+
+
 def test_only_a_congested_plan_gets_quotas():
     assert "quotas" in make_shared_relay("balanced").routing_tables
     assert "quotas" not in make_shared_relay("balanced", count=10).routing_tables

@@ -31,7 +31,6 @@ from lighttime.solvers.expansion import (
     choose_vertices,
     count_offered_bytes,
     expand_plan,
-    find_release_times,
     group_flows_by_destination,
 )
 from lighttime.solvers.schedule import build_schedule
@@ -44,7 +43,7 @@ _MAX_GRID_COUNT: Final = 150
 # A fluid is a poor model of fewer submissions.
 _MIN_SUBMISSIONS_PER_FLOW: Final = 10
 _MIN_CONTENTION: Final = 0.02
-# If this many times the traffic fits, waiting for quotas costs more latency than it saves.
+# If this many times the traffic fits, quotas cost more latency than they save.
 _MIN_HEADROOM: Final = 2
 _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
@@ -87,7 +86,6 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
             }
     if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
         return {}  # that node's own bookings cover all contacts
-    release_times = find_release_times(graph, residual, windows)
     parts = []
     for destination, load in loads.items():
         arcs = np.flatnonzero((load > 0) & (graph.window != STORAGE_ARC))
@@ -99,7 +97,6 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
                 graph.end[arcs],
                 arrival + graph.end[arcs] - graph.start[arcs],
                 graph.window[arcs],
-                release_times[arcs],
                 load[arcs],
             ]
         )

@@ -3,9 +3,9 @@
 from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.protocol.routing.balanced_detours import BalancedDetourRule
 from lighttime.protocol.routing.cache import Route, RouteCache
 from lighttime.protocol.routing.decisions import RouteDecision
-from lighttime.protocol.routing.detours import BalancedDetourRule
 from lighttime.protocol.routing.graph import IS_TRANSIT, MIN_HOP_COST
 from lighttime.protocol.routing.holds import HoldRule
 from lighttime.protocol.routing.interface import (

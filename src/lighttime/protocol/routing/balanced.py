@@ -1,9 +1,9 @@
 """The `balanced` router."""
 
 from lighttime.protocol.routing.allocation import Allocator
+from lighttime.protocol.routing.balanced_detours import estimate_hold_end
 from lighttime.protocol.routing.cache import RouteCache
 from lighttime.protocol.routing.decisions import BookedDecision
-from lighttime.protocol.routing.detours import estimate_hold_end
 from lighttime.protocol.routing.interface import Decision, Router, RouteRequest
 
 

@@ -20,33 +20,21 @@ _MIN_SPARE_GAIN: Final = 30 * MINUTE
 
 
 class Quota:
-    """`size` bytes for one destination may be queued for `window` from `release_time` to `end`."""
+    """`size` bytes for one destination may be queued for `window` until `end`."""
 
-    def __init__(
-        self, end: int, arrival: int, window: Window, release_time: int, size: int
-    ) -> None:
+    def __init__(self, end: int, arrival: int, window: Window, size: int) -> None:
         self.end = end
         self.arrival = arrival
         self.window = window
-        self.release_time = release_time
         self.residual = [size] * LEVEL_COUNT  # by level, which ignores the bookings of lower ones
 
 
 class QuotaDecision(BookedDecision):
-    """A decision that uses `quota`. It holds the bundles until the release time."""
-
     def __init__(
-        self, model: VolumeModel, quota: Quota, now: int, count: int, level: int, arrival: int
+        self, model: VolumeModel, quota: Quota, count: int, level: int, arrival: int
     ) -> None:
         window = quota.window
-        is_released = quota.release_time <= now
-        super().__init__(
-            window.receiver if is_released else -1,
-            count,
-            window.end if is_released else quota.release_time,
-            arrival,
-            [window.first_row],
-        )
+        super().__init__(window.receiver, count, window.end, arrival, [window.first_row])
         self.basis = BASIS_QUOTA
         self._model = model
         self.quota = quota
@@ -82,8 +70,8 @@ class QuotaAllocator(Allocator):
         self._spare_cache = spare_cache
         self._quotas: dict[int, list[Quota]] = {}  # by destination, latest first
         rows: list[list[int]] = table.T.tolist()
-        for _, destination, end, arrival, index, release_time, size in reversed(rows):
-            quota = Quota(end, arrival, self._cache.model.get_window(index, 0), release_time, size)
+        for _, destination, end, arrival, index, *_, size in reversed(rows):
+            quota = Quota(end, arrival, self._cache.model.get_window(index, 0), size)
             self._quotas.setdefault(destination, []).append(quota)
 
     def allocate_route(self, now: int, request: RouteRequest) -> Decision:
@@ -117,7 +105,8 @@ class QuotaAllocator(Allocator):
         quota = decision.quota
         if quota.window.index == spare.windows[0].index:
             return spare.arrival < quota.arrival
-        return spare.arrival + _MIN_SPARE_GAIN < quota.arrival
+        min_gain = min(_MIN_SPARE_GAIN, request.expiry - decision.arrival)
+        return spare.arrival + min_gain < decision.arrival
 
     def _find_quota(self, now: int, request: RouteRequest, level: int) -> QuotaDecision | None:
         """Return an unbooked decision for the usable quota that ends first."""
@@ -145,14 +134,13 @@ class QuotaAllocator(Allocator):
             if volume <= 0 or volume + window.tail < request.size:
                 continue
             queue_delay = departure - max(now, window.start)
-            departure = max(departure, quota.release_time)
             arrival = self._cheapest.find_onward_arrival(request, window, departure)
             if arrival < NEVER:
                 # Rounding up keeps a bottleneck downstream busy.
                 count = -(-residual // request.size)
                 count = min(count, max(1, volume // request.size), request.count)
                 arrival = max(arrival, quota.arrival)
-                decision = QuotaDecision(self._cache.model, quota, now, count, level, arrival)
+                decision = QuotaDecision(self._cache.model, quota, count, level, arrival)
                 decision.flush_deadline = window.end - queue_delay - CONNECTION_MARGIN
                 return decision
         return None
