@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
+from lighttime.analysis.trial.replay import MAX_TIMEOUT
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
@@ -186,7 +187,7 @@ class TuningSession:
         return self._list_failures([*outcomes, *samples])
 
     def _derive_limits(self, outcomes: Outcomes) -> list[Limit]:
-        settings, summary = self._result.settings, None
+        plan, settings, summary = self._runner.model.corrected_plan, self._result.settings, None
         if not outcomes or not all(outcome.is_on_time for outcome in outcomes.values()):
             return []
         if self._result.period_count > 1:
@@ -196,6 +197,9 @@ class TuningSession:
             validator = Validator(self._runner, samples, self._budget.deadline)
             if not validator.accepts_settings(settings, settings, self._start):
                 return []
+            if len(plan.nodes) < self._runner.worker_count:  # the run leaves cores idle
+                trials = list_trials(settings, self._unseen_samples)
+                self._runner.start_trials(trials, self._budget.deadline, MAX_TIMEOUT)
             confirmation = self._confirmer.confirm_settings(settings)
             self._budget.reserved_seconds = 1.2 * self._confirmer.run_seconds
             trial_count = self._budget.count_trials(self._budget.allocate_time(1))
@@ -206,7 +210,6 @@ class TuningSession:
                 self._budget.reserved_seconds = 0
                 return []
             summary = confirmation.summary
-        plan = self._runner.model.corrected_plan
         measured = MeasuredLimits(
             plan, settings, [*outcomes.values()], self._options.margin, summary
         )

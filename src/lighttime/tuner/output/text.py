@@ -50,7 +50,7 @@ def _describe_validation(validation: Validation, result: TuningResult) -> str:
         text += f" Each had the traffic of only one of {period_count} periods, and empty stores."
         unit = "period"
         if not _reproduces_backlogs(validation, result.confirmation):
-            return f"{text} They do not show a whole run's backlogs, so they bound no miss rate."
+            return f"{text} They may hide a whole run's backlogs, so they bound no miss rate."
     if failure_count < count:
         text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below "
         text += f"{validation.failure_rate_bound:.1%} per {unit}."

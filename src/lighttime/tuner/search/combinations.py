@@ -41,8 +41,9 @@ class Experiment:
     results: dict[Combination, list[Outcome]] = field(default_factory=dict)
 
     def start_combinations(self, combinations: Iterable[Combination]) -> None:
-        """Occupy the free workers with the first of `combinations`."""
-        self.runner.start_trials(self._list_trials(combinations), self.deadline, self.timeout)
+        """Occupy the workers with the first of `combinations`."""
+        trials = self._list_trials(combinations)[: self.runner.worker_count]
+        self.runner.start_trials(trials, self.deadline, self.timeout)
 
     def _list_trials(self, combinations: Iterable[Combination]) -> list[Trial]:
         return [

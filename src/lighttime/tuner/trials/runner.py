@@ -83,8 +83,9 @@ class TrialRunner:
         return [future.result() if future.done() else None for future in futures]
 
     def start_trials(self, trials: Sequence[Trial], deadline: float, timeout: float) -> None:
-        """Start one of `trials` on each free worker, for a later `run_trials` to collect."""
-        self._submit_trials(self._list_pending(trials, timeout), deadline, timeout)
+        """Queue all `trials` in the executor, for a later `run_trials` to collect."""
+        depth = len(trials) + len(self._running)
+        self._submit_trials(self._list_pending(trials, timeout), deadline, timeout, depth)
 
     def run_trials(
         self,
@@ -97,6 +98,8 @@ class TrialRunner:
 
         The outcome of a trial that did not start, failed or reached a limit is None.
         """
+        for future in [item for item in self._running if item.done()]:
+            self._collect_result(future)
         pending = self._list_pending(trials, timeout)
         trials_by_key = {self._log.compute_key(trial): trial for trial in trials}
         while True:
@@ -123,9 +126,10 @@ class TrialRunner:
         return deque(pending.items())
 
     def _submit_trials(
-        self, pending: deque[tuple[str, Trial]], deadline: float, timeout: float
+        self, pending: deque[tuple[str, Trial]], deadline: float, timeout: float, depth: int = 1
     ) -> None:
-        free_workers = list(self._workers)
+        """Submit until each worker has `depth` trials."""
+        free_workers = self._workers * depth
         for _, host, _ in self._running.values():
             if host in free_workers:
                 free_workers.remove(host)

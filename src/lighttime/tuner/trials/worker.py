@@ -47,6 +47,7 @@ def initialize_worker() -> None:
             parent.join()
             os._exit(1)
 
+    os.nice(5)  # a confirming run beside the trials is bound by its wake-up latency
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
     gc.freeze()
