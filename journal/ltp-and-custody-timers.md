@@ -31,6 +31,8 @@ the probe proves nothing, and a crashed relay's 40 blocks would be recovered at 
 is now an empty signal with a query flag. The answer says whether the neighbor still has earlier signals
 in repair; if not, every overdue transfer that it omits is lost, and all are resent at once.
 
+Signals now state their scope instead; see [handovers](handovers.md).
+
 ## Wrong guess: a block that has left is safe
 
 At a contact's end, only half-sent blocks were rerouted at first. In the Halcyon week 3 of 2,016
