@@ -95,6 +95,19 @@ def test_blocks_of_a_lost_contact_are_repaired_one_round_trip_into_the_next():
     assert count_delivered(run, 9020 + 3 * DELAY) == 30
 
 
+def test_block_lost_at_the_end_of_the_last_contact_is_resent_within_its_lifetime():
+    contacts = [
+        *both_ways("buoy", "first", 0, 101, 1e6, 0.01),
+        *both_ways("first", "center", 200, 300),
+        *both_ways("buoy", "second", 1000, 1100),
+        *both_ways("second", "center", 1200, 1300),
+        *both_ways("buoy", "second", 50_000, 50_100),
+    ]
+    flows = [make_flow("buoy", "center", start=100, lifetime=9000, priority=EXPEDITED)]
+    run = run_audited(contacts, flows, faults=[make_fault("buoy", "first", 99, 101)])
+    assert [r.peer for r in run.select_records(schema.FORWARD, node="buoy")] == [1, 3]
+
+
 def test_signal_over_a_one_way_link_shows_the_missing_bundle_without_a_query():
     contacts = [("a", "b", 120, 9000), ("b", "c", 0, 9000), ("c", "a", 0, 9000)]
     flows = [make_flow("a", "b", count=8, size=10_000)]
@@ -112,6 +125,18 @@ def test_lost_best_effort_signal_is_replaced_without_resending(count, query_coun
     assert run.sum_field(schema.FORWARD) == run.sum_field(schema.RELEASE, node="a") == count
     assert 200 * SECOND < run.select_records(schema.RELEASE, node="a")[0].time < 320 * SECOND
     assert len(run.select_records(schema.TIMEOUT)) == query_count
+
+
+def test_full_input_buffer_treats_batches_and_single_segments_alike():
+    flows = [make_flow("a", "b", count=9, size=5000, interval=0.1, priority=EXPEDITED)]
+    lost_checkpoints = [make_fault("a", "b", k / 10 + 0.037, k / 10 + 0.05) for k in range(8)]
+    run_config = make_run_config(both_ways("a", "b", 0, 900), flows, faults=lost_checkpoints)
+    batched, single = (
+        RecordedRun(run_config, splits_batches=splits).select_records(schema.TRANSMIT)
+        for splits in (False, True)
+    )
+    assert batched == single
+    assert [burst.use for burst in batched].count(schema.USE_REPAIR) == 1
 
 
 def test_small_block_and_its_signal_take_four_frames():

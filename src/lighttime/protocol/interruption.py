@@ -5,7 +5,7 @@ from typing import Final
 
 from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL
 from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable
+from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable, can_wait
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.span import Span
@@ -15,7 +15,6 @@ from lighttime.protocol.timers import CallbackTimer, round_up
 # A silent neighbor is avoided until its window ends, but at most this long after a probe's reply
 # is due.
 MAX_AVOIDANCE: Final = 30 * MINUTE
-LIFETIME_RESERVE_DIVISOR: Final = 4
 EXPIRY_TOLERANCE_DIVISOR: Final = 32
 # A bundle that could wait for its session leaves it only for a route that saves this much time.
 MIN_RESEND_GAIN: Final = 5 * MINUTE
@@ -57,7 +56,6 @@ class InterruptionMonitor(TransferObserver):
         self._resume_time = 0
         self._queued_arrival = 0  # at the neighbor
         self._repair_arrival = 0  # the same, after a probe and its report
-        self._arrivals: dict[tuple[int, int, int], int] = {}
         self._failed_expiries: dict[tuple[int, int, int, int], int] = {}
         transfers.observer = self
 
@@ -144,7 +142,6 @@ class InterruptionMonitor(TransferObserver):
             repair_time = round_trip.find_reply_deadline(resume_time)
             self._queued_arrival = round_trip.outbound.find_arrival(resume_time)
             self._repair_arrival = round_trip.outbound.find_arrival(repair_time)
-            self._arrivals.clear()
             self._failed_expiries.clear()
         return resume_time >= NEVER or self._forwarder.router.reroutes_blocks
 
@@ -222,14 +219,16 @@ class InterruptionMonitor(TransferObserver):
         peer_time += self._span.round_trip.turnaround
         for bundle_range in transfer.ranges.list_ranges():
             destination = bundle_range.holding.destination
-            arrival = self._find_arrival(self._span.peer, destination, peer_time)
-            is_urgent = is_expedited or not self._can_wait(bundle_range, arrival)
+            arrival = self._transfers.find_arrival(self._span.peer, destination, peer_time)
+            is_urgent = is_expedited or not can_wait(context, bundle_range, arrival)
             if is_urgent and not is_missing:
-                later_arrival = self._find_arrival(context.node, destination, deadline)
-                is_urgent = not self._can_wait(bundle_range, later_arrival)
+                later_arrival = self._transfers.find_arrival(context.node, destination, deadline)
+                is_urgent = not can_wait(context, bundle_range, later_arrival)
             if not is_urgent and export.priority == EXPEDITED and export.needs_link():
                 is_urgent = True
-                arrival = min(arrival, self._find_arrival(context.node, destination, deadline))
+                arrival = min(
+                    arrival, self._transfers.find_arrival(context.node, destination, deadline)
+                )
                 arrival -= MIN_SPECULATIVE_GAIN
             if not is_urgent and not (is_missing and is_selective):
                 continue
@@ -241,20 +240,6 @@ class InterruptionMonitor(TransferObserver):
                 else:
                     transfer.cancel_export()
                 return
-
-    def _find_arrival(self, source: int, destination: int, time: int) -> int:
-        if source == destination or time >= NEVER:
-            return min(time, NEVER)
-        key = (source, destination, time)
-        if key not in self._arrivals:
-            router = self._forwarder.router
-            self._arrivals[key], _ = router.find_earliest_arrival(source, destination, time)
-        return self._arrivals[key]
-
-    def _can_wait(self, bundle_range: BundleRange, arrival: int) -> bool:
-        # The next attempt can fail too, so it must leave part of the remaining lifetime.
-        expiry = min(bundle_range.expiry, self._context.plan.end)
-        return arrival < expiry - (expiry - self._context.now) // LIFETIME_RESERVE_DIVISOR
 
     def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         """Return whether a route through another neighbor beats `arrival`.

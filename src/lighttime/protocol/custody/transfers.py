@@ -20,6 +20,7 @@ from lighttime.plan.constants import DAY, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.bp.block_offsets import find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
+from lighttime.protocol.context import Context
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.signaling import SignalAggregator
@@ -28,11 +29,21 @@ from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ports import TransferClient
-from lighttime.protocol.ranges import find_missing, find_present
+from lighttime.protocol.ranges import covers_prefix, find_missing, find_present
 from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
 MAX_QUERIES: Final = 4
+LIFETIME_RESERVE_DIVISOR: Final = 4
+# Closed transfers leave their table together, once they are 1/n of it.
+COMPACTION_DIVISOR: Final = 8
+MAX_CACHED_ARRIVALS: Final = 1024
+
+
+def can_wait(context: Context, bundle_range: BundleRange, arrival: int) -> bool:
+    """Return whether `arrival` leaves part of the remaining lifetime for one more failure."""
+    expiry = min(bundle_range.expiry, context.plan.end)
+    return arrival < expiry - (expiry - context.now) // LIFETIME_RESERVE_DIVISOR
 
 
 class SentRange:
@@ -69,7 +80,9 @@ class Transfer(ExportObserver):
         self._arrival = NEVER
         self.query_count = 0
         self._omission_time = 0  # of the latest signal whose scope has the unsignalled bundles
+        self._is_reported = False  # an LTP report has confirmed the unsignalled bundles
         self.is_abandoned = False
+        self.is_closed = False
 
     def start(self, ranges: list[BundleRange], needs_storage: bool) -> None:
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
@@ -134,6 +147,9 @@ class Transfer(ExportObserver):
 
     def handle_completed(self, arrival: int) -> None:
         table = self._table
+        export = self.export
+        if export is not None and covers_prefix(export.claimed, export.block.red_length):
+            self._is_reported = True
         self._end_export()
         self._arrival = arrival
         if not self._has_fixed_deadline:
@@ -167,6 +183,7 @@ class Transfer(ExportObserver):
             return
         table = self._table
         intact = find_intact_bundles(export.block, export.claimed)
+        self._is_reported = True
         self.handle_completed(export.get_arrival())
         export.cancel_session(REASON_USER)
         missing_ranges: list[BundleRange] = []
@@ -197,7 +214,10 @@ class Transfer(ExportObserver):
                 )
                 self.query_count += 1
                 deadline = table.signals.send_query()
-            table.context.set_timer(self, deadline)
+            if self._is_urgent(deadline):
+                self._resend_unsignalled()
+            else:
+                table.context.set_timer(self, deadline)
 
     def apply_plan_update(self) -> None:
         if self.export is None and not self.is_abandoned and not self._has_fixed_deadline:
@@ -289,6 +309,24 @@ class Transfer(ExportObserver):
                     bundle_range, RELEASED_CUSTODY, table.peer, sent.depth, custody_id
                 )
 
+    def _is_urgent(self, deadline: int) -> bool:
+        """Return whether a bundle that may be lost has a route, but not if resent at `deadline`."""
+        table = self._table
+        context = table.context
+        router = table.forwarder.router
+        if self._is_reported or not router.reroutes_blocks:
+            return False
+        if not self.query_count and not table.span.round_trip.inbound.last_end:
+            return False  # on a one-way link, this would duplicate every block
+        for bundle_range in self.ranges.list_ranges():
+            arrival = table.find_arrival(context.node, bundle_range.holding.destination, deadline)
+            if not can_wait(context, bundle_range, arrival):
+                decision = table.forwarder.estimate_route(bundle_range)
+                is_repetition = decision.next_hop == table.peer and not self.query_count
+                if decision.has_route() and not is_repetition:
+                    return True
+        return False
+
     def _resend_unsignalled(self) -> None:
         context = self._table.context
         context.ledger.record_timeout(
@@ -322,6 +360,8 @@ class Transfer(ExportObserver):
 
     def _close(self) -> None:
         self._end_flight(self._unsignalled)
+        self._unsignalled = []
+        self.is_abandoned = self.is_closed = True
         self.cancel()
         self._table.remove_transfer(self)
 
@@ -376,6 +416,9 @@ class TransferTable:
         self.observer = TransferObserver()
         self.transfers: list[Transfer] = []
         self._custody_ids: list[int] = []
+        self._closed_count = 0  # among `transfers`
+        self._is_applying_signal = False
+        self._arrivals: dict[tuple[int, int, int], int] = {}
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
         self.update_first_open_id()
 
@@ -397,31 +440,50 @@ class TransferTable:
         return expiry if decision is None else decision.adjust_queue_key(expiry)
 
     def remove_transfer(self, transfer: Transfer) -> None:
-        index = bisect_left(self._custody_ids, transfer.custody_id)
-        self._custody_ids.pop(index)
-        self.transfers.pop(index)
-        if transfer.custody_id == self.signals.first_open_id:
-            self._set_first_open_id(index)
+        self._closed_count += 1
+        if not self._is_applying_signal:
+            self._compact_transfers()
 
-    def update_first_open_id(self) -> None:
-        self._set_first_open_id(bisect_left(self._custody_ids, self.signals.first_open_id))
+    def find_arrival(self, source: int, destination: int, time: int) -> int:
+        """Return the earliest arrival of a bundle that is ready at `source` at `time`."""
+        if source == destination or time >= NEVER:
+            return min(time, NEVER)
+        key = (source, destination, time)
+        if key not in self._arrivals:
+            if len(self._arrivals) >= MAX_CACHED_ARRIVALS:
+                self._arrivals.clear()
+            router = self.forwarder.router
+            self._arrivals[key], _ = router.find_earliest_arrival(source, destination, time)
+        return self._arrivals[key]
 
     def receive_signal(self, signal: SignalBundle) -> bool:
         """Apply the neighbor's `signal`, and return whether it has a new acceptance."""
         self.signals.receive_signal(signal)
         accepted = signal.accepted
+        self._is_applying_signal = True
         has_accepted = self._apply_dispositions(accepted, True)
         self._apply_dispositions(signal.refused, False)
+        self._is_applying_signal = False
+        self._compact_transfers()
         if self.transfers:
             self._apply_scope(signal.scope_start, accepted[-1] if accepted else 0, signal.created)
         return has_accepted
 
     def apply_plan_update(self) -> None:
         self.signals.apply_plan_update()
+        self._arrivals.clear()
         for transfer in self.transfers:
             transfer.apply_plan_update()
 
-    def _set_first_open_id(self, index: int) -> None:
+    def _compact_transfers(self) -> None:
+        if self._closed_count * COMPACTION_DIVISOR > len(self.transfers):
+            self._closed_count = 0
+            self.transfers = [transfer for transfer in self.transfers if not transfer.is_closed]
+            self._custody_ids = [transfer.custody_id for transfer in self.transfers]
+        self.update_first_open_id()
+
+    def update_first_open_id(self) -> None:
+        index = bisect_left(self._custody_ids, self.signals.first_open_id)
         transfers = self.transfers
         while index < len(transfers) and transfers[index].is_abandoned:
             index += 1

@@ -46,28 +46,18 @@ class ImportTable(ImportOwner):
         tail = batch.tail
         is_active = tail is not None or batch.charge > 0
         receiver = self.sessions.get(session)
-        redundant_size = 0
-        if receiver is not None:
-            redundant_size = receiver.receive_data(ranges)
-        elif session in self._closed or session in self.cancellations.requests:
-            return self._receive_late_batch(batch, arrival)
-        elif not is_active:
-            return self._buffer_data(session, ranges, arrival)
-        elif tail is not None and batch.priority == CONTROL and tail.type == GREEN_END_OF_BLOCK:
-            # A best-effort signal is one segment, so it needs no session.
-            assert tail.block is not None and tail.block.signal is not None
-            self.hop.client.receive_signal_block(tail.block.signal)
-            return 0
-        elif self.hop.client.reserve_block(session, batch.priority, batch.charge):
-            received = self._take_buffered(session) if session in self.buffered else []
-            if received and not batch.charge:  # the client stores none of this block
-                self.hop.context.payloads.close_import(self.hop.peer, session)
-            receiver = self.sessions[session] = ImportSession(self, session, batch.charge, received)
-            redundant_size = receiver.receive_data(ranges)
-        else:
-            self.close_session(session)
-            self.cancellations.send_cancellation(session, REASON_SYSTEM)
-            return 0
+        if receiver is None:
+            if session in self._closed or session in self.cancellations.requests:
+                return self._receive_late_batch(batch, arrival)
+            # Every new session passes through the buffer, also if it arrives as one batch.
+            if len(self.buffered) >= BUFFERED_SESSION_LIMIT and session not in self.buffered:
+                self.discard_buffered(min(self.buffered))
+            if not is_active:
+                return self._buffer_data(session, ranges, arrival)
+            receiver = self._open_session(session, batch)
+            if receiver is None:
+                return 0
+        redundant_size = receiver.receive_data(ranges)
         if is_active:
             receiver.record_activity(arrival, tail, ranges[-1])
         return redundant_size
@@ -99,6 +89,25 @@ class ImportTable(ImportOwner):
         elif not session.is_delivered or session.tail_count > 1 or self._can_reorder():
             self._add_closed(session.session, None)
 
+    def _open_session(self, session: int, batch: Batch) -> ImportSession | None:
+        """Return the new session, or None if its block is refused or needs no session."""
+        hop = self.hop
+        tail = batch.tail
+        if tail is not None and batch.priority == CONTROL and tail.type == GREEN_END_OF_BLOCK:
+            # A best-effort signal is one segment.
+            assert tail.block is not None and tail.block.signal is not None
+            hop.client.receive_signal_block(tail.block.signal)
+            return None
+        if not hop.client.reserve_block(session, batch.priority, batch.charge):
+            self.close_session(session)
+            self.cancellations.send_cancellation(session, REASON_SYSTEM)
+            return None
+        received = self._take_buffered(session) if session in self.buffered else []
+        if received and not batch.charge:  # the client stores none of this block
+            hop.context.payloads.close_import(hop.peer, session)
+        receiver = self.sessions[session] = ImportSession(self, session, batch.charge, received)
+        return receiver
+
     def _can_reorder(self) -> bool:
         """Return whether a repeated checkpoint may follow the acknowledgement of its report."""
         return self.hop.round_trip.inbound.has_parallel_links or not self.hop.policy.uses_probes
@@ -111,8 +120,6 @@ class ImportTable(ImportOwner):
     def _buffer_data(self, session: int, ranges: list[int], arrival: int) -> int:
         context = self.hop.context
         if session not in self.buffered:
-            if len(self.buffered) >= BUFFERED_SESSION_LIMIT:
-                self.discard_buffered(min(self.buffered))
             self.buffered[session] = BufferedData(self, session)
             context.payloads.open_import(self.hop.peer, session)
         context.set_timer(self.buffered[session], arrival + BUFFER_TIMEOUT)

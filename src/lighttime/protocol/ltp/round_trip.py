@@ -18,7 +18,6 @@ class Direction:
         self._allowance = 2 * (context.settings.ltp.segment_size + MAX_HEADER_SIZE)
         self._measured_delay = 0
         self.excess_delay = 0
-        self.last_departure = 0  # of the latest checkpoint or report that has arrived
         self._cursors: list[ContactCursor] = []
         self.last_end = 0  # the end of the last contact
         self.last_reply_times: list[int] = []  # per link, one round trip after its last contact
@@ -74,7 +73,6 @@ class Direction:
     def measure_delay(self, link: int, departure: int, arrival: int) -> None:
         cursor = self._cursors[self._links.index(link) if self.has_parallel_links else 0]
         cursor.seek(departure - 1)
-        self.last_departure = departure
         self._measured_delay = arrival - departure
         self.excess_delay = max(0, self._measured_delay - cursor.delay)
 
