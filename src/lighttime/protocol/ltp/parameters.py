@@ -11,7 +11,7 @@ from lighttime.plan.settings import Settings
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
 BLOCKS_PER_STORE: Final = 10
-# Without a return contact, one lost segment loses its whole block.
+# Without a return contact or partial custody, one lost segment loses its whole block.
 MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
 # Limits of the data that may precede the checkpoint which reserves its storage.
@@ -66,7 +66,7 @@ class HopParameters:
         if self._block_size:
             return self._block_size
         size = min(self._max_block_size, compute_volume(MAX_BLOCK_AIRTIME, rate))
-        if can_repair:
+        if can_repair or self.has_partial_custody:
             return size
         segment_count = MAX_UNREPAIRED_SEGMENTS
         if loss > 0.0:
