@@ -15,6 +15,7 @@ class PayloadPieces(msgspec.Struct, array_like=True, gc=False):
     is_damaged: bool = (
         False  # the sender could not repair these bytes of a bundle with a green part
     )
+    stream: tuple[int, int] | None = None  # the identifier and offset, if the bytes travel apart
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):

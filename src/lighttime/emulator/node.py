@@ -202,6 +202,7 @@ class EmulatedNode(ChannelOutput):
             self.advance_clock(max(time, self.now))
             self._traffic.record_decisions(True)
             self.agent.stop_transmitters()
+            self.payloads.finish_moving()
             self._journal.set_value("closed", (1,))
             self.committer.add_commit_point(self.agent)
             self.agent.custodian.record_held()

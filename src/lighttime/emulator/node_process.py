@@ -9,6 +9,7 @@ import time
 from contextlib import suppress
 from typing import Final
 
+from lighttime.emulator import payload_mover
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node
 from lighttime.emulator.checkpoints import Checkpoints
@@ -158,6 +159,20 @@ def _run_incarnations(
         loop.run_until_stop()
 
 
+def _can_use_movers(context: NodeContext) -> bool:
+    """Return whether all nodes of the run leave their payload I/O to threads."""
+    run_config = context.run_config
+    node_count = len(run_config.plan.nodes)
+    return (
+        run_config.payload_mode == "real"
+        and run_config.speed is None
+        and run_config.capture is None
+        and not run_config.crashes
+        and node_count <= payload_mover.MAX_NODE_COUNT
+        and context.routes[:node_count] == list(range(node_count))
+    )
+
+
 def _run_unpaced(
     context: NodeContext, sync: Synchronizer, status: StatusWriter, checkpoints: Checkpoints
 ) -> bool:
@@ -172,6 +187,8 @@ def _run_unpaced(
             if context.routes[peer] == peer
         }
     while True:
+        if _can_use_movers(context):
+            sync.node.payloads.start_mover(context.runtime_directory, context.node)
         sync.join_host()
         loop = UnpacedLoop(context, sync, status, checkpoints)
         _run_incarnations(context, sync, loop)

@@ -14,7 +14,7 @@ from lighttime.store.file_io import (
     has_payload_space,
     wait_for_space,
 )
-from lighttime.store.interface import Buffer, Recovery
+from lighttime.store.interface import BarrierFactory, Buffer, Recovery
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
@@ -149,6 +149,9 @@ class DiskStore:
 
     def flush_payloads(self) -> int:
         return self._payloads.flush_payloads()
+
+    def attach_writer(self, create_barrier: BarrierFactory) -> None:
+        self._payloads.create_barrier = create_barrier
 
     def verify_payload(self, position: int, size: int) -> bool:
         return not self._payloads.find_damaged(position, size)

@@ -1,9 +1,13 @@
 """The contract between a node and its durable store."""
 
+from collections.abc import Callable
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Protocol
 
 Buffer = bytes | bytearray | memoryview
+# Returns the completion of a thread's payload writes so far, or None if there is no new one.
+BarrierFactory = Callable[[], Future[None] | None]
 
 
 @dataclass
@@ -84,6 +88,9 @@ class Store(Protocol):
 
     def flush_payloads(self) -> int:
         """Return a descriptor that reads all payload writes so far, or -1 if there is no file."""
+
+    def attach_writer(self, create_barrier: BarrierFactory) -> None:
+        """Let another thread write through `flush_payloads`; each commit waits for a barrier."""
 
     def verify_payload(self, position: int, size: int) -> bool:
         """Return whether the `mirrored` writes that overlap a range are intact."""

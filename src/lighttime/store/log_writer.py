@@ -4,6 +4,7 @@ import os
 import threading
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from typing import Final
 
 from lighttime.store.file_io import sync_file
@@ -30,6 +31,7 @@ class CommitGroup:
         self.piece_changes: list[Piece] = []
         self.payload_size = 0
         self.is_payload_dirty = False
+        self.barrier: Future[None] | None = None  # the payload writes of another thread
 
     def merge_group(self, later: "CommitGroup") -> None:
         if later.is_snapshot:
@@ -41,6 +43,7 @@ class CommitGroup:
         self.piece_changes += later.piece_changes
         self.payload_size = later.payload_size
         self.is_payload_dirty |= later.is_payload_dirty
+        self.barrier = later.barrier or self.barrier
 
 
 class LogWriter:
@@ -163,6 +166,8 @@ class LogWriter:
         )
         try:
             compress_large_rows(frame)
+            if group.barrier is not None:
+                group.barrier.result()
             self._append_frame(frame, group.is_payload_dirty)
             with self._lock:
                 self._in_flight.append((frame.sequence, group.ticket))

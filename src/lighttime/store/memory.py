@@ -6,7 +6,7 @@ from typing import Final
 
 from lighttime.store import log_format
 from lighttime.store.extents import ExtentAllocator
-from lighttime.store.interface import Buffer, Recovery
+from lighttime.store.interface import BarrierFactory, Buffer, Recovery
 from lighttime.store.log_format import SECTOR_SIZE, Frame, SegmentHeader
 
 _SALT: Final = b"inmemory"
@@ -118,6 +118,9 @@ class MemoryStore:
 
     def flush_payloads(self) -> int:
         return -1
+
+    def attach_writer(self, create_barrier: BarrierFactory) -> None:
+        raise NotImplementedError("a store in memory has no payload file")
 
     def verify_payload(self, position: int, size: int) -> bool:
         return True

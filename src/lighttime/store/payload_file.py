@@ -5,7 +5,7 @@ from typing import Final
 
 from lighttime.store import file_io
 from lighttime.store.extents import MIN_BACKING_SIZE, ExtentAllocator
-from lighttime.store.interface import Buffer
+from lighttime.store.interface import BarrierFactory, Buffer
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import CommitGroup, LogWriter
 from lighttime.store.payload_buffer import PayloadBuffer
@@ -35,6 +35,7 @@ class PayloadFile:
         self._size = os.fstat(self._fd).st_size
         self._buffer = PayloadBuffer(self._fd)
         self._group = CommitGroup()
+        self.create_barrier: BarrierFactory | None = None
         # The previous process may have left unsynced bytes in extents that this one claims.
         self._group.is_payload_dirty = self._size > 0
 
@@ -42,6 +43,10 @@ class PayloadFile:
         """Return a commit without records that covers the changes since the last call."""
         self._buffer.flush_writes()
         group, self._group = self._group, CommitGroup()
+        if self.create_barrier is not None:
+            group.barrier = self.create_barrier()
+            group.is_payload_dirty |= group.barrier is not None
+            self._size = os.fstat(self._fd).st_size
         group.payload_size = self._size
         return group
 

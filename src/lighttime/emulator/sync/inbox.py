@@ -67,7 +67,8 @@ class Inbox:
             )
         self._frame_counts[header.sender] = header.sequence + header.frame_count
         time = header.earliest_time
-        if time > self.node.now + _MAX_DECODED_LEAD and len(message) == header.descriptor_size:
+        has_no_bytes = len(message) == header.descriptor_size and self.node.payloads.mover is None
+        if time > self.node.now + _MAX_DECODED_LEAD and has_no_bytes:
             heappush(self._encoded, (time, header.sequence, message.tobytes(), duplicate_count))
             self._encoded_time = min(self._encoded_time, time)
         else:

@@ -1,0 +1,85 @@
+"""Writes and verifies the payloads that flows define."""
+
+from collections.abc import Callable
+from typing import Final
+
+from lighttime.emulator.pattern import generate_payloads, get_pad, locate_payloads
+from lighttime.emulator.payload_index import allocate_buffer
+from lighttime.protocol.bp.header import Header
+from lighttime.store.interface import Buffer
+
+# Payloads are read in parts that stay in the processor's cache until they are compared.
+_READ_SIZE: Final = 256 << 10
+
+
+class InboundBytes:
+    def __init__(self) -> None:
+        self.is_incomplete = False  # the bytes of some frame were lost in a process failure
+
+
+class GeneratedPayloads:
+    """Each `position` is where payloads lie back to back in the payload file."""
+
+    def __init__(
+        self,
+        write_range: Callable[[int, Buffer], None],
+        read_into: Callable[[int, memoryview], None],
+        on_repair: Callable[[int], None],
+    ) -> None:
+        self._write_range = write_range
+        self._read_into = read_into
+        self._on_repair = on_repair
+        self._buffer = memoryview(b"")
+        self._pad = get_pad()
+        self._pad_view = memoryview(self._pad)
+
+    def write_bundles(self, header: Header, first: int, count: int, position: int) -> None:
+        for start, end in locate_payloads(header, first, count):
+            self._write_range(position, self._pad_view[start:end])
+            position += end - start
+
+    def verify_bundles(
+        self,
+        header: Header,
+        first: int,
+        count: int,
+        position: int,
+        gaps: tuple[int, ...],
+        inbound: InboundBytes,
+    ) -> None:
+        """Compare payloads outside `gaps`, and write them again if they differ or are missing."""
+        if not inbound.is_incomplete:
+            if gaps:
+                is_intact = self._match_with_gaps(header, first, count, position, gaps)
+            else:
+                is_intact = self._match_pad(locate_payloads(header, first, count), position)
+            if is_intact:
+                return
+            self._on_repair(count * header.length)
+        self.write_bundles(header, first, count, position)
+
+    def _match_pad(self, pad_ranges: list[tuple[int, int]], position: int) -> bool:
+        if not self._buffer:
+            self._buffer = allocate_buffer(_READ_SIZE)
+        for start, end in pad_ranges:
+            while start < end:
+                size = min(end - start, _READ_SIZE)
+                data = self._buffer[:size]
+                self._read_into(position, data)
+                if not self._pad.startswith(data, start):
+                    return False
+                start += size
+                position += size
+        return True
+
+    def _match_with_gaps(
+        self, header: Header, first: int, count: int, position: int, gaps: tuple[int, ...]
+    ) -> bool:
+        expected = b"".join(generate_payloads(header, first, count))
+        data = allocate_buffer(len(expected))
+        self._read_into(position, data)
+        for base in range(0, len(data), header.length):
+            for index in range(0, len(gaps), 2):
+                gap = slice(base + gaps[index], base + gaps[index + 1])
+                data[gap] = expected[gap]
+        return expected.startswith(data)
