@@ -1,0 +1,68 @@
+import os
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from multiprocessing import get_context
+from pathlib import Path
+from random import Random
+
+from lighttime.emulator.checkpoints import PERIOD_VARIABLE
+from lighttime.emulator.frame import PayloadPieces
+from lighttime.emulator.generated_payloads import InboundBytes
+from lighttime.emulator.pattern import generate_payloads
+from lighttime.emulator.payload_mover import PayloadMover
+from lighttime.protocol.bp.header import Header
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.cluster import Testbed
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from verification.exact_recovery import FaultyRun, check_result, compute_expected_result
+
+SIZE = 1_500_000
+HEADER = Header(0, 0, 1, 1, 1, 0, 1, 1, 0, 1, 1, total_length=SIZE, offset=0, length=SIZE)
+
+
+def transfer_bundles():
+    """Send three bundles. The receiver ignores the first, and the sender damages the second."""
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        fds = [stack.enter_context(tempfile.TemporaryFile()).fileno() for _ in range(2)]
+        sender, receiver = (PayloadMover(fd, directory, node) for node, fd in enumerate(fds))
+        sender.write_bundles(HEADER, 0, 3, 0)
+        sender.wait_until_idle()
+        os.pwrite(fds[0], b"damage", SIZE + 9)
+        inbound = InboundBytes()
+        for sequence in range(3):
+            position = sequence * SIZE
+            for ranges in ([0, 100, 200, SIZE], [100, 200]):
+                pieces = PayloadPieces(SIZE, ranges, False)
+                bounds = zip(ranges[::2], ranges[1::2], strict=True)
+                sender.send_frame(
+                    1, pieces, [(position + start, end - start) for start, end in bounds]
+                )
+                assert not sequence or receiver.receive_frame(pieces, position, inbound)
+            if sequence:
+                receiver.verify_bundles(HEADER, sequence, 1, position, (), inbound)
+        receiver.create_barrier().result()
+        return receiver.repaired_sizes, inbound.is_incomplete, os.pread(fds[1], 2 * SIZE, SIZE)
+
+
+def test_receiver_gets_and_verifies_the_bytes_of_the_senders_file():
+    with ProcessPoolExecutor(1, get_context("fork")) as executor:  # the threads end with it
+        repaired_sizes, is_incomplete, content = executor.submit(transfer_bundles).result()
+    assert (repaired_sizes, is_incomplete) == ([SIZE], False)
+    assert content == b"".join(generate_payloads(HEADER, 1, 2))
+
+
+def test_kills_damage_no_payload_and_change_no_result(tmp_path, monkeypatch):
+    contacts = both_ways("a", "b", 0, 50_000, 1e6, 0.02, 0.01)
+    contacts += both_ways("b", "c", 0, 50_000, 1e6, 40, 0.01)
+    flows = [make_flow(*pair, count=1000, size=70_000, interval=40) for pair in ("ac", "ca")]
+    scenario = tmp_path / "scenario"
+    write_files(scenario, format_scenario(make_scenario(contacts, flows)))
+    expected = compute_expected_result(scenario, tmp_path / "expected") | {"payload_mode": "real"}
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.02")
+    faults = ["kill_neighbors", "kill_during_recovery", "kill_process"]
+    with Testbed(tmp_path) as testbed:
+        run = FaultyRun(testbed, scenario, 0, Random(0))
+        assert run.inject_faults(faults) == faults
+        check_result(run, expected)
