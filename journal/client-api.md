@@ -99,3 +99,31 @@ Interleaved flows gained little or nothing. At 1 kB their profile is flat: of an
 reception had 23%, payload creation 12%, heaps 10%, releases 10%, routing 7% and the ledger 5%. At
 64 kB over half of the nodes' samples are in the kernel. Reaching 55,000 a second needs a core on
 arrays.
+
+## Small files
+
+`experiments/recv_file_creation.py`, on an ext4 disk without a journal, at a load average of 10 to 60:
+
+| Sync, batch size | Files per second | CPU per file, µs |
+|---|---|---|
+| `fsync` on 32 threads, 128 | 3,756; 4,568; 2,623 | 229-369 |
+| `fsync` on 32 threads, 512 | 4,971; 4,051; 2,793 | 251-368 |
+| `syncfs`, 128 | 3,737; 4,087 | 108-197 |
+| `syncfs`, 1,024 (chosen, with batches up to 2,048) | 8,999; 4,841 | 90-163 |
+
+Per file, creation takes 23-30 µs, the write 12, `syncfs` 22 or more, the link 20 and the unlink 8.
+We expected a staging subdirectory and a rename to save a third; the rename took 40 µs, more than
+link and unlink together. So the steps stay, and overlap on two threads. `syncfs` also waits for other
+programs' dirty data, so fewer than 32 files are still synced one by one.
+
+The source now writes a request's payloads at once and checks the disk once; `fstatvfs` had been
+almost a third of a submission. On an idle machine, one run of 50,000 files over two hops reached 9,652 a
+second, with 56, 34 and 48 µs of CPU per file in the nodes and 164 µs in the two commands. The changes
+were not timed separately. The profiles are flat, and nodes on 1 ms links mostly work in turn.
+
+## Large files
+
+A payload above 4 MB travels in chunks that go straight into their fragments' extents. No record names
+those until the last chunk, so acceptance stays atomic, and after a restart the client simply starts
+again. Durable partial uploads would need their own expiry and storage accounting. A 2.25 GB file took
+at most 107 MB in each command and 129 MB in a node.

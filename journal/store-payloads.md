@@ -53,3 +53,14 @@ time. Disabling all syncs and writeback took a day from 21.0-34.5 s to 15.2-21.9
 payloads took 7.6-16.1 s. What binds is the time that nodes wait for each other, not disk bandwidth.
 Returning free extents at the end costs 2.6 s on this disk, which is mounted with `discard`, and
 shrinks the nine stores from 5.7 GB to a few MB each.
+
+## Listed submissions
+
+With a placement per submission in one sorted list, 300,000 submissions of 1 kB over one hop took
+26.5 s, against 11.0 s with virtual payloads; `memmove` had a fifth of the samples. A dict gave 16.8
+against 8.1 s. Now a listed flow's payloads are addressed as one byte stream, so consecutive
+submissions share a placement and an extent: 13.3 against 11.4 s. Each pair is one run at a load
+average of 30 to 60, and the core changed between them, so only the differences mean something.
+
+Since the clock no longer waits for commits, generated payloads get no early writeback: it had blocked
+the busiest node for 0.9 s of a 13.0 s run, which took 10.8 s without it (one run each).
