@@ -2,6 +2,7 @@ import pytest
 
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
+from lighttime.protocol.timers import CallbackTimer
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -153,3 +154,20 @@ def test_a_probe_of_a_delivered_block_is_answered_after_its_import_has_closed():
     assert report.time < (outage_end + 3 * round_trip) * SECOND
     assert report.missing_size == 0
     assert sum_data(run, schema.USE_CUSTODY_RESEND) == 0
+
+
+def test_segment_that_is_preempted_at_its_start_time_is_not_received():
+    contacts = both_ways("a", "b", 0, 900, 8000)
+    bulk = make_flow("a", "b", size=9000, priority=BULK)
+    run_config = make_run_config(contacts, [bulk])
+    boundary = RecordedRun(run_config).select_records(schema.RECEIVE, node="b")[0].end
+
+    def preempt_after_channel_timer(simulation):
+        simulation.run_until(boundary - 1)
+        node = simulation.nodes[0]
+        transmitter = node.agent.neighbors[1].span.transmitters[0]
+        node.context.set_timer(CallbackTimer(transmitter.preempt), boundary)
+
+    run = RecordedRun(run_config, splits_batches=True, drive_simulation=preempt_after_channel_timer)
+    assert run.select_records(schema.TRANSMIT)[0].end == boundary
+    assert run.sum_field(schema.RECEIVE, "size") == run.sum_field(schema.TRANSMIT, "size")

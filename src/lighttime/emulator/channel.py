@@ -183,6 +183,8 @@ class Channel(Radio):
             if segments[-1] == burst.end:
                 return
             due_time = burst.get_start_time(segments[-1] - 1)
+            if due_time > burst.start:
+                due_time += 1  # a preemption at the segment's start time still withdraws it
             if due_time > self._context.now:
                 self._context.set_timer(self._timer, due_time)
                 return
