@@ -10,7 +10,7 @@ from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.fragments import choose_fragment_size
 from lighttime.plan.model import Policy
 from lighttime.scenario.resolve import build_run_config
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from verification.feasible_plans import check_seed
 
 SHORT_PASSES = [
@@ -81,6 +81,19 @@ def test_source_avoids_a_relay_whose_policy_forbids_its_link():
     plan, flow = scenario.plan, scenario.plan.flows[0]
     policy = Policy(1, flow.source, flow.destination, 1 << plan.link_types.index("ka"))
     assert_full_delivery(replace(scenario, plan=replace(plan, policies=[policy])))
+
+
+@pytest.mark.parametrize(("period", "lifetime"), [(3600, 5000), (600, 20_000)])
+def test_bundle_leaves_a_station_whose_passes_fail(period, lifetime):
+    contacts, faults = make_chain(["failed", "a", "working"], 0, 30_000), []
+    for start in range(100, 25_000, period):
+        relay = f"relay{start}"
+        contacts += make_chain(["failed", relay, "b"], start, start + 100)
+        contacts += both_ways("working", "b", start + 400, start + 500)
+        faults.append(make_fault("failed", relay, announced=True))
+    assert_full_delivery(
+        make_scenario(contacts, [make_flow("a", "b", lifetime=lifetime)], faults=faults)
+    )
 
 
 @pytest.mark.parametrize("seed", range(15))

@@ -27,6 +27,8 @@ _MIN_LOSS_COUNT: Final = 0.2  # of a bundle's segments, from which it is expecte
 _FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
 # The previous hop's backlog is unknown here, so a route through it looks better than it is.
 _MIN_BACKTRACKING_GAIN: Final = 2 * HOUR
+_NO_FAILURES: Final = (-NEVER, -NEVER)
+_LIFETIME_DIVISOR: Final = 8  # that fraction of the remaining lifetime also suffices
 # A node learns that it has missed a contact within this time plus three light times.
 _MIN_LOOKBACK: Final = 10 * MINUTE
 
@@ -55,6 +57,7 @@ class BalancedDetourRule(DetourRule):
         self._search = search
         self._policies = policies
         self._storage = storage
+        self._failure_ends: dict[int, tuple[int, int]] = {}  # of a destination's last two silences
         self._loss = context.plan.contacts.loss
         self._segment_size: int = context.settings.ltp.segment_size
         self._silences: dict[int, _Silence] = {}  # by neighbor
@@ -72,6 +75,9 @@ class BalancedDetourRule(DetourRule):
             return Restriction(BASIS_VISITED, get_node_key(visited))
         key = get_first_hop_key(next_hop)
         if state.unavailable_until > now and key not in (route.restrictions or ()):
+            _, last_end = self._failure_ends.get(request.destination, _NO_FAILURES)
+            if state.unavailable_until > last_end:
+                self._failure_ends[request.destination] = last_end, state.unavailable_until
             return Restriction(BASIS_NEIGHBOR_SILENT, key, state.unavailable_until)
         if state.is_full(request):
             return Restriction(BASIS_NEIGHBOR_FULL, get_node_key(next_hop), estimate_hold_end(now))
@@ -167,7 +173,14 @@ class BalancedDetourRule(DetourRule):
         If no contact was missed, the previous hop had a reason to avoid `route`.
         """
         state = self._neighbors[route.next_hop]
-        latest_arrival = detour.arrival - _MIN_BACKTRACKING_GAIN
+        remaining_time = min(request.expiry, self._plan_end) - now
+        min_gain = min(_MIN_BACKTRACKING_GAIN, remaining_time // _LIFETIME_DIVISOR)
+        if (
+            now
+            < self._failure_ends.get(request.destination, _NO_FAILURES)[0] + _MIN_BACKTRACKING_GAIN
+        ):
+            min_gain = 0  # after two failed contacts, this node's next one is likely to fail too
+        latest_arrival = detour.arrival - min_gain
         if max(route.arrival, state.unavailable_until) >= latest_arrival:
             return False
         if request.depth >= DAMPING_DEPTH or state.is_full(request):
