@@ -50,8 +50,8 @@ def test_pauses_and_the_deaths_of_launcher_and_supervisor_leave_the_digest_uncha
 ):
     run_directory, launcher, pids = start_run(testbed, scenario_directory, 6000)
     os.kill(pids["rover"], signal.SIGSTOP)
-    (obstacle,) = wait_for_status(run_directory, "stalled").waiting_for
-    assert obstacle == f"node rover, which is paused (pid {pids['rover']})"
+    (stall_cause,) = wait_for_status(run_directory, "stalled").waiting_for
+    assert stall_cause == f"node rover, which is paused (pid {pids['rover']})"
 
     launcher.kill()
     (host,) = find_local_hosts(run_directory)

@@ -61,8 +61,8 @@ def test_the_digest_survives_a_daemon_restart_and_bad_clients(
     hosts = {node.name: node.host for node in status.nodes}
     assert hosts["station"] == hosts["operations"] != hosts["rover"]
     daemons["a"].command.kill()
-    (obstacle,) = wait_for_status(run_directory, "stalled").waiting_for
-    assert obstacle.startswith("host a, which does not answer")
+    (stall_cause,) = wait_for_status(run_directory, "stalled").waiting_for
+    assert stall_cause.startswith("host a, which does not answer")
     assert_bad_clients_are_refused(testbed, daemons["b"])
     testbed.start_daemon("a", daemons["a"].port)
     launcher.wait_for_exit()
@@ -126,9 +126,9 @@ def test_status_names_a_failing_mirror_and_prints_stacks(testbed, scenario_direc
     owner_path.mkdir()
     kill_process(rover.pid)
     status = wait_for_status(run_directory, "stalled", lambda s: "owner" in s.waiting_for[0])
-    (obstacle,) = status.waiting_for
-    assert obstacle.startswith(f"node rover on {rover.host}, whose mirror session keeps failing")
-    assert f"Is a directory: '{owner_path}'" in obstacle
+    (stall_cause,) = status.waiting_for
+    assert stall_cause.startswith(f"node rover on {rover.host}, whose mirror session keeps failing")
+    assert f"Is a directory: '{owner_path}'" in stall_cause
     assert "Is a directory" in (owner_path.parents[2] / "logs/mirror-server.txt").read_text()
     (log_directory,) = daemons[rover.host].directory.glob("runs/*/logs")
     assert "Is a directory" in (log_directory / "rover.log").read_text()

@@ -1,5 +1,6 @@
 """The status of a two-host run, from status tables and snapshots that the tests write."""
 
+import threading
 import time
 from contextlib import closing
 
@@ -57,14 +58,24 @@ def test_run_is_stalled_once_no_host_makes_progress(tmp_path, hosts, has_launche
     assert status.waiting_for == ["node station on b, which is running (its mirror is on a)"]
 
 
+def test_run_is_not_stalled_while_its_slowest_node_computes(hosts):
+    row = get_row(hosts[1])
+    row[context.STATUS_PROGRESS_TIME] = time.monotonic_ns() - 6 * SECOND
+    row[context.STATUS_PID] = threading.get_native_id()
+    with closing(hosts[1].state.get_node_lock(1)) as lock:
+        assert lock.acquire()
+        assert hosts[1].get_status(inspect_processes=True).stall_time == 0
+    assert hosts[1].get_status(inspect_processes=True).stall_time > 5 * SECOND
+
+
 def test_node_that_recovers_from_a_scripted_crash_is_named(tmp_path, hosts):
     for host in hosts:
         get_row(host)[context.STATUS_PROGRESS_TIME] = time.monotonic_ns() - 6 * SECOND
     get_row(hosts[1])[context.STATUS_WAITING_FOR] = context.WAITING_FOR_STORE
     statuses = [host.get_status() for host in hosts]
     status = build_run_status(tmp_path, MANIFEST, statuses, is_inspected=True)
-    (obstacle,) = status.waiting_for
-    assert obstacle.startswith("node station on b, which is reopening its store")
+    (stall_cause,) = status.waiting_for
+    assert stall_cause.startswith("node station on b, which is reopening its store")
     assert [node.waiting_for for node in status.nodes] == ["station", None]
 
 

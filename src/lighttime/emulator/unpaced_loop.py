@@ -21,6 +21,7 @@ _MAX_UNLOGGED_SIZE: Final = 64_000
 # Wall nanoseconds. Nodes commit at the same multiples of the period, so that their delays overlap.
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
+_WRITEBACK_PERIOD: Final = 4000 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
 _SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
 
@@ -50,6 +51,7 @@ class UnpacedLoop:
         self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
         self._commit_deadline = 0
+        self._writeback_deadline = 0
         self._status_deadline = 0
         self._is_halted = False
         self._is_checkpoint_due = False
@@ -171,9 +173,11 @@ class UnpacedLoop:
         if now >= self._commit_deadline:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
-            self._log.start_writeback()
             self._sync.outbox.drop_logged_messages()
             self._commits.write_commit(False)
+        if now >= self._writeback_deadline:
+            self._writeback_deadline = now + _WRITEBACK_PERIOD - now % _WRITEBACK_PERIOD
+            self._log.start_writeback()
         if self._commits.release_synced_commits():
             self._is_sync_requested = False
         self._is_checkpoint_due = self._checkpoints.is_due()

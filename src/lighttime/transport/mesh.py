@@ -1,8 +1,8 @@
-"""One self-reconnecting message connection to each neighbor of a node.
+"""One self-reconnecting message connection to each peer of a host's coordinator.
 
-Of two neighbors, the one with the higher index connects and sends a greeting, and the other
+Of two peers, the one with the higher index connects and sends a hello, and the other
 answers with its own. Over TCP the lower one also connects, only to announce its incarnation:
-after a power loss, its neighbor may be deep in retransmission backoff on the old connection.
+after a power loss, its peer may be deep in retransmission backoff on the old connection.
 """
 
 import hashlib
@@ -22,18 +22,18 @@ from lighttime.transport.gateway import create_route, create_service_listener
 from lighttime.transport.retry_log import RetryLog
 from lighttime.transport.sockets import Acceptor, Address, connect_socket, create_listener
 
-# Digest of the run identifier and epoch, source node, destination node, source incarnation.
-_GREETING: Final = struct.Struct("<32sII16s")
+# Digest of the run identifier and epoch, source host, destination host, source incarnation.
+_HELLO: Final = struct.Struct("<32sII16s")
 _MIN_RETRY_SECONDS: Final = 0.02
 _MAX_RETRY_SECONDS: Final = 0.25
 
 
 @dataclass(frozen=True)
 class MeshConfig:
-    """The identity of a node and the addresses of its neighbors."""
+    """The identity of a host and the addresses of its peers."""
 
-    node: int
-    peers: Sequence[int]  # must be symmetric: each peer lists `node` too
+    host: int
+    peers: Sequence[int]  # must be symmetric: each peer lists `host` too
     socket_directory: Path  # private to the user
     run_id: str = ""
     epoch: int = 0
@@ -42,8 +42,8 @@ class MeshConfig:
     remote_addresses: Mapping[int, tuple[str, int]] = field(default_factory=dict)
 
 
-def _get_service_name(node: int) -> str:
-    return f"mesh-{node}"
+def _get_service_name(host: int) -> str:
+    return f"mesh-{host}"
 
 
 class MeshHandler:
@@ -73,14 +73,14 @@ class Mesh:
         self._connections: set[_PeerConnection] = set()
         self._established: dict[int, _PeerConnection] = {}
         self._retry_seconds = dict.fromkeys(config.peers, _MIN_RETRY_SECONDS)
-        self._retry_logs = {peer: RetryLog(f"connecting to node {peer}") for peer in config.peers}
-        listeners = [create_listener(self._get_socket_path(config.node))]
+        self._retry_logs = {peer: RetryLog(f"connecting to host {peer}") for peer in config.peers}
+        listeners = [create_listener(self._get_socket_path(config.host))]
         if config.remote_addresses:
-            service = _get_service_name(config.node)
+            service = _get_service_name(config.host)
             listeners.append(create_service_listener(config.socket_directory, service))
         self._acceptors = [Acceptor(loop, listener, self._add_connection) for listener in listeners]
         for peer in config.peers:
-            if peer < config.node:
+            if peer < config.host:
                 self._connect_peer(peer)
             elif peer in config.remote_addresses:
                 self._retry_seconds[peer] = _MAX_RETRY_SECONDS
@@ -95,10 +95,6 @@ class Mesh:
         connection = self._established.get(peer)
         if connection is not None:
             connection.send_parts(parts)
-
-    def get_local_peers(self) -> set[int]:
-        """Return the peers that use Unix sockets."""
-        return set(self._config.peers) - set(self._config.remote_addresses)
 
     def abort_if_peer_closed(self, peer: int) -> bool:
         """In `on_message`: if `peer` has closed its socket, disconnect now and return True."""
@@ -122,8 +118,8 @@ class Mesh:
         self._connections.clear()
         self._established.clear()
 
-    def _get_socket_path(self, node: int) -> Path:
-        return self._config.socket_directory / f"{_get_service_name(node)}.sock"
+    def _get_socket_path(self, host: int) -> Path:
+        return self._config.socket_directory / f"{_get_service_name(host)}.sock"
 
     def _schedule_connect(self, peer: int) -> None:
         delay = self._retry_seconds[peer]
@@ -148,22 +144,22 @@ class Mesh:
         if connection.is_open:
             connection.on_open()
 
-    def _send_greeting(self, connection: "_PeerConnection") -> None:
-        node = self._config.node
-        connection.send(_GREETING.pack(self._run_digest, node, connection.peer, self._incarnation))
+    def _send_hello(self, connection: "_PeerConnection") -> None:
+        host = self._config.host
+        connection.send(_HELLO.pack(self._run_digest, host, connection.peer, self._incarnation))
 
-    def _handle_greeting(self, connection: "_PeerConnection", data: memoryview) -> None:
-        if len(data) != _GREETING.size or connection.incarnation:
-            connection.abort(ProtocolError("malformed mesh greeting"))
+    def _handle_hello(self, connection: "_PeerConnection", data: memoryview) -> None:
+        if len(data) != _HELLO.size or connection.incarnation:
+            connection.abort(ProtocolError("malformed mesh hello"))
             return
-        run_digest, peer, destination, incarnation = _GREETING.unpack(data)
+        run_digest, peer, destination, incarnation = _HELLO.unpack(data)
         if (
             run_digest != self._run_digest
-            or destination != self._config.node
+            or destination != self._config.host
             or peer not in self._retry_seconds
             or connection.peer not in (-1, peer)
         ):
-            connection.abort(ProtocolError("mesh greeting for another run, epoch or node"))
+            connection.abort(ProtocolError("mesh hello for another run, epoch or host"))
             return
         connection.peer = peer
         connection.incarnation = incarnation
@@ -171,12 +167,12 @@ class Mesh:
             self._establish_connection(connection)
         else:
             # Timers run after readers, so the previous connection's messages are dispatched first.
-            self._loop.call_later(0, lambda: self._answer_greeting(connection))
+            self._loop.call_later(0, lambda: self._answer_hello(connection))
 
-    def _answer_greeting(self, connection: "_PeerConnection") -> None:
+    def _answer_hello(self, connection: "_PeerConnection") -> None:
         if connection.is_closed:
             return
-        is_announcement = connection.peer < self._config.node
+        is_announcement = connection.peer < self._config.host
         previous = self._established.get(connection.peer)
         if previous is not None and (
             not is_announcement or previous.incarnation != connection.incarnation
@@ -185,7 +181,7 @@ class Mesh:
         if is_announcement:
             connection.abort(None)
         elif not self._is_closed:
-            self._send_greeting(connection)
+            self._send_hello(connection)
             self._establish_connection(connection)
 
     def _establish_connection(self, connection: "_PeerConnection") -> None:
@@ -208,7 +204,7 @@ class Mesh:
 
 
 class _PeerConnection(Connection):
-    """A connection of a mesh. On an accepted socket, `peer` is -1 until the greeting arrives."""
+    """A connection of a mesh. On an accepted socket, `peer` is -1 until the hello arrives."""
 
     def __init__(self, mesh: Mesh, stream: socket.socket, peer: int) -> None:
         self.peer = peer
@@ -225,13 +221,13 @@ class _PeerConnection(Connection):
 
     def on_open(self) -> None:
         if self.is_outgoing:
-            self._mesh._send_greeting(self)
+            self._mesh._send_hello(self)
 
     def on_message(self, data: memoryview) -> None:
         if self.is_established:
             self._handler.on_message(self.peer, data)
         else:
-            self._mesh._handle_greeting(self, data)
+            self._mesh._handle_hello(self, data)
 
     def on_close(self, error: OSError | None) -> None:
         self._mesh._remove_connection(self, error)

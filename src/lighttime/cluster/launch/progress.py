@@ -50,8 +50,8 @@ class ProgressDisplay:
     def show_status(self, status: RunStatus) -> None:
         if status.waiting_for != self._waiting_for:
             self._waiting_for = status.waiting_for
-            for obstacle in status.waiting_for[:_MAX_OBSTACLE_COUNT]:
-                self._console.out(f"waiting for {obstacle}")
+            for stall_cause in status.waiting_for[:_MAX_OBSTACLE_COUNT]:
+                self._console.out(f"waiting for {stall_cause}")
         details = status.describe_progress()
         if status.state == "running":
             details += self._describe_speed(status)

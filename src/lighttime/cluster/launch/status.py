@@ -45,7 +45,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     phase: str
     plan_time_s: float
     stored_bytes: int
-    waiting_for: str | None  # the neighbor whose horizon limits this node
+    waiting_for: str | None  # the node that is furthest behind, unless it is this one
 
 
 class RunStatus(msgspec.Struct, frozen=True):
@@ -79,23 +79,25 @@ def _describe_partition(layout: Layout, statuses: list[HostStatus], target: int)
     return f"unreachable from {', '.join(errors)} ({min(errors.values())})" if errors else ""
 
 
-def _describe_obstacles(
+def _describe_stall_causes(
     layout: Layout, statuses: list[HostStatus], has_launcher: bool
 ) -> list[str]:
     """Name the unreachable hosts and the paused or dead processes."""
-    obstacles = []
+    stall_causes = []
     for index, status in enumerate(statuses):
         host = f"host {layout.get_host_name(index)}"
         if status.connection_error:
-            obstacles.append(f"{host}, which does not answer ({status.connection_error})")
+            stall_causes.append(f"{host}, which does not answer ({status.connection_error})")
         elif status.epoch != layout.epoch:
-            obstacles.append(f"{host}, whose disk lacks this run or is old; `resume` restores it")
+            stall_causes.append(
+                f"{host}, whose disk lacks this run or is old; `resume` restores it"
+            )
         elif partition := _describe_partition(layout, statuses, index):
-            obstacles.append(f"{host}, which is {partition}")
+            stall_causes.append(f"{host}, which is {partition}")
         elif status.is_coordinator_paused:
-            obstacles.append(f"the coordinator on {host}, which is paused")
+            stall_causes.append(f"the coordinator on {host}, which is paused")
         elif status.is_mirror_server_paused:
-            obstacles.append(f"the mirror server on {host}, which is paused")
+            stall_causes.append(f"the mirror server on {host}, which is paused")
     for node in merge_node_statuses(layout, statuses):
         status = statuses[layout.node_hosts[node.node]]
         is_dead = not node.pid and node.phase != PHASE_CLOSED and status.epoch == layout.epoch
@@ -104,14 +106,16 @@ def _describe_obstacles(
             status.is_active if layout.hosts else has_launcher
         )
         if node.is_paused:
-            obstacles.append(f"{layout.describe_node(node.node)}, which is paused (pid {node.pid})")
+            stall_causes.append(
+                f"{layout.describe_node(node.node)}, which is paused (pid {node.pid})"
+            )
         elif is_dead and (status.is_supervisor_paused or not is_supervised):
             condition = "paused" if status.has_supervisor else "not running"
-            obstacles.append(
+            stall_causes.append(
                 f"{layout.describe_node(node.node)}, which is dead while its supervisor is "
                 f"{condition}"
             )
-    return obstacles
+    return stall_causes
 
 
 def _describe_mirror_errors(layout: Layout, statuses: list[HostStatus]) -> list[str]:
@@ -174,16 +178,16 @@ def build_run_status(
     if layout.hosts:
         nodes = HostState(run_directory, layout.run_id).restore_progress(nodes)
     phase = min(node.phase for node in nodes)
-    obstacles = []
+    stall_causes = []
     state = _classify_state(manifest, statuses, phase, has_launcher)
     if state is None:
         if is_inspected:
-            obstacles = _describe_obstacles(layout, statuses, has_launcher)
-            obstacles = obstacles or _describe_mirror_errors(layout, statuses)
+            stall_causes = _describe_stall_causes(layout, statuses, has_launcher)
+            stall_causes = stall_causes or _describe_mirror_errors(layout, statuses)
             stall_time = min((status.stall_time for status in statuses if status.nodes), default=0)
-            if not obstacles and stall_time > STALL_TIMEOUT_S * SECOND:
-                obstacles = [_describe_blocking_node(layout, nodes)]
-        if obstacles or any(status.connection_error for status in statuses):
+            if not stall_causes and stall_time > STALL_TIMEOUT_S * SECOND:
+                stall_causes = [_describe_blocking_node(layout, nodes)]
+        if stall_causes or any(status.connection_error for status in statuses):
             state = "stalled"
         elif manifest.is_stopping or phase == PHASE_FINISHED:
             state = "stopping"
@@ -206,7 +210,7 @@ def build_run_status(
         delivered_bundles=sum(node.delivered_count for node in nodes),
         delivered_bytes=sum(node.delivered_bytes for node in nodes),
         has_launcher=has_launcher,
-        waiting_for=obstacles,
+        waiting_for=stall_causes,
         failure=manifest.failure or next((s.failure for s in statuses if s.failure), ""),
         nodes=[
             NodeReport(

@@ -88,7 +88,8 @@ class LocalHost:
             if progress_time := max(times, default=0):
                 status.stall_time = status.sample_time - progress_time
         # The node that is furthest behind may be computing one long event.
-        slowest_pids = (node.pid for node in status.nodes if node.waiting_for < 0)
+        awaited = {node.node if node.waiting_for < 0 else node.waiting_for for node in status.nodes}
+        slowest_pids = (node.pid for node in status.nodes if node.node in awaited)
         if inspect_processes and any(get_process_state(pid) == "R" for pid in slowest_pids):
             status.stall_time = 0
         return status

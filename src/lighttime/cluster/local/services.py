@@ -61,7 +61,7 @@ class HostServices:
         layout = self._layout
         hosts = sorted(set(layout.node_hosts) - {self._host})
         mesh_config = MeshConfig(
-            node=self._host,
+            host=self._host,
             peers=hosts,
             socket_directory=self._state.runtime_directory,
             run_id=layout.run_id,

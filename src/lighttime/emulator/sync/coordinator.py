@@ -2,6 +2,7 @@
 
 import os
 import time
+from pathlib import Path
 from typing import Final, NoReturn
 
 import numpy as np
@@ -17,8 +18,8 @@ from lighttime.emulator.sync.scheduler import (
     create_schedule,
     run_scheduler,
 )
-from lighttime.emulator.sync.synchronizer import MIN_SPIN_CORE_COUNT
 from lighttime.emulator.sync.table import (
+    CAN_SPIN,
     GENERATION,
     HALTED_GENERATION,
     HAS_INPUT,
@@ -28,6 +29,7 @@ from lighttime.emulator.sync.table import (
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.transport.event_loop import EventLoop
 
+_MIN_SPIN_CORE_COUNT: Final = 4
 # All in wall nanoseconds.
 _STATUS_PERIOD: Final = 20 * MILLISECOND
 _SPIN_TIME: Final = 200_000
@@ -49,8 +51,8 @@ class Coordinator:
         self._exchange = (
             None if is_local.all() else HostExchange(context, self._schedule, loop, self._sleeper)
         )
-        can_spin = len(os.sched_getaffinity(0)) >= MIN_SPIN_CORE_COUNT
-        self._spin_time = _SPIN_TIME if can_spin and context.run_config.speed is None else 0
+        has_many_cores = len(os.sched_getaffinity(0)) >= _MIN_SPIN_CORE_COUNT
+        self._may_spin = has_many_cores and context.run_config.speed is None
         self._activity_time = 0
         table.header[GENERATION] += 1
 
@@ -65,12 +67,13 @@ class Coordinator:
             if time.monotonic_ns() >= status_time:
                 status_time = time.monotonic_ns() + _STATUS_PERIOD
                 self._publish_progress()
+                self._table.header[CAN_SPIN] = self._may_spin and self._has_idle_cores()
                 if self._status[STATUS_STOP]:
                     self._stop_nodes()
 
     def _run_scheduler(self, duration: int) -> None:
         descriptor = self._sleeper.wake_descriptor
-        spin_time = self._spin_time if self._is_open() else 0
+        spin_time = _SPIN_TIME if self._table.header[CAN_SPIN] and self._is_open() else 0
         run_scheduler(self._schedule, self._graph, descriptor, spin_time, duration)
 
     def _is_open(self) -> bool:
@@ -89,6 +92,12 @@ class Coordinator:
         is_busy = bool(counters[BUSY_COUNT])
         has_sent = exchange.send_output(is_busy, self._graph.bounds)
         self._sleeper.poll_loop(0 if is_busy or has_sent else _STATUS_PERIOD)
+
+    def _has_idle_cores(self) -> bool:
+        """Without them, a process that polls takes the core of the one that it waits for."""
+        runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+        other_count = runnable_count - int(self._schedule.counters[BUSY_COUNT])
+        return other_count < (os.cpu_count() or 1) * 3 // 4
 
     def _publish_progress(self) -> None:
         schedule = self._schedule

@@ -1,6 +1,5 @@
 """Connects one node to the other processes of its host: frames, reports and grants."""
 
-import os
 from time import monotonic_ns
 from typing import Final
 
@@ -23,7 +22,6 @@ MAX_STEP_BYTES: Final = 2_000_000
 _MIN_EAGER_SIZE: Final = 256_000
 # After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
 _SPIN_TIME: Final = 50_000
-MIN_SPIN_CORE_COUNT: Final = 4
 
 
 class Synchronizer:
@@ -37,7 +35,6 @@ class Synchronizer:
         self._messages: dict[int, OutboundMessage] = {}  # by receiver
         self._frame_counts: dict[int, int] = {}  # by receiver
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
-        self._can_spin = len(os.sched_getaffinity(0)) >= MIN_SPIN_CORE_COUNT
         self._spin_time = 0
 
     def replace_node(self, node: EmulatedNode) -> None:
@@ -138,7 +135,9 @@ class Synchronizer:
         else:
             self.clock.wait_for_wake(self._spin_time, timeout)
         end = monotonic_ns()
-        self._spin_time = _SPIN_TIME if self._can_spin and end - now < _SPIN_TIME else 0
+        self._spin_time = (
+            _SPIN_TIME if end - now < _SPIN_TIME and self.clock.header[CAN_SPIN] else 0
+        )
         return end
 
     def wait_for_input(self, timeout: int) -> None:

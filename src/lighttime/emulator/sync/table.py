@@ -45,6 +45,7 @@ REPORT_AWAITED: Final = 2  # full, and the node must be woken to write the next 
 GENERATION: Final = 0
 HALTED_GENERATION: Final = 1  # in this generation, nodes run no event and flush their frame logs
 IS_CLOSING: Final = 2  # 1 once all nodes have halted
+CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
 SLOWEST_NODE: Final = 8
 _HEADER_WIDTH: Final = 16
 _ARRAY_COUNT: Final = 7
