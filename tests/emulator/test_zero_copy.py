@@ -39,13 +39,10 @@ def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
 
 
 @pytest.mark.parametrize("is_sender_alive", [True, False])
-def test_payload_is_used_only_while_its_sender_is_alive(pair, monkeypatch, is_sender_alive):
+def test_payload_is_used_only_while_its_sender_is_alive(pair, is_sender_alive):
     sender, receiver = pair
     receiver.node.run_event(0)
     frame_time = sender.node.outbox[0][1].time
-    sizes = []
-    store = receiver.node.committer.store
-    monkeypatch.setattr(store, "write_payload", lambda _, data, **__: sizes.append(len(data)))
     assert sender.collect_frames() == PAYLOAD_SIZE
     sender.send_numbered_messages()
     while sender.is_blocked():
@@ -55,4 +52,5 @@ def test_payload_is_used_only_while_its_sender_is_alive(pair, monkeypatch, is_se
         sender.outbox.sender.connections[1].close()
     receiver.read_input()
     assert receiver.node.get_next_time() == frame_time
-    assert sum(sizes) == PAYLOAD_SIZE * is_sender_alive
+    stored = os.pread(receiver.node.committer.store.flush_payloads(), PAYLOAD_SIZE, 0)
+    assert any(stored) == is_sender_alive

@@ -96,13 +96,6 @@ class Mesh:
         if connection is not None:
             connection.send_parts(parts)
 
-    def abort_if_peer_closed(self, peer: int) -> bool:
-        """In `on_message`: if `peer` has closed its socket, disconnect now and return True."""
-        connection = self._established[peer]
-        if connection.is_peer_closed():
-            connection.abort(None)
-        return connection.is_closed
-
     def get_unsent_size(self, peer: int) -> int:
         """Return the number of bytes for `peer` that the kernel has not yet accepted."""
         connection = self._established.get(peer)

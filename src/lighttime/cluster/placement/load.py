@@ -3,6 +3,7 @@
 The constants were measured on eight-core VMs (journal/scale-out.md). Only their ratios matter.
 """
 
+import math
 from collections import defaultdict
 from typing import Final
 
@@ -24,7 +25,6 @@ _NETWORK_BYTE_SECONDS: Final = 1 / 250e6
 _RELAYED_BLOCK_SECONDS: Final = 60e-6
 _ROUND_SECONDS: Final = 2.5e-3
 _ROUND_SECONDS_PER_HOST: Final = 0.1e-3
-_MAX_ROUNDS_PER_BLOCK: Final = 4
 _TIME_SAMPLE_COUNT: Final = 61
 
 Graph = list[dict[int, float]]  # symmetric edge weights by vertex
@@ -55,7 +55,8 @@ class LoadForecast:
         sizes = sizes * float(run_config.payload_mode == "real")
         period_count = self._traffic_end / max(1, settings.ltp.aggregation_time)
         block_counts = np.minimum(bundle_counts, period_count)
-        self._block_count = float(block_counts.sum())
+        node_blocks = _sum_at_ends(self._senders, self._receivers, block_counts, node_count)
+        self._block_rates = node_blocks / max(1, self._traffic_end)
         self._network_seconds = (
             _NETWORK_BYTE_SECONDS * sizes + _RELAYED_BLOCK_SECONDS * block_counts
         )
@@ -83,20 +84,28 @@ class LoadForecast:
             float(_sum_at_ends(sources, targets, cut_seconds, len(weights)).max()),
         )
         round_seconds = _ROUND_SECONDS + _ROUND_SECONDS_PER_HOST * len(set(node_hosts))
-        return max(self._min_seconds, busy_seconds) + round_seconds * self._count_rounds(hosts)
+        # Rounds partly overlap with the work of the nodes that are far from other hosts.
+        return math.hypot(
+            max(self._min_seconds, busy_seconds), round_seconds * self._count_rounds(hosts)
+        )
 
     def _count_rounds(self, hosts: IntArray) -> float:
-        """Hosts advance by the least latency of the open contacts between them in each round."""
+        """A round covers the least latency between hosts, or the time to the next event there."""
         plan, contacts = self.plan, self.plan.contacts
         is_cut = (hosts[plan.link_source] != hosts[plan.link_destination])[contacts.link]
-        starts, ends = contacts.start[is_cut], contacts.end[is_cut]
-        rates = 1 / (contacts.delay[is_cut] + self._processing_delay)
+        starts, ends, links = contacts.start[is_cut], contacts.end[is_cut], contacts.link[is_cut]
+        latency_rates = 1 / (contacts.delay[is_cut] + self._processing_delay)
+        event_rates = np.minimum(
+            self._block_rates[plan.link_source], self._block_rates[plan.link_destination]
+        )[links]
         step = self._traffic_end / _TIME_SAMPLE_COUNT
-        round_count = step * sum(
-            rates[(starts <= time) & (time < ends)].max(initial=0)
-            for time in step * (np.arange(_TIME_SAMPLE_COUNT) + 0.5)
-        )
-        return min(float(round_count), _MAX_ROUNDS_PER_BLOCK * self._block_count)
+        round_count = 0.0
+        for time in step * (np.arange(_TIME_SAMPLE_COUNT) + 0.5):
+            is_open = (starts <= time) & (time < ends)
+            rates = latency_rates[is_open]
+            max_rate = rates.max(initial=0)
+            round_count += step * min(max_rate, event_rates[is_open][rates > max_rate / 2].sum())
+        return round_count
 
     def _build_graph(self) -> Graph:
         """Weigh each pair of nodes with the seconds that it costs to separate them."""

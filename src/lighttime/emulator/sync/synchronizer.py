@@ -10,7 +10,7 @@ from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
-from lighttime.emulator.sync.table import HAS_INPUT, MAX_POST_COUNT
+from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
 from lighttime.plan.constants import NEVER
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.local_sockets import LocalReceiver
