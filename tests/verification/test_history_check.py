@@ -34,6 +34,7 @@ TRANSFER, SECOND_TRANSFER = (
     records.Transferred(attempt.label, compute_digest(generate_payload(attempt)))
     for attempt in (EXTERNAL, SECOND_EXTERNAL)
 )
+EXTRACTION = records.Extracted("a", DIGEST)
 SESSION = records.SessionOpened()
 HISTORY = {
     ("submit", "ipn:8.1"): [EXTERNAL, records.Accepted("x-1", "x-1", 0, False), SECOND_EXTERNAL],
@@ -60,17 +61,26 @@ def remove_bytes(start, end):
     return change_delivery(missing_ranges=((start, end),), digest=compute_digest(payload))
 
 
-def find_broken_promises(replacements):
+def find_broken_promises(replacements, **options):
     """Check `HISTORY` with each key of `replacements` replaced by a list of events."""
     history = {
         client: [new for event in events for new in replacements.get(event, [event])]
         for client, events in HISTORY.items()
     }
+    checker = HistoryChecker(history, **options)
     bound = ArrivalBound(make_run_config([("a", "b", 0, 50), ("b", "c", 100, 150, 1e6, 30)]))
-    return {v.promise for v in HistoryChecker(history).find_violations(bound.find_earliest_arrival)}
+    return {v.promise for v in checker.find_violations(bound.find_earliest_arrival)}
 
 
-@pytest.mark.parametrize("replacements", [{}, remove_bytes(90, 100)])
+@pytest.mark.parametrize(
+    "replacements",
+    [
+        {},
+        remove_bytes(90, 100),
+        {DELIVERY: [EXTRACTION], REREAD: []},
+        {REPORT: [records.ExtractedReport("id:1")]},
+    ],
+)
 def test_valid_history_passes(replacements):
     assert find_broken_promises(replacements) == set()
 
@@ -97,6 +107,11 @@ def test_valid_history_passes(replacements):
         ("integrity", {SECOND_TRANSFER: [replace(SECOND_TRANSFER, digest=DIGEST)]}),
         ("integrity", {SECOND_TRANSFER: [SESSION, replace(TRANSFER, digest=DIGEST)]}),
         ("integrity", {DELIVERY: [], REREAD: [], CONFLICT: [records.Saved("a", DIGEST)]}),
+        ("integrity", {CONFLICT: [replace(EXTRACTION, digest="")]}),
+        ("at-most-once", {CONFLICT: [EXTRACTION, EXTRACTION]}),
+        ("only-accepted", {CONFLICT: [replace(EXTRACTION, label="c")]}),
+        ("report", {CONFLICT: [records.ExtractedReport("id:0", is_corrupt=True)]}),
+        ("report", {REPORT: [replace(REPORT, is_corrupt=True)]}),
         ("lifetime", change_delivery(delivery_time=505.1)),
         ("link", change_delivery(delivery_time=129.9)),
         ("link", change_delivery(wall_time=1.1)),
@@ -127,6 +142,29 @@ def test_valid_history_passes(replacements):
 )
 def test_modified_history_breaks_its_promise(promise, replacements):
     assert find_broken_promises(replacements) == {promise}
+
+
+@pytest.mark.parametrize(("is_corrupt", "expected"), [(True, set()), (False, {"integrity"})])
+def test_unmirrored_damage_must_be_declared(is_corrupt, expected):
+    replacements = change_delivery(digest=compute_digest(b""), is_corrupt=is_corrupt)
+    assert find_broken_promises(replacements, allows_corruption=True) == expected
+
+
+@pytest.mark.parametrize(
+    ("creation_time", "delivery_time", "lifetime", "expected_count"),
+    [(4, 132, None, 1), (4, 131, None, 0), (5, 132, None, 0), (4, None, 128, 1), (4, None, 126, 0)],
+)
+def test_later_bulk_bundle_must_not_overtake(
+    creation_time, delivery_time, lifetime, expected_count
+):
+    """The bulk bundle is accepted at 5 s and delivered at 131 s."""
+    events = [ATTEMPT, RECEIPT, DELIVERY]
+    events.append(replace(ATTEMPT, label="e", priority="expedited", lifetime=lifetime))
+    events.append(replace(RECEIPT, label="e", creation_time=creation_time))
+    if delivery_time:
+        events.append(replace(DELIVERY, number=2, label="e", delivery_time=delivery_time))
+    violations = HistoryChecker({("bundles", SINK): events}).find_priority_violations()
+    assert len(list(violations)) == expected_count
 
 
 def test_event_log_drops_an_incomplete_line(tmp_path):

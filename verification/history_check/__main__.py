@@ -11,6 +11,7 @@ from pathlib import Path
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.ledger.reader import read_columns
 from lighttime.plan.units import parse_size
+from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
 from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
@@ -39,7 +40,10 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     hosts.add_argument("--hosts", type=parse_path, help="hosts file; inject the faults yourself")
     add_option("--damage", action="store_true", help="damage payloads instead of replacing disks")
     add_option("--duration", type=float, default=300, help="wall seconds of load with --hosts")
-    add_option("--scenario", type=parse_path, help="scenario instead of the built-in one")
+    add_option("--no-drain", action="store_true", help="stop under load, and extract the rest")
+    scenarios = parser.add_mutually_exclusive_group()
+    scenarios.add_argument("--scenario", type=parse_path, help="instead of the built-in one")
+    scenarios.add_argument("--full-relay", action="store_true", help="check priority on one path")
     add_option("--speed", type=float, default=100, help="plan seconds per wall second")
     add_option("--payload", choices=["real", "virtual"], default="real", help="of the flows")
     add_option("--routes", type=int, default=4, help="number of submitters")
@@ -73,6 +77,14 @@ def _drain_network(system: System, timeout: float) -> None:
     system.abort_clients()
 
 
+def _is_verdict_expected(system: System, exit_status: int, outcomes: dict[str, int]) -> bool:
+    """The audit must pass, except that an irreparable payload must fail it."""
+    if exit_status == 1 and system.allows_corruption:
+        violations = read_summary(system.run_directory)["violations"]
+        return [violation["check"] for violation in violations] == ["delivery.corrupt"]
+    return exit_status == 0 and not outcomes["reported_corrupt"]
+
+
 def run_check(options: argparse.Namespace) -> dict:
     """Return the result, which is also written to result.json in `options.out`."""
     options.out.mkdir(parents=True)
@@ -83,24 +95,33 @@ def run_check(options: argparse.Namespace) -> dict:
         violations = []
         try:
             _apply_load(system, injector, options)
-            _drain_network(system, options.drain_timeout)
+            if options.no_drain:
+                system.wait_until_running()
+            else:
+                _drain_network(system, options.drain_timeout)
         except ClientFailureError as error:
             print(f"A client failed: {error}", flush=True)
             violations.append(Violation("client-alive", str(error)))
             system.abort_clients()
             injector.finish_repairs()
         exit_status = system.stop_run()
-        history = system.read_history()
-        checker = HistoryChecker(history)
+        history = {}
+        if options.no_drain:
+            system.finish_clients()
+            history["extract", ""] = system.extract_bundles()
+        history |= system.read_history()
+        checker = HistoryChecker(history, allows_corruption=system.allows_corruption)
+        outcomes = checker.count_outcomes()
+        if options.full_relay:
+            violations += checker.find_priority_violations()
         violations += checker.find_violations(ArrivalBound(system.run_config).find_earliest_arrival)
         violations += [Violation("no-exception", text) for text in system.find_tracebacks()]
         read_ledger = partial(read_columns, system.run_directory / "ledger")
         refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)
-        if exit_status:  # the ledger may be missing
+        if not _is_verdict_expected(system, exit_status, outcomes):  # the ledger may be missing
             violations.append(Violation("audit", f"exit status {exit_status}; see logs/stop.txt"))
         else:
             violations += refusals.find_violations(history)
-        outcomes = checker.count_outcomes()
         if not outcomes["delivered"]:
             violations.append(Violation("progress", "no bundle was delivered"))
         system.keeps_stores = bool(violations)

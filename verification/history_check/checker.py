@@ -1,5 +1,6 @@
 """Checks a history against the promises. It reads no ledger, store or summary."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -7,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from verification.history_check import records
+from verification.history_check.priority import Transit, find_overtaken_bundles
 from verification.history_check.workload import (
     MAX_CONTENDED_REQUESTS,
     compute_digest,
@@ -39,13 +41,18 @@ def _check_wall_time(
 
 
 class HistoryChecker:
-    def __init__(self, history: records.History) -> None:
+    """With `allows_corruption`, a bundle may be declared corrupt, since it has no mirror."""
+
+    def __init__(self, history: records.History, *, allows_corruption: bool = False) -> None:
         self._history = history
+        self._allows_corruption = allows_corruption
         # By label:
         self._attempts = defaultdict(list)
         self._results = defaultdict(list)
         self._deliveries = defaultdict(list)  # (endpoint, event), without rereads
         self._receipts = {}  # the first
+        self._extractions = defaultdict(list)
+        self._extracted_reports = {}  # by bundle ID
         self._reports = defaultdict(list)  # (endpoint, event) by bundle ID, without rereads
         self._sequence_violations = []
         self._reread_count = 0
@@ -57,7 +64,9 @@ class HistoryChecker:
         return [
             receipt.bundle_id
             for label, receipt in self._receipts.items()
-            if label not in self._deliveries and receipt.bundle_id not in self._reports
+            if not (label in self._deliveries or label in self._extractions)
+            and receipt.bundle_id not in self._reports
+            and receipt.bundle_id not in self._extracted_reports
         ]
 
     def count_outcomes(self) -> dict[str, int]:
@@ -71,6 +80,9 @@ class HistoryChecker:
                 for deliveries in self._deliveries.values()
             ),
             "reported": len(self._reports),
+            "reported_corrupt": sum(reports[0][1].is_corrupt for reports in self._reports.values()),
+            "extracted": len(self._extractions),
+            "extracted_reports": len(self._extracted_reports),
             **Counter(
                 "delivered_despite_report"
                 + ("" if report.may_be_forwarded else "_without_forwarding")
@@ -114,6 +126,26 @@ class HistoryChecker:
             if len(owners) > 1:
                 yield Violation("unique-id", f"{bundle_id} identifies {sorted(owners)}")
         yield from self._check_reports(labels)
+        yield from self._check_extractions()
+
+    def find_priority_violations(self) -> Iterator[Violation]:
+        """Valid only if each route has one path, on which no segment is lost."""
+        transits = []
+        for label, receipt in self._receipts.items():
+            attempt = self._attempts[label][0]
+            _, delivery = self._deliveries.get(label, [("", None)])[0]
+            if isinstance(delivery, records.Received):
+                end_time = delivery.delivery_time
+            elif delivery is None and attempt.priority == "expedited":
+                end_time = receipt.creation_time + (attempt.lifetime or math.inf)
+            else:
+                continue
+            route = (attempt.source, attempt.destination)
+            transits.append(
+                Transit(receipt.creation_time, end_time, attempt.priority, label, route)
+            )
+        for expedited, bulk in find_overtaken_bundles(transits):
+            yield Violation("priority", f"{expedited} was overtaken by {bulk}")
 
     def _index_events(self, endpoint: str, events: list[records.Event]) -> Iterator[Violation]:
         """Index one client's `events`, and check what depends on their order."""
@@ -134,6 +166,10 @@ class HistoryChecker:
                     yield Violation("exclusivity", f"{endpoint} served two receivers: {event}")
                 case records.Saved():
                     self._deliveries[event.label].append((endpoint, event))
+                case records.Extracted():
+                    self._extractions[event.label].append(event)
+                case records.ExtractedReport():
+                    self._extracted_reports[event.bundle_id] = event
                 case records.SessionOpened():
                     repeatable_labels = set(transferred_labels)
                 # A session may start with bundles whose acknowledgement the node has not recorded.
@@ -183,16 +219,36 @@ class HistoryChecker:
             elif result.error not in REFUSALS:
                 yield Violation("refusal", f"a valid submission ended with {result}")
 
+    def _check_extractions(self) -> Iterator[Violation]:
+        """A delivered bundle may be extracted too, from a node that awaited its custody signal."""
+        for label, extractions in self._extractions.items():
+            if len(extractions) > 1:
+                yield Violation("at-most-once", f"{label} was extracted as {extractions}")
+            if label in self._receipts or self._is_unanswered(label):
+                yield from self._check_content(self._attempts[label][0].destination, extractions[0])
+            else:
+                yield Violation("only-accepted", f"{label} was extracted but not accepted")
+        for label, receipt in self._receipts.items():
+            if report := self._extracted_reports.get(receipt.bundle_id):
+                can_expire = self._attempts[label][0].lifetime is not None
+                if not (self._allows_corruption if report.is_corrupt else can_expire):
+                    yield Violation("report", f"{report} has no cause")
+
     def _check_content(
-        self, endpoint: str, delivery: records.Received | records.Saved | records.Transferred
+        self,
+        endpoint: str,
+        delivery: records.Received | records.Saved | records.Transferred | records.Extracted,
     ) -> Iterator[Violation]:
         attempt = self._attempts[delivery.label][0]
         payload = bytearray(generate_payload(attempt))
         is_intact = endpoint == attempt.destination
-        if isinstance(delivery, records.Received):
+        if isinstance(delivery, records.Received | records.Extracted):
             for start, end in delivery.missing_ranges:
                 is_intact &= attempt.size - attempt.green_size <= start < end <= attempt.size
                 payload[start:end] = bytes(end - start)
+        if isinstance(delivery, records.Received):
+            if is_corrupt := delivery.is_corrupt and self._allows_corruption:
+                payload.clear()
             receipt = self._receipts.get(delivery.label, delivery)
             is_intact &= delivery == replace(
                 delivery,
@@ -200,7 +256,7 @@ class HistoryChecker:
                 creation_time=receipt.creation_time,
                 source=attempt.source,
                 priority=attempt.priority,
-                is_corrupt=False,
+                is_corrupt=is_corrupt,
             )
         if not is_intact or delivery.digest != compute_digest(payload):
             yield Violation("integrity", f"{attempt} arrived at {endpoint} as {delivery}")
@@ -222,7 +278,9 @@ class HistoryChecker:
         unknown_counts = Counter(
             attempts[0].report_to
             for label, attempts in self._attempts.items()
-            if label not in self._receipts and self._is_unanswered(label) and attempts[0].lifetime
+            if label not in self._receipts
+            and self._is_unanswered(label)
+            and (attempts[0].lifetime or self._allows_corruption)
         )
         for bundle_id, reports in self._reports.items():
             endpoint, report = reports[0]
@@ -239,7 +297,8 @@ class HistoryChecker:
             attempt = self._attempts[label][0]
             age = report.expiry_time - self._receipts[label].creation_time
             is_expired = attempt.lifetime and age >= attempt.lifetime - ROUNDING_TOLERANCE_S
-            if endpoint != attempt.report_to or not is_expired:
+            has_cause = self._allows_corruption if report.is_corrupt else is_expired
+            if endpoint != attempt.report_to or not has_cause:
                 yield Violation("report", f"{endpoint} read {report} at age {age} of {attempt}")
-            else:
+            elif not report.is_corrupt:
                 yield from _check_wall_time("report", attempt, report, attempt.lifetime)

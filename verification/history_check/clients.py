@@ -206,6 +206,7 @@ def _describe_item(item: Bundle | ExpiryReport) -> records.Event:
             time.monotonic(),
             item.may_be_delivered,
             item.may_be_forwarded,
+            item.is_corrupt,
         )
     return records.Received(
         number=item.number,

@@ -22,6 +22,8 @@ from verification.history_check.system import System
 DAMAGE_INTERVAL = 100_000
 MAX_DOWNTIME_S = 1.0
 RESTART_TIMEOUT_S = 2.0
+# A restart loses segments, and a later bundle may arrive before their retransmission.
+NODE_RESTART_FAULTS = ("kill node", "kill recovering node", "kill host", "empty disk", "old disk")
 
 
 def _send_signal(pid: int | None, signal_number: int) -> bool:
@@ -77,7 +79,7 @@ class FaultInjector:
         if system.daemons:
             supervised.append(("mirror", lambda: self._choose_state().mirror_lock.get_holder()))
             services.append(("daemon", system.daemons))
-        if len(system.daemons) > 1 and self._options.damage:
+        if self._options.damage:
             faults += [("damaged payload", self._damage_payloads)] * 4
         elif len(system.daemons) > 1:
             faults.append(("empty disk", partial(self._replace_disk, is_restored=False)))
@@ -90,6 +92,8 @@ class FaultInjector:
         for name, group in services:
             faults.append((f"kill {name}", partial(self._kill_service, group)))
             faults.append((f"pause {name}", partial(self._pause_service, group)))
+        if self._options.full_relay:
+            return [fault for fault in faults if fault[0] not in NODE_RESTART_FAULTS]
         return faults
 
     def _run_repairs(self, duration: float) -> None:

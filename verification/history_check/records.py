@@ -87,6 +87,7 @@ class Reported(_Event):
     wall_time: float
     may_be_delivered: bool = True
     may_be_forwarded: bool = True
+    is_corrupt: bool = False
 
 
 class Acknowledging(_Event):
@@ -102,6 +103,21 @@ class Saved(_Event):
 
     label: str
     digest: str
+
+
+class Extracted(_Event):
+    """A file that `lighttime extract` saved after the run's end."""
+
+    label: str
+    digest: str
+    missing_ranges: tuple[tuple[int, int], ...] = ()
+
+
+class ExtractedReport(_Event):
+    """`lighttime extract` printed an unread report, or that it found the bundle damaged."""
+
+    bundle_id: str
+    is_corrupt: bool = False
 
 
 class SessionOpened(_Event):
@@ -128,6 +144,8 @@ Event = (
     | Acknowledging
     | Acknowledged
     | Saved
+    | Extracted
+    | ExtractedReport
     | SessionOpened
     | Transferred
 )

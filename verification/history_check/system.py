@@ -29,9 +29,11 @@ from verification.history_check.watchdog import BLOCKED_TIMEOUT_S, Watchdog, des
 from verification.history_check.workload import (
     Route,
     build_default_scenario,
+    build_full_relay_scenario,
     choose_routes,
     compute_digest,
     create_external_route,
+    parse_label,
 )
 
 LISTENER_PORTS = range(10_000, 28_000)
@@ -65,6 +67,7 @@ class System(contextlib.ExitStack):
         self.stop_path = options.out / "stop-submitting"
         self.run_directory = options.out / "run"
         self.keeps_stores = True  # as evidence, until the check has passed
+        self.allows_corruption = options.damage and options.daemons < 2  # no store has a mirror
         self.disks: list[Path] = []
         self.daemons: list[Service] = []
         self.daemon_directories: list[Path] = []
@@ -78,7 +81,8 @@ class System(contextlib.ExitStack):
             (self._directory / name).mkdir()
         scenario_path = options.scenario or self._directory / "scenario"
         if not options.scenario:
-            write_files(scenario_path, format_scenario(build_default_scenario()))
+            build = build_full_relay_scenario if options.full_relay else build_default_scenario
+            write_files(scenario_path, format_scenario(build()))
         disk_count = 0 if options.hosts else options.daemons or 1
         directories = [self._create_disk(index) for index in range(disk_count)]
         self.callback(self._save_run_files)
@@ -90,7 +94,8 @@ class System(contextlib.ExitStack):
             self.run_directory = directories[0] / "run"
         plan = load_scenario(scenario_path).plan
         routes = choose_routes(plan, options.routes, Random(options.seed))
-        if not options.hosts:  # a TCPCL listener is on the loopback interface of its node's host
+        # A TCPCL listener is on its host's loopback interface, and its peer reads no reports.
+        if not options.hosts and not self.allows_corruption:
             ports = next(self._free_ports), next(self._free_ports)
             external_route, listener_arguments = create_external_route(plan, ports)
             routes.append(external_route)
@@ -168,6 +173,33 @@ class System(contextlib.ExitStack):
         """Return the exit status of `lighttime stop`, which is 0 if the audit passes."""
         stop = self._start_service("stop", "lighttime", "stop", self.run_directory)
         return stop.process.wait(self._options.drain_timeout)
+
+    def finish_clients(self) -> None:
+        """Let the receivers read what the ended run has at their endpoints."""
+        for config, service in self.clients.items():
+            if config.route.tcpcl_ports:
+                service.kill_process()
+            else:
+                service.process.wait(self._options.drain_timeout)
+
+    def extract_bundles(self) -> list[records.Event]:
+        """Run `lighttime extract`, and return what it saved and printed."""
+        arguments = ("extract", self.run_directory, "--out", self._directory / "extracted")
+        service = self._start_service("extract", "lighttime", *arguments)
+        service.process.wait(self._options.drain_timeout)
+        output = service.log_path.read_text()
+        events = [
+            records.ExtractedReport(bundle_id, cause == "damaged")
+            for bundle_id, cause in re.findall(r"(\S+)(?::|, was) (expired|damaged) ", output)
+        ]
+        for path_text, suffix in re.findall(r"(.*): .* from \S+ as (.*)", output):
+            path = Path(path_text)
+            data = path.read_bytes()
+            is_external = path.name.startswith("bundle-")
+            label = parse_label(data) if is_external else path.name.partition(".")[0]
+            ranges = tuple((int(a), int(b)) for a, b in re.findall(r" (\d+):(\d+)", suffix))
+            events.append(records.Extracted(label, compute_digest(data), ranges))
+        return events
 
     def read_history(self) -> records.History:
         history = {}

@@ -31,6 +31,27 @@ class Route(msgspec.Struct, frozen=True):
     tcpcl_ports: tuple[int, int] | None = None  # if set, both endpoints are on external nodes
 
 
+def _make_load(source: str, destination: str, size: int, interval: float, **options) -> dict:
+    count = int(PLAN_END / interval)
+    return make_flow(source, destination, size=size, interval=interval, count=count, **options)
+
+
+def build_full_relay_scenario() -> Scenario:
+    """Three rovers whose only path is a small relay, with a backlog for most of each downlink."""
+    rovers = ["rover1", "rover2", "rover3"]
+    contacts = [
+        row for rover in rovers for row in both_ways(rover, "relay", 0, PLAN_END, 2e6, 0.01)
+    ]
+    for start in range(0, PLAN_END, 1000):
+        contacts += both_ways("relay", "ops", start + 300, start + 900, 800_000, 5)
+    return make_scenario(
+        contacts,
+        [_make_load(rover, "ops", 20_000, 3, priority=BULK) for rover in rovers],
+        end=PLAN_END,
+        storage={"relay": 3_000_000},
+    )
+
+
 def build_default_scenario() -> Scenario:
     """Two rovers, two lossy relays and a ground network, with small budgets and four flows."""
     contacts = []
@@ -44,15 +65,11 @@ def build_default_scenario() -> Scenario:
             window = (start + offset, start + offset + 120)
             contacts += both_ways(f"orbiter{index}", f"station{index}", *window, 8e6, 20, 0.005)
 
-    def make_load(source, destination, size, interval, **options):
-        count = int(PLAN_END / interval)
-        return make_flow(source, destination, size=size, interval=interval, count=count, **options)
-
     flows = [
-        make_load("rover1", "ops", 32_000, 2, priority=BULK),
-        make_load("rover2", "station2", 500, 0.1, lifetime=400),
-        make_load("ops", "rover1", 1000, 5, priority=EXPEDITED),
-        make_load("station1", "rover2", 250_000, 100),
+        _make_load("rover1", "ops", 32_000, 2, priority=BULK),
+        _make_load("rover2", "station2", 500, 0.1, lifetime=400),
+        _make_load("ops", "rover1", 1000, 5, priority=EXPEDITED),
+        _make_load("station1", "rover2", 250_000, 100),
     ]
     return make_scenario(
         contacts,
