@@ -36,8 +36,8 @@ def test_coupled_network_is_split_if_that_is_faster_or_required(
     node_count, size, can_leave_empty, expected_host_count
 ):
     forecast = forecast_ring(node_count, size, 10)
-    groups = choose_groups(forecast, [4] * 4, lambda _: can_leave_empty)
-    assert len(set(place_nodes(forecast, groups, [4] * 4))) == expected_host_count
+    groups, weights = choose_groups(forecast, [4] * 4, lambda _: can_leave_empty)
+    assert len(set(place_nodes(forecast, groups, weights))) == expected_host_count
 
 
 def test_the_pair_with_the_most_traffic_gets_the_fastest_host():

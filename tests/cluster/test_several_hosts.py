@@ -16,11 +16,11 @@ from pathlib import Path
 
 import pytest
 
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.client import Client, EndpointBusyError
 from lighttime.cluster.local.process_lock import is_file_locked, is_process_alive
 from lighttime.cluster.remote.daemon import HostDaemon
 from lighttime.cluster.remote.trials import open_trial_hosts
-from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.errors import InputError
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -237,7 +237,8 @@ def test_a_daemon_started_through_ssh_runs_a_trial_and_exits(
     )
     run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
     with open_trial_hosts(hosts_path) as (host,):
-        assert host.run_trial(run_config) == run_in_process(run_config)
+        expected = measure_replay(run_config, ReplayLimits()).outcome
+        assert host.run_trial(run_config, ReplayLimits()).outcome == expected is not None
         assert is_file_locked(directory / "daemon.lock")
     wait_until(lambda: not is_file_locked(directory / "daemon.lock"), "the idle daemon has exited")
     assert not list((directory / "trials").iterdir())

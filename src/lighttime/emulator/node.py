@@ -18,7 +18,7 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Value
+from lighttime.protocol.custody.records import Hold, Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.radio import Radio
@@ -134,6 +134,14 @@ class EmulatedNode(ChannelOutput):
             for channel in channels:
                 successor._busy_times[channel.link] = channel.busy_until
         return successor
+
+    def finish_recomputing(self) -> None:
+        """Write the payloads that were skipped while `payloads.is_recomputing` was set."""
+        if self._backlog is not None:  # the node is down after a scripted crash
+            holds = self._backlog.other_holds
+        else:
+            holds = [record for record in self.agent.build_snapshot() if isinstance(record, Hold)]
+        self.payloads.finish_recomputing(holds)
 
     def receive_frame(self, peer: int, frame: Frame, data: memoryview | None) -> None:
         time: int = frame.time

@@ -16,7 +16,6 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.synchronizer import Synchronizer
-from lighttime.protocol.custody.records import Hold
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Recovery, Store
@@ -108,8 +107,7 @@ def replay_frame_log(context: NodeContext, sync: Synchronizer, start_time: int) 
             sync.outbox.retain_message(sync.number_message(message))
         context.status[STATUS_PROGRESS_TIME] = monotonic_ns()
     sync.clock.safe_time = log.end_time
-    holds = [record for record in sync.node.agent.build_snapshot() if isinstance(record, Hold)]
-    sync.node.payloads.finish_recomputing(holds)
+    sync.node.finish_recomputing()
 
 
 def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:

@@ -66,7 +66,7 @@ def create_layout(
         return not result.problems and not result.warnings
 
     forecast = LoadForecast(run_config)
-    groups = choose_groups(forecast, weights, can_leave_empty)
+    groups, weights = choose_groups(forecast, weights, can_leave_empty)
     if hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None:
         node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
     else:

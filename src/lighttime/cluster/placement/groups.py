@@ -1,6 +1,7 @@
 """Chooses which nodes must share a host: splitting coupled ones gains cores and costs rounds."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import product
 from typing import Final
 
 import numpy as np
@@ -36,31 +37,32 @@ def find_groups(plan: Plan, min_duty_cycle: float) -> Groups:
 
 def choose_groups(
     forecast: LoadForecast, host_weights: list[float], can_leave_empty: Callable[[list[int]], bool]
-) -> Groups:
-    """Return the groups whose placement has the least estimated run time.
+) -> tuple[Groups, list[float]]:
+    """Return the arguments of `place_nodes` with the least estimated run time.
 
-    `host_weights` are in reference cores. A placement that leaves hosts without nodes must be
-    accepted by `can_leave_empty`, which takes the host of each node.
+    `host_weights` are in reference cores; those of unneeded hosts become 0. A placement that leaves
+    hosts without nodes must be accepted by `can_leave_empty`, which takes the host of each node.
     """
     plan = forecast.plan
-    nodes = list(range(len(plan.nodes)))
+    singletons = [[node] for node in range(len(plan.nodes))]
 
-    def estimate_cost(groups: Groups) -> float:
-        node_hosts = place_nodes(forecast, groups, host_weights)
+    def estimate_cost(candidate: tuple[Groups, list[float]]) -> float:
+        node_hosts = place_nodes(forecast, *candidate)
         seconds = forecast.estimate_run_seconds(node_hosts, host_weights)
-        if len(groups) == len(nodes) or len(set(node_hosts)) == len(host_weights):
+        if candidate == (singletons, host_weights) or len(set(node_hosts)) == len(host_weights):
             return seconds
         if not can_leave_empty(node_hosts):
             return np.inf
         return max(seconds / (1 - _MIN_SAVED_SHARE), seconds + _MIN_SAVED_SECONDS)
 
-    candidates: list[Groups] = []
-    for groups in (
-        find_groups(plan, 0),
-        find_groups(plan, MIN_COUPLED_DUTY_CYCLE),
-        [[node] for node in nodes],
-        [nodes],
-    ):
-        if groups not in candidates:
-            candidates.append(groups)
-    return min(candidates, key=estimate_cost)
+    groupings = (find_groups(plan, 0), find_groups(plan, MIN_COUPLED_DUTY_CYCLE), singletons)
+    distinct_groupings = {len(groups): groups for groups in groupings}.values()
+    return min(product(distinct_groupings, _halve_hosts(host_weights)), key=estimate_cost)
+
+
+def _halve_hosts(host_weights: list[float]) -> Iterator[list[float]]:
+    """Yield the weights of all hosts, of the faster half, and so on down to one."""
+    hosts = sorted(range(len(host_weights)), key=lambda host: -host_weights[host])
+    while hosts:
+        yield [weight * (host in hosts) for host, weight in enumerate(host_weights)]
+        hosts = hosts[: len(hosts) // 2]

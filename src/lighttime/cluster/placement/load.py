@@ -23,8 +23,8 @@ _CORE_UTILIZATION: Final = 0.6
 # Wall seconds.
 _NETWORK_BYTE_SECONDS: Final = 1 / 250e6
 _RELAYED_BLOCK_SECONDS: Final = 60e-6
-_ROUND_SECONDS: Final = 2.5e-3
-_ROUND_SECONDS_PER_HOST: Final = 0.1e-3
+_ROUND_SECONDS: Final = 3e-3
+_ROUND_SECONDS_PER_HOST: Final = 0.35e-3
 _TIME_SAMPLE_COUNT: Final = 61
 
 Graph = list[dict[int, float]]  # symmetric edge weights by vertex

@@ -102,6 +102,7 @@ def place_nodes(
     for index, group in enumerate(groups):
         node_groups[group] = index
     group_load = np.bincount(node_groups, forecast.node_shares).astype(np.float64)
-    shares = np.array(host_weights) / sum(host_weights)
+    hosts = np.flatnonzero(host_weights)
+    shares = np.array(host_weights)[hosts] / sum(host_weights)
     group_hosts = _partition_graph(_contract_graph(graph, node_groups), group_load, shares)
-    return [int(host) for host in group_hosts[node_groups]]
+    return [int(host) for host in hosts[group_hosts[node_groups]]]
