@@ -20,6 +20,8 @@ EXPIRY_TOLERANCE_DIVISOR: Final = 32
 MIN_RESEND_GAIN: Final = 5 * MINUTE
 # An overdue expedited bundle that may have arrived is resent if that saves this much time.
 MIN_SPECULATIVE_GAIN: Final = 60 * MINUTE
+REVIEWS_PER_LIFETIME: Final = 8
+MIN_REVIEW_PERIOD: Final = 5 * MINUTE
 SILENCE_REVIEW_PERIOD: Final = 2 * MINUTE
 
 
@@ -161,6 +163,7 @@ class InterruptionMonitor(TransferObserver):
         """Reroute the bundles of interrupted sessions that are missing or cannot wait."""
         if not self._update_resume_time():
             return
+        self._failed_expiries.clear()
         undecided: list[Transfer] = []
         for transfer in self._transfers.transfers.copy():
             if transfer.export is None or transfer.export.priority < min_priority:
@@ -240,11 +243,17 @@ class InterruptionMonitor(TransferObserver):
                 else:
                     transfer.cancel_export()
                 return
+            if is_urgent:
+                # A route can appear when another neighbor answers again or has storage.
+                wait = (bundle_range.expiry - context.now) // REVIEWS_PER_LIFETIME
+                context.advance_timer(
+                    self._review_timer, context.now + max(wait, MIN_REVIEW_PERIOD)
+                )
 
     def _has_earlier_route(self, bundle_range: BundleRange, arrival: int) -> bool:
         """Return whether a route through another neighbor beats `arrival`.
 
-        A failure stands for all similar bundles that expire no later, within a tolerance.
+        Until the next review, a failure stands for similar bundles that expire hardly later.
         """
         holding = bundle_range.holding
         size_class = bundle_range.encoded_size.bit_length()
