@@ -134,11 +134,12 @@ class HistoryChecker:
         for label, receipt in self._receipts.items():
             attempt = self._attempts[label][0]
             _, delivery = self._deliveries.get(label, [("", None)])[0]
-            if isinstance(delivery, records.Received):
-                end_time = delivery.delivery_time
-            elif delivery is None and attempt.priority == "expedited":
-                end_time = receipt.creation_time + (attempt.lifetime or math.inf)
-            else:
+            if delivery and not isinstance(delivery, records.Received):  # it has no plan time
+                continue
+            expiry_time = receipt.creation_time + (attempt.lifetime or math.inf)
+            end_time = delivery.delivery_time if delivery else expiry_time
+            # At its expiry time, a bundle is handed over ahead of those that await a slow receiver.
+            if attempt.priority == "bulk" and end_time >= expiry_time - ROUNDING_TOLERANCE_S:
                 continue
             route = (attempt.source, attempt.destination)
             transits.append(
@@ -287,7 +288,9 @@ class HistoryChecker:
             label = min(labels.get(bundle_id, [""]))
             if len(reports) > 1:
                 yield Violation("report", f"{bundle_id} was reported as {reports}")
-            if label in self._deliveries and not report.may_be_delivered:
+            deliveries = self._deliveries.get(label, ())
+            is_delivered = any(not getattr(event, "is_corrupt", False) for _, event in deliveries)
+            if is_delivered and not report.may_be_delivered:
                 yield Violation("report", f"{report} denies the delivery of {label}")
             if label not in self._receipts:
                 unknown_counts[endpoint] -= 1
