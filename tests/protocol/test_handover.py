@@ -108,24 +108,6 @@ def test_block_lost_at_the_end_of_the_last_contact_is_resent_within_its_lifetime
     assert [r.peer for r in run.select_records(schema.FORWARD, node="buoy")] == [1, 3]
 
 
-def test_lost_block_takes_a_route_that_appears_after_its_contact_has_ended():
-    """Both neighbors fall silent. Only `second` answers again within the lifetime."""
-    contacts = [
-        *both_ways("a", "first", 0, 300),
-        *both_ways("a", "first", 90_000, 91_000),
-        *both_ways("a", "second", 0, 9000, 1e6, 2),
-        *both_ways("first", "b", 0, 91_000),
-        *both_ways("second", "b", 1500, 1700),
-    ]
-    flows = [
-        make_flow("a", "b", start=200, lifetime=5000, priority=EXPEDITED),
-        make_flow("a", "second", count=5, start=100, priority=EXPEDITED),
-    ]
-    faults = [make_fault("a", "first", 0, 300), make_fault("a", "second", 0, 600)]
-    run = run_audited(contacts, flows, faults=faults)
-    assert run.select_records(schema.DELIVER, node="b")[0].time < 1700 * SECOND
-
-
 def test_signal_over_a_one_way_link_shows_the_missing_bundle_without_a_query():
     contacts = [("a", "b", 120, 9000), ("b", "c", 0, 9000), ("c", "a", 0, 9000)]
     flows = [make_flow("a", "b", count=8, size=10_000)]

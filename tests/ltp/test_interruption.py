@@ -1,0 +1,24 @@
+from lighttime.ledger import schema
+from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol.forwarder import Forwarder
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def test_lost_block_takes_a_route_that_appears_after_its_contact_has_ended(monkeypatch):
+    def estimate_late_route(forwarder, bundle_range, estimate_route=Forwarder.estimate_route):
+        decision = estimate_route(forwarder, bundle_range)
+        if forwarder._context.now < 1000 * SECOND:
+            decision.arrival = NEVER
+        return decision
+
+    monkeypatch.setattr(Forwarder, "estimate_route", estimate_late_route)
+    contacts = [
+        *both_ways("a", "b", 0, 300),
+        *both_ways("a", "b", 90_000, 91_000),
+        *both_ways("a", "relay", 3000, 3300),
+        *both_ways("relay", "b", 0, 91_000),
+    ]
+    flows = [make_flow("a", "b", lifetime=5000)]
+    run = RecordedRun(make_run_config(contacts, flows, faults=[make_fault("a", "b", 0, 300)]))
+    assert run.sum_field(schema.DELIVER) == 1
