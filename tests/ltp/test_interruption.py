@@ -19,6 +19,6 @@ def test_lost_block_takes_a_route_that_appears_after_its_contact_has_ended(monke
         *both_ways("a", "relay", 3000, 3300),
         *both_ways("relay", "b", 0, 91_000),
     ]
-    flows = [make_flow("a", "b", lifetime=5000)]
+    flows = [make_flow("a", "b", start=280, lifetime=5000)]
     run = RecordedRun(make_run_config(contacts, flows, faults=[make_fault("a", "b", 0, 300)]))
     assert run.sum_field(schema.DELIVER) == 1
