@@ -36,6 +36,20 @@ One run each, compiled, at a load average of 35 to 70, with the disk shared with
 | `hop-64kB-unshared`, 45,000 bundles | 9.9 s | 7.1 s |
 | `hop-1kB-unshared`, 150,000 bundles | 14.3 s | 13.2 s |
 
+On an idle machine, one run each; other commits lie between the two:
+
+| Work | 61295a9 | 8fcbff9 |
+|---|---|---|
+| Halcyon, 3 days (floor 13.1 and 11.9 s) | 31.5 s | 28.8 s |
+| `products`, 1 day, 15 GB stored | 22.9 s | 18.5 s |
+| `hop-64kB-unshared`, per second | 9,652 | 11,233 |
+
+Halcyon wrote about 4 GB/s once its files had stopped growing, against 2.5 GB/s before. But it spent
+the first 14 s at about 1.5 GB/s, while they grew to 7 GB instead of 4.7 GB. The likely cause is this
+VM's cost of touching new memory ([store-payloads.md](store-payloads.md)), which the floor excludes. A
+smaller lead would shrink the files; it has not been tried. `products` kept the disk busy for only a
+quarter of its time.
+
 Twenty runs with five kills or disk faults each gave the summary of an undisturbed run.
 
 ## What did not help
