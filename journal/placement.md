@@ -37,3 +37,12 @@ two are reserved, as long as the others stay below 70% of the busiest host's est
 
 The load estimate weighs contacts, submissions and node count 5:3:2. These weights are a guess and
 were not fitted to measured CPU time.
+
+## Forecast load and split groups
+
+Placement by contact counts ignored where the traffic goes. Load now comes from the routers' sample
+routes, and an estimate of the run time chooses among three groupings and among the fastest 1, 2, 4, ...
+hosts. Its first version charged a round for each lookahead in which any cut link was open. It kept the
+900 Mars nodes of `stress` on one host (350x), although the links between their regions are rare and
+quiet. Rounds are now also limited by the event rate at the ends of the cut links. The constants and
+the results are in [scale-out.md](scale-out.md).

@@ -76,3 +76,63 @@ had left the process unsynced.
 A member could exchange twice before reading its sockets, and the second exchange withdrew the time of a
 frame that was still unread. It showed in 1 of 25 random networks and in the first Halcyon hour. It was
 found at once because a frame in a node's past is a fatal error rather than a dropped frame.
+
+## One scheduler per host
+
+Everything above describes the first release; its horizons and groups have been deleted. Plans by other
+authors ran at 41x to 396x with 1,000 nodes, because cycles of intermittent links fell outside the
+groups and crept one lookahead per message. The "one table for all" that was rejected on paper is now the
+design, with time-dependent latencies: a label-correcting search over the open contacts and the next
+thousand to open.
+
+| Who computes safe times | Verdict |
+|---|---|
+| Each node, under one lock | Rejected on paper: the search takes far longer than the interval between reports in a burst. |
+| A barrier per lookahead | Rejected on paper: every step would wait for the slowest of all nodes, even an unconnected one. |
+| A coordinator process, with one report and one grant per node in shared memory (chosen) | No lock, and no state that a successor cannot rebuild. |
+
+Report acknowledgments, a fifth of all events, cause no output, so they wake nobody.
+
+### Roofline
+
+A week in 300 s allows 0.45 ms per plan second. In-process and compiled, with 1,000 nodes, on a loaded
+machine:
+
+| Family | Events per plan second | CPU per plan second, over 32 cores | Slowest node of each second |
+|---|---|---|---|
+| `constellation` | 183 | 0.39 ms | 1.03 ms |
+| `mars-relay` | 132 | 0.35 ms | 1.81 ms |
+| `multihomed` | 132 | 0.30 ms | 0.99 ms |
+
+In 4 of every 30 seconds, 150 to 400 nodes work. In the others about 35 do, and wait for one route
+search. Received bundles are therefore now routed at the aggregation tick, and spare cores build cost
+tables ahead of time. Their separate gains were not measured.
+
+We had guessed 30 µs per wake-up. It is 250 µs, of which the protocol takes half, receiving 14%, sending
+7%, sleeping 8% and commits 10%. The top functions are the allocator and dictionary lookups: a process
+that wakes every 15 ms finds nothing in its caches.
+
+### Variants
+
+`benchmarks/synchronization.py`, `multihomed`, virtual payloads.
+
+| Variant | Without | With | Method |
+|---|---|---|---|
+| Wake the next nodes early, to poll (`experiments/announced_wakeups.patch`) | 732x, 929x, 841x | 829x, 826x, 438x | 1,000 nodes, 32 quiet cores, alternating |
+| Pin each node to a core | 400x | 381x | 250 nodes, 8 cores, one run |
+| `malloc` with huge pages for all objects | 731x | 494x | The same |
+| No polling at all | 616x | 429x | The same |
+| Poll with `sched_yield`, beside idle-priority busy loops | 1,040x | 276x | The same |
+
+None was kept. One configuration ranged from 400x to 1,040x between VMs, so only the last row is certain:
+a yield gives away a whole time slice. Processes now poll without yielding, and only while the machine
+has idle cores. Collapsing the whole heap of every third node into huge pages saved those nodes about 4%
+of their CPU time, for five times the memory.
+
+With a `processing_delay` of 10 ms, a 250-node constellation runs at 188x instead of 631x.
+
+### Mistakes
+
+- The futex wait held the interpreter lock, so a store's thread ran only while its node was awake.
+  Every test passed, because no frame waits for a commit.
+- Each node iterated over all flows of the plan, and so copied 5 MB of pages for their reference counts.
