@@ -5,7 +5,7 @@ import os
 import re
 import resource
 import shutil
-import time
+import timeit
 from pathlib import Path
 from random import Random
 from typing import Final
@@ -14,7 +14,7 @@ import msgspec
 
 from lighttime.plan.constants import UNLIMITED
 
-_BENCHMARK_SECONDS: Final = 0.15
+_REPEAT_COUNT: Final = 60
 _BENCHMARK_SIZE: Final = 20_000
 _REFERENCE_STEPS_PER_SECOND: Final = 9e6
 
@@ -52,11 +52,10 @@ def _get_cgroup_limit(file_name: str) -> int:
 def measure_core_speed() -> float:
     """Return the speed of interpreted code, relative to the reference core of the load forecast."""
     keys = Random(0).sample(range(_BENCHMARK_SIZE), _BENCHMARK_SIZE)
-    step_count = 0
-    start = time.perf_counter()
-    while (elapsed := time.perf_counter() - start) < _BENCHMARK_SECONDS:
-        step_count += len({key: str(key) for key in keys})
-    return step_count / elapsed / _REFERENCE_STEPS_PER_SECOND
+    durations = timeit.repeat(
+        lambda: {key: str(key) for key in keys}, number=1, repeat=_REPEAT_COUNT
+    )
+    return _BENCHMARK_SIZE / min(durations) / _REFERENCE_STEPS_PER_SECOND
 
 
 def describe_machine(directory: Path) -> Machine:
