@@ -41,6 +41,8 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 EXTERNAL_RATE_FACTOR = 0.2  # a TCPCL session receives one bundle at a time
 RECOVERY_TIMEOUT_S = 60.0  # for a node to serve again, beyond the time for which its disk is full
 STACK_DUMP_TIMEOUT_S = 2.0
+# A node that ends with a `StoreError` logs it without a traceback.
+EXCEPTION_PATTERN = re.compile(r"(?:Traceback .*\n(?: .*\n)+|pid \d+: (?=\w+Error: ))(.*)")
 # How long a node may take to notice free space. A mirror polls its disk, and may be paused for 6 s.
 LOCAL_DISK_DELAY_S = 1.0
 MIRROR_DISK_DELAY_S = 10.0
@@ -220,7 +222,7 @@ class System(contextlib.ExitStack):
             f"{path}: {message}"
             for directory in (self._directory, self.run_directory)
             for path in (directory / "logs").glob("*")
-            for message in re.findall(r"Traceback .*\n(?: .*\n)+(.*)", path.read_text())
+            for message in EXCEPTION_PATTERN.findall(path.read_text())
         ]
 
     def _create_disk(self, index: int) -> Path:
