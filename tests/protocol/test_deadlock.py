@@ -115,6 +115,7 @@ def test_incomplete_submissions_do_not_slow_a_small_destination():
         pytest.param(12_176, id="the same on a one-way ring"),
         pytest.param(7819, id="crash restores an exchanged copy"),
         pytest.param(600_145, id="a neighbor grants a claim after its last contact"),
+        pytest.param(605_347, id="an evicted fragment returns before the claiming one arrives"),
         pytest.param(6017, id="router defers the claiming submission"),
     ],
 )

@@ -117,8 +117,14 @@ class Evictor(Timer):
         self.deadlock_distance = min(MAX_DISTANCE, len(self._context.plan.nodes) + 1)
         self.peers: list[EvictionPeer] = []
         self._waiting: dict[EvictionPeer, list[BundleRange]] = {}  # during a review
+        self._grant: Claim | None = None
         self._review_timer = CallbackTimer(self._renew_claims)
         self._duplicate_check_time = NEVER
+
+    def is_claimed_by_other(self, holding: Holding, sequence: int) -> bool:
+        """Return whether the free storage is granted to a submission with precedence."""
+        grant = self._grant
+        return grant is not None and grant.precedence < get_precedence(holding, sequence)
 
     def receive_status(self, peer: EvictionPeer, status: StorageStatus, has_refused: bool) -> None:
         budget = self._budget
@@ -147,6 +153,7 @@ class Evictor(Timer):
         ranges = list(dict.fromkeys(ranges))  # an unrouted range can wait for several neighbors
         distances = self._measure_distances(ranges)
         grantee, grant = self._choose_grant(distances)
+        self._grant = grant
         shortage = self._measure_shortage(grantee, grant)
         if shortage is None:
             self._duplicate_check_time = NEVER
