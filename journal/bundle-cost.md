@@ -35,8 +35,13 @@ together, and have no figure for each:
 - All flows of a node that are due share one event and one commit point.
 - A neighbor's queues, span and channels are created on first use.
 
-A listed 1 kB submission now takes 21 µs from its source to its delivery one hop away, in one process on a
-loaded machine. The profile of `products` is flat: garbage collection and the timer heap lead with 5% each.
+A listed 1 kB submission now takes 21 µs from its source to its delivery one hop away, with virtual payloads, in one
+process on a loaded machine. The profile of `products` is flat: garbage collection and the timer heap lead with 5% each.
+
+That figure misled us. With real payloads and node processes, the whole command takes 45 µs per submission
+on a quiet machine (`benchmarks/listed_hop.py`: 22,100 to 22,800 a second, and 7,500 to 8,800 with 64 kB).
+Payload layout, placement and verification are also per bundle, and take about 40% of the CPU time. The
+target of 100,000 a second therefore needs the columnar ranges that we had set aside.
 
 ## Fragments
 

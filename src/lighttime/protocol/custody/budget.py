@@ -136,7 +136,7 @@ class StorageBudget:
             limit = min(limit, self._expedited_limit)
         else:
             limit = min(limit, self.shared_limit) - self.claimed_size
-        if not (self.class_usage.get(SOURCE_CLASS, 0) or self.full_peers or self.claimed_size):
+        if not (self.class_usage.get(SOURCE_CLASS, 0) or self.full_peers):
             # A refusal is final, so the first submission may use all that is free.
             limit = max(limit, min(self.capacity, self.used + charge))
         return self._count_within(limit - self.used, charge)

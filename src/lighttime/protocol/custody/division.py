@@ -22,7 +22,8 @@ from lighttime.protocol.custody.storage_status import CreditRequest
 
 # Unless several classes have a backlog, one may fill the store to a share in this range, as far as
 # the guarantees of shorter-lived classes permit.
-LENDING_SHARES: Final = (0.6, 0.9)
+MIN_LENDING_SHARE: Final = 0.55
+MAX_LENDING_SHARE: Final = 0.9
 MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
 RETAINED_DIVISOR: Final = 4  # a class that lends retains 1/n of its guarantee
 FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
@@ -100,7 +101,7 @@ def choose_floors(total: int, needs: dict[int, Need]) -> dict[int, int]:
     return floors
 
 
-def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
+def compute_lending_levels(total: int, min_level: int, guarantees: dict[int, int]) -> list[int]:
     """Return `StorageBudget.lending_levels`."""
     sizes = np.zeros(URGENCY_COUNT + 1)
     for key, size in guarantees.items():
@@ -108,9 +109,8 @@ def compute_lending_levels(total: int, guarantees: dict[int, int]) -> list[int]:
             URGENCY_COUNT if key == SOURCE_CLASS else 0 if key < 0 else get_class_urgency(key)
         ] += size
     levels = total - sizes[::-1].cumsum()[::-1][1:]
-    return [
-        int(level) for level in levels.clip(total * LENDING_SHARES[0], total * LENDING_SHARES[1])
-    ]
+    max_level = int(total * MAX_LENDING_SHARE)
+    return [min(max_level, max(min_level, int(level))) for level in levels]
 
 
 def _is_new(request: CreditRequest, previous: dict[int, CreditRequest]) -> bool:
@@ -257,8 +257,9 @@ class StorageDivision:
             if key >= 0 and not is_protected:
                 retained[key] = max(floors[key], guarantees[key] // RETAINED_DIVISOR)
         budget.set_guarantees(guarantees, retained, floors)
+        min_level = int(budget.capacity * MIN_LENDING_SHARE) + budget.headroom
         budget.lending_levels = (
-            compute_lending_levels(limit, budget.guarantees) if is_lending else []
+            compute_lending_levels(limit, min_level, budget.guarantees) if is_lending else []
         )
 
     def _get_request_timeout(self) -> int:

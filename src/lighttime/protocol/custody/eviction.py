@@ -83,6 +83,12 @@ class EvictionPeer:
     def is_granted(self) -> bool:
         return self.sent is not None and self.sent.grant is not None
 
+    def has_standing_claim(self) -> bool:
+        """Return whether the peer still claims storage for the submission that was granted it."""
+        grant = None if self.sent is None else self.sent.grant
+        claim = None if self.received is None else self.received.claim
+        return grant is not None and claim is not None and claim[:2] == (grant.precedence, 0)
+
     def is_evicting(self) -> bool:
         return self.sent is not None and self.sent.grant is not None and self.sent.grant.depth > 0
 
@@ -218,6 +224,8 @@ class Evictor(Timer):
         is_ample = self._budget.used <= self._budget.scarcity_level
         for peer in self._waiting:
             distances[peer] = 0 if is_ample else node_distance
+            if peer.has_standing_claim():
+                distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
                 if not (is_ample and self._budget.count_admissible(key, charge)):
                     distances[peer] = max(
