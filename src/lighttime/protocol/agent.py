@@ -154,8 +154,6 @@ class Agent:
             ranges += neighbor.apply_plan_update()
         self.forwarder.reroute_ranges(sorted(ranges, key=_get_routing_order), QUEUED_RETRY)
         services.route_deferral.apply_plan_update()
-        for advertiser in services.advertisers.values():
-            advertiser.check_credit()
 
     def expire_bundles(self, holding: Holding) -> None:
         self.expiry.expire_bundles(holding)
@@ -169,6 +167,7 @@ class Agent:
         if used < self._checked_size and self._services.advertisers:
             for advertiser in self._services.advertisers.values():
                 advertiser.check_credit()
+            self._services.advertisers.clear()
         self._checked_size = used
 
     def stop_transmitters(self) -> None:

@@ -187,6 +187,8 @@ class Forwarder(Timer):
 
     def list_deferred_ranges(self, peer: int, full_classes: set[int]) -> list[BundleRange]:
         """Return the held ranges with a route through `peer`, or for which it has no space."""
+        if not self._unrouted.size:
+            return []
         context = self._context
         offsets = context.plan.contacts.offsets
         links = context.plan.find_links(context.node, peer)

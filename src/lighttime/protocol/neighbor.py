@@ -170,6 +170,7 @@ class Neighbor(SpanClient):
         self.transfers.apply_plan_update()
         self._interruptions.apply_plan_update()
         self.back_pressure.apply_plan_update()
+        self._advertiser.apply_plan_update()
         return self.aggregator.list_ranges() + self.back_pressure.list_ranges()
 
     def reroute_queued(self) -> None:

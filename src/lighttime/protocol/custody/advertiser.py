@@ -2,25 +2,27 @@
 
 from typing import Final
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MAX_SHORT_DELAY
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MAX_SHORT_DELAY, MINUTE, SECOND
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT, SignalAggregator
 from lighttime.protocol.custody.storage_status import Credit
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.timers import Timer
+from lighttime.protocol.timers import Timer, round_up
 
 MAX_FORECAST_CLASSES: Final = 32  # in one advertisement, beside the requested ones
 # Credit is advertised again once it has grown by 1/n of the class's guarantee or, without a
 # request, of the store.
 REQUESTED_GROWTH_DIVISOR: Final = 8
 GROWTH_DIVISOR: Final = 8
+CHECK_PERIOD: Final = 30 * SECOND  # unless a nearby neighbor waits for credit
+INDIRECT_CHECK_PERIOD: Final = 5 * MINUTE  # if the advertisement needs other nodes
 
 
 class Advertiser(Timer):
-    """While `advertisers` has it, the neighbor keeps within credit, and `check_credit` is due.
+    """While it is in `advertisers`, it waits for a release of storage, which calls `check_credit`.
 
-    Its timer defers an advertisement until a contact opens.
+    Its timer then defers the check until an advertisement could be sent.
     """
 
     def __init__(
@@ -38,6 +40,9 @@ class Advertiser(Timer):
         self._advertisers = advertisers
         self._signals = signals
         self.reserved_size = 0  # for the peer's partial blocks, which it counts as in flight
+        self._is_watching = False
+        self._guarantees: dict[int, int] = {}  # from which `_forecast_classes` were chosen
+        self._forecast_classes: list[tuple[int, int]] = []
         self._free_size = 0  # as advertised
 
     def build_credit(self, is_required: bool) -> Credit | None:
@@ -46,12 +51,13 @@ class Advertiser(Timer):
         division = self._division
         peer = self._span.peer
         if not is_required and not self._needs_credit():
-            if self._advertisers:
+            if self._is_watching:
+                self._is_watching = False
                 self._advertisers.pop(peer, None)
                 division.open_credits.pop(peer, None)
                 self.cancel()
             return None
-        self._advertisers[peer] = self
+        self._watch_storage()
         division.update_guarantees()
         used = budget.used - self.reserved_size
         self._free_size = budget.capacity - used
@@ -75,19 +81,35 @@ class Advertiser(Timer):
     def check_credit(self) -> None:
         """Advertise again, at the next contact, if the credit has grown enough."""
         context = self._span.context
-        start, _ = self._span.round_trip.outbound.find_window(context.now)
-        context.advance_timer(
-            self, start if start <= context.now + MAX_DIRECT_WAIT else context.now
-        )
+        round_trip = self._span.round_trip
+        time = context.now
+        if (
+            not self._division.get_requests(self._span.peer)
+            or round_trip.inbound.get_delay() > MAX_SHORT_DELAY
+        ):
+            time = round_up(time, CHECK_PERIOD)
+        start, _ = round_trip.outbound.find_window(time)
+        if start > round_trip.inbound.find_window(time)[0] + MAX_DIRECT_WAIT:
+            start = round_up(time, INDIRECT_CHECK_PERIOD)
+        context.advance_timer(self, start)
 
     def handle_requests(self) -> None:
         """Answer new requests, if one of them can now be met."""
-        self._advertisers[self._span.peer] = self
+        self._is_watching = True
         self.check_credit()
 
+    def apply_plan_update(self) -> None:
+        if self._is_watching:
+            self.check_credit()
+
     def fire(self) -> None:
+        self._watch_storage()
         if self._has_credit_grown():
             self._signals.request_signal(0)
+
+    def _watch_storage(self) -> None:
+        self._is_watching = True
+        self._advertisers[self._span.peer] = self
 
     def _needs_credit(self) -> bool:
         budget = self._budget
@@ -109,12 +131,18 @@ class Advertiser(Timer):
     def _list_classes(self) -> list[tuple[int, int]]:
         """Return the classes to advertise, each with the charge of a bundle."""
         peer = self._span.peer
-        charges = self._division.get_forecast().peer_classes.get(peer, {})
         guarantees = self._budget.guarantees
-        largest = sorted([(-guarantees[key], key) for key in charges if key in guarantees])
-        classes = [(key, charges[key]) for _, key in largest[:MAX_FORECAST_CLASSES]]
+        if guarantees is not self._guarantees:
+            self._guarantees = guarantees
+            charges = self._division.get_forecast().peer_classes.get(peer, {})
+            largest = sorted([(-guarantees[key], key) for key in charges if key in guarantees])
+            self._forecast_classes = [
+                (key, charges[key]) for _, key in largest[:MAX_FORECAST_CLASSES]
+            ]
         requests = self._division.get_requests(peer).values()
-        return classes + [(request.traffic_class, request.charge) for request in requests]
+        return self._forecast_classes + [
+            (request.traffic_class, request.charge) for request in requests
+        ]
 
     def _has_credit_grown(self) -> bool:
         budget = self._budget

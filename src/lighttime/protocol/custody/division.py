@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import HOUR
+from lighttime.plan.constants import HOUR, MINUTE
 from lighttime.plan.model import IntArray
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
@@ -29,6 +29,7 @@ RETAINED_DIVISOR: Final = 4  # a class that lends retains 1/n of its guarantee
 FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
 # Among several backlogs, a short-lived class lends unless another lives 2**n times as long.
 PROTECTED_URGENCY: Final = 4
+_ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
 _LOAD_ROW_COUNT: Final = 7
 
 
@@ -141,6 +142,7 @@ class StorageDivision:
         self._class_request_times: dict[int, int] = {}
         self._scarce_until = -1
         self._division_time = 0  # when the guarantees are next due
+        self._min_division_time = 0
         self._forecast_needs: dict[int, Need] = {}
         self._forecast_time = 0  # when they are next due
         self._received_sizes: dict[int, int] = {}  # by class
@@ -221,7 +223,7 @@ class StorageDivision:
 
     def update_guarantees(self) -> None:
         now = self._context.now
-        if now < self._division_time:
+        if now < self._division_time or now < self._min_division_time:
             return
         budget = self._budget
         forecast = self.get_forecast()
@@ -243,6 +245,8 @@ class StorageDivision:
         self._class_request_times = {
             key: time for key, time in self._class_request_times.items() if time >= min_time
         }
+        item_count = len(needs) + len(self._requests)
+        self._min_division_time = now + item_count // _ITEMS_PER_MINUTE * MINUTE
         limit = budget.get_transit_limit()
         guarantees = divide_storage(limit, needs)
         floors = choose_floors(limit, needs)

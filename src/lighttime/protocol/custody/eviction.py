@@ -37,6 +37,8 @@ from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import CallbackTimer, Timer
 
 MAX_DISTANCE: Final = 32
+# Without a claim, reviews are a minute apart for every this many ranges and neighbors.
+ITEMS_PER_MINUTE: Final = 100
 RETRY_DELAY: Final = MINUTE  # after a neighbor has refused bundles despite its grant
 
 
@@ -123,6 +125,7 @@ class Evictor(Timer):
         self.deadlock_distance = min(MAX_DISTANCE, len(self._context.plan.nodes) + 1)
         self.peers: list[EvictionPeer] = []
         self._waiting: dict[EvictionPeer, list[BundleRange]] = {}  # during a review
+        self._next_review_time = 0
         self._grant: Claim | None = None
         self._review_timer = CallbackTimer(self._renew_claims)
         self._duplicate_check_time = NEVER
@@ -144,8 +147,11 @@ class Evictor(Timer):
         if peer.back_pressure.is_overdue or status.stall or peer.received or peer.sent:
             peer.received = status.stall
             peer.requests = status.requests
-            if self.deadline == NEVER:
-                self._context.set_timer(self, self._context.now + has_refused * RETRY_DELAY)
+            time = self._context.now + has_refused * RETRY_DELAY
+            if status.stall is None or not (status.stall.claim or status.stall.grant):
+                time = max(time, self._next_review_time)
+            if self.deadline > time + RETRY_DELAY:
+                self._context.set_timer(self, time)
 
     def fire(self) -> None:
         self._waiting = {
@@ -157,6 +163,8 @@ class Evictor(Timer):
         for waiting in self._waiting.values():
             ranges += waiting
         ranges = list(dict.fromkeys(ranges))  # an unrouted range can wait for several neighbors
+        item_count = len(ranges) + len(self.peers)
+        self._next_review_time = self._context.now + item_count // ITEMS_PER_MINUTE * MINUTE
         distances = self._measure_distances(ranges)
         grantee, grant = self._choose_grant(distances)
         self._grant = grant
@@ -200,6 +208,10 @@ class Evictor(Timer):
                 peer.signals.send_query()
 
     def _list_waiting(self, peer: EvictionPeer) -> list[BundleRange]:
+        if not (
+            peer.get_distance() or peer.back_pressure.is_overdue or peer.back_pressure.is_blocking()
+        ):
+            return []
         link_types = peer.find_link_types()
         if self._custodian.backlog is not None:
             for bundle_range in peer.list_ranges():
