@@ -68,6 +68,7 @@ and mixed priorities that its schedule did not respect. Both were corrected, whi
 | Fragile connections need a fallback (no gain alone) | 489 of 500 | |
 | Busy periods on later hops, blocks limited by slack, and a timer margin per repair in the schedule | 494 of 500 | 282 of 300 |
 | Relay storage bookings, and storage classes that lend their guarantees | | 591 of 600 |
+| A lossy long-delay hop's fallback starts after its next window; new seeds 2000-2999 | | 991 of 1,000 |
 
 A later window used to be filled from its start, even if the bundles could reach it only near its end.
 That was the main overbooking. The second was that bundles with early deadlines were booked at the next
@@ -84,7 +85,8 @@ A bundle used to be held until its quota's contact. In the flow, waiting costs t
 so on three plans of other shapes, sources filled up and refused submissions, or fragments were released
 just in time for their last downlink and missed it. Without holds those plans deliver everything, and no
 family of 60 congested plans lost anything (0.00 to +0.13 points), because credit now protects the
-relays. The holds are deleted.
+relays. The holds are deleted. Three further plans with submissions of many fragments lost 1.2-2.2% with
+quotas and 0-2.0% without, so such traffic gets none.
 
 On the six worst tight-storage plans of seeds 3000-3119:
 

@@ -68,6 +68,16 @@ def test_no_bundle_is_held_for_the_time_of_its_quota():
         assert router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).next_hop >= 0
 
 
+def test_quota_does_not_return_a_bundle_to_its_previous_hop():
+    run_config = make_shared_relay("balanced")
+    plan, tables = run_config.plan, run_config.routing_tables
+    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(0)}
+    router = create_router(plan, run_config.settings, tables, 0, neighbors)
+    fields = (0, plan.flows[0].destination.node, NORMAL, 1000, 1000, 1, plan.end, 0, ALL_LINK_TYPES)
+    for peer in neighbors:
+        assert router.route(0, RouteRequest(*fields, peer, 1)).next_hop not in (-1, peer)
+
+
 def test_only_a_congested_plan_gets_quotas():
     assert "quotas" in make_shared_relay("balanced").routing_tables
     assert "quotas" not in make_shared_relay("balanced", count=10).routing_tables

@@ -40,8 +40,8 @@ _MAX_WINDOW_COUNT: Final = 40_000
 _MAX_TOTAL_ARC_COUNT: Final = 200_000
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_GRID_COUNT: Final = 150
-# A fluid is a poor model of fewer submissions.
 _MIN_SUBMISSIONS_PER_FLOW: Final = 10
+_MAX_FRAGMENT_COUNT: Final = 8
 _MIN_CONTENTION: Final = 0.02
 # If this many times the traffic fits, quotas cost more latency than they save.
 _MIN_HEADROOM: Final = 2
@@ -56,8 +56,7 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     offered = sum(map(count_offered_bytes, commodities))
     if not 0 < offered <= MAX_VOLUME or not 0 < windows.shape[1] <= _MAX_WINDOW_COUNT:
         return {}
-    submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    if submission_count < _MIN_SUBMISSIONS_PER_FLOW * len(plan.flows):
+    if not _is_fluid(plan, settings):
         return {}
     if estimate_contention(plan, [*chain(*commodities)], search) < _MIN_CONTENTION:
         return {}
@@ -105,6 +104,18 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
         "quotas": np.ascontiguousarray(quotas[:, np.lexsort(quotas[::-1])]),
         "forecast": _build_forecast(graph, residual, windows),
     }
+
+
+def _is_fluid(plan: Plan, settings: Settings) -> bool:
+    """Return whether flows have many submissions, and most bytes are in ones with few fragments.
+
+    A fluid may lose any part, whereas one late fragment loses its whole submission.
+    """
+    submission_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    max_size = _MAX_FRAGMENT_COUNT * settings.max_bundle_size
+    large_size = count_offered_bytes([flow for flow in plan.flows if flow.size > max_size])
+    has_many = submission_count >= _MIN_SUBMISSIONS_PER_FLOW * len(plan.flows)
+    return has_many and 2 * large_size < count_offered_bytes(plan.flows)
 
 
 def _limit_by_round_trips(plan: Plan, graph: TimeExpandedGraph, search: RouteSearch) -> IntArray:

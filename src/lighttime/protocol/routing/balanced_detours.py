@@ -122,9 +122,7 @@ class BalancedDetourRule(DetourRule):
         is_visited = detour.detour_basis == BASIS_VISITED
         return not (is_visited and self._should_return(now, request, route, detour))
 
-    def is_loop_free(self, request: RouteRequest, route: Route, detour: Route) -> bool:
-        if detour.detour_basis == BASIS_FRAGILE and not route.detour_basis:
-            return True  # later nodes avoid that window too
+    def is_loop_free(self, request: RouteRequest, detour: Route) -> bool:
         if detour.loop_checks is None:
             detour.loop_checks = {}
         key = request.source, request.previous_hop

@@ -70,7 +70,7 @@ class DetourRule:
                 now, request, route, detour
             ):
                 break
-            if self.is_loop_free(request, route, detour):
+            if self.is_loop_free(request, detour):
                 return detour
             restrictions = {**restrictions, get_first_hop_key(detour.next_hop): NEVER}
         return None
@@ -83,7 +83,7 @@ class DetourRule:
     def accepts_detour(self, now: int, request: RouteRequest, route: Route, detour: Route) -> bool:
         return True
 
-    def is_loop_free(self, request: RouteRequest, route: Route, detour: Route) -> bool:
+    def is_loop_free(self, request: RouteRequest, detour: Route) -> bool:
         return True
 
 

@@ -125,6 +125,7 @@ class QuotaAllocator(Allocator):
             window = quota.window
             if (
                 not self._cache.search.links.item(TYPE_BIT, window.link) & request.link_mask
+                or window.receiver in (request.previous_hop, request.source)
                 or self._neighbors[window.receiver].unavailable_until >= quota.end
             ):
                 continue
