@@ -9,6 +9,7 @@ from lighttime.ledger.schema import (
     QUEUED_CONTACT_ENDED,
     QUEUED_NEIGHBOR_SILENT,
 )
+from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.custody.advertiser import Advertiser
@@ -230,6 +231,9 @@ class Neighbor(SpanClient):
         if not budget.can_reserve(priority, charge) and not (
             self._eviction.is_granted() and charge <= budget.get_free_size()
         ):
+            if priority == EXPEDITED:
+                delay = self.span.round_trip.inbound.get_delay()
+                self._services.division.record_expedited_refusal(self.peer, charge, delay)
             self.signals.request_signal(STATUS_SCARCE)
             return False
         self._change_reservation(session, charge)

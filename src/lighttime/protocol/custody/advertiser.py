@@ -43,6 +43,7 @@ class Advertiser(Timer):
         self._is_watching = False
         self._guarantees: dict[int, int] = {}  # from which `_forecast_classes` were chosen
         self._forecast_classes: list[tuple[int, int]] = []
+        self._overflow_count = 0  # how often credit came into force since storage was ample
         self._free_size = 0  # as advertised
 
     def build_credit(self, is_required: bool) -> Credit | None:
@@ -57,6 +58,7 @@ class Advertiser(Timer):
                 division.open_credits.pop(peer, None)
                 self.cancel()
             return None
+        self._overflow_count += not self._is_watching
         self._watch_storage()
         division.update_guarantees()
         used = budget.used - self.reserved_size
@@ -114,7 +116,10 @@ class Advertiser(Timer):
     def _needs_credit(self) -> bool:
         budget = self._budget
         if not self._division.is_scarce():
+            self._overflow_count = 0
             return False
+        if self._overflow_count > 1:  # ending the credit has failed once
+            return True
         if (
             budget.used > budget.scarcity_level
             or self._span.round_trip.inbound.get_delay() <= MAX_SHORT_DELAY

@@ -19,6 +19,7 @@ from lighttime.protocol.custody.classes import (
     is_expedited_class,
 )
 from lighttime.protocol.custody.storage_status import CreditRequest
+from lighttime.protocol.timers import CallbackTimer
 
 # Unless several classes have a backlog, one may fill the store to a share in this range, as far as
 # the guarantees of shorter-lived classes permit.
@@ -30,6 +31,7 @@ FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
 # Among several backlogs, a short-lived class lends unless another lives 2**n times as long.
 PROTECTED_URGENCY: Final = 4
 _ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
+REFUSAL_TIMEOUT: Final = MINUTE  # beyond a round trip
 _LOAD_ROW_COUNT: Final = 7
 
 
@@ -137,12 +139,14 @@ class StorageDivision:
         self._tables = tables
         self._forecast: ClassForecast | None = None
         self._requests: dict[int, dict[int, CreditRequest]] = {}  # by peer and class
+        self._refusals: dict[int, tuple[int, int]] = {}  # by peer: expedited charge, and timeout
         self._request_times: dict[int, int] = {}  # by peer
         self.open_credits: dict[int, dict[int, int]] = {}  # advertised, unused; by peer and class
         self._class_request_times: dict[int, int] = {}
         self._scarce_until = -1
         self._division_time = 0  # when the guarantees are next due
         self._min_division_time = 0
+        self._claim_timer = CallbackTimer(self._update_claims)
         self._forecast_needs: dict[int, Need] = {}
         self._forecast_time = 0  # when they are next due
         self._received_sizes: dict[int, int] = {}  # by class
@@ -170,6 +174,13 @@ class StorageDivision:
 
     def record_arrival(self, peer: int, traffic_class: int, size: int) -> None:
         self._received_sizes[traffic_class] = self._received_sizes.get(traffic_class, 0) + size
+        if (
+            self._refusals
+            and is_expedited_class(traffic_class)
+            and size >= self._refusals.get(peer, (0, 0))[0]
+        ):
+            self._refusals.pop(peer, None)
+            self._division_time = 0
         if self.open_credits and traffic_class in self.open_credits.get(peer, {}):
             self.open_credits[peer][traffic_class] -= size
         if self._requests and traffic_class in self.get_requests(peer):
@@ -181,6 +192,15 @@ class StorageDivision:
                 )
             else:
                 self._division_time = 0
+
+    def record_expedited_refusal(self, peer: int, charge: int, delay: int) -> None:
+        """Keep storage for `charge` bytes until the request of `peer` can have arrived."""
+        timeout = self._context.now + 2 * delay + REFUSAL_TIMEOUT
+        self._refusals[peer] = (max(charge, self._refusals.get(peer, (0, 0))[0]), timeout)
+        self._scarce_until = max(self._scarce_until, timeout)
+        self._division_time = 0
+        self._context.advance_timer(self._claim_timer, timeout)
+        self._budget.claimed_size = max(self._budget.claimed_size, charge)
 
     def get_requests(self, peer: int) -> dict[int, CreditRequest]:
         return self._requests.get(peer, {})
@@ -209,7 +229,7 @@ class StorageDivision:
             self._request_times[peer] = self._context.now
             self._scarce_until = self._context.now + self._get_request_timeout()
         if requests or self._budget.claimed_size:
-            self.update_guarantees()
+            self._update_claims()
 
     def get_forecast(self) -> ClassForecast:
         if self._forecast is None:
@@ -266,6 +286,14 @@ class StorageDivision:
             compute_lending_levels(limit, min_level, budget.guarantees) if is_lending else []
         )
 
+    def _update_claims(self) -> None:
+        """End outdated claims, which would otherwise refuse submissions at an idle node."""
+        self.update_guarantees()
+        if self._budget.claimed_size:
+            self._context.advance_timer(
+                self._claim_timer, max(self._division_time, self._min_division_time)
+            )
+
     def _get_request_timeout(self) -> int:
         return 2 * self.get_forecast().period + HOUR
 
@@ -287,5 +315,11 @@ class StorageDivision:
                     need = needs.get(key, Need(0, budget.class_usage.get(key, 0)))
                     needs[key] = Need(max(need.charge, charge), need.size + size)
                     budget.grow_headroom(charge)
+        for peer, (charge, timeout) in list(self._refusals.items()):
+            if self._context.now < timeout:
+                claimed_charge = max(claimed_charge, charge)
+                self._division_time = min(self._division_time, timeout)
+            else:
+                del self._refusals[peer]
         budget.claimed_size = max(claimed_charge, min(claimed_size, budget.capacity // 4))
         return needs

@@ -1,7 +1,7 @@
 """Decides on custody of the bundles in a received block."""
 
 from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_RETRY, STATE_UNCONFIRMED
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
 from lighttime.protocol.custody.eviction import EvictionPeer
@@ -186,6 +186,9 @@ class BlockReception:
             self._skip_bundles(DECLINE, part, first, end)
 
     def _skip_bundles(self, kind: int, part: BlockPart, first: int, end: int) -> None:
+        if kind == DECLINE and self._is_stored and part.holding.priority == EXPEDITED:
+            delay = self._sender.span.round_trip.inbound.get_delay()
+            self._services.division.record_expedited_refusal(self._peer, part.holding.charge, delay)
         custody_id = part.custody_offset + first
         part.holding.record_transfer(kind, first, end - first, self._peer, part.depth, custody_id)
         self._signals.add_disposition(custody_id, end - first, kind == DUPLICATE)
