@@ -35,6 +35,10 @@ Declining a damaged one would change the digest because of a disk. Generating it
 could hide a defect in the payload path. So each repair is a ledger record outside the digest, the
 verdict names it, and the audit of a run without disks fails on any.
 
+The first version wrote them again without updating the store's checksums, which cover generated bytes
+too in a block shared with a client's. The next commit to the mirror then failed and restarted the
+node. No promise broke, so only the nodes' logs showed it.
+
 ## A paused destination
 
 After the pause, the node runs minutes of plan time before it reads the receiver's next request.

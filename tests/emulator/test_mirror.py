@@ -103,6 +103,18 @@ def test_store_that_is_damaged_while_open_is_whole_after_close(host, tmp_path, n
         workload.verify_recovery(store)
 
 
+def test_regenerated_bytes_inside_a_mirrored_range_reach_the_mirror(host, tmp_path):
+    workload = Workload(1)
+    with closing(host.create_store(tmp_path)) as store:
+        store.recover()
+        position = workload.add_extent(store, 5000, mirrored=True)
+        workload.extents[position][0][10:18] = b"repaired"
+        store.write_payload(position + 10, b"repaired", mirrored=False)
+        workload.commit_record(store)
+        assert store.verify_payload(position, 5000)
+    host.verify_mirror(workload)
+
+
 def test_close_mirrors_payload_written_after_last_commit(host, tmp_path):
     workload = Workload(1)
     with closing(host.create_store(tmp_path)) as store:

@@ -193,8 +193,7 @@ class DiskStore:
             self._replicator.fetch_pieces(pieces, self._restore_range)
 
     def _restore_range(self, file_range: FileRange) -> None:
-        # The piece keeps its checksum, so it is not recorded again.
-        self._payloads.write_payload(file_range.offset, file_range.data, False)
+        self._payloads.write_unchecked(file_range.offset, file_range.data)
         self._payloads.flush_payloads()
 
     def _replenish_reserves(self) -> str:
