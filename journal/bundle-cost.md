@@ -30,7 +30,7 @@ So objects are cheap, and tuples in heaps, route searches and repeated lookups a
 together, and have no figure for each:
 
 - Queues are intrusive heaps, and a range leaves its owner at once.
-- The small bundles of one class and source in a block share a route decision, up to 256 kB.
+- The small bundles of one class that are routed together share a route decision, up to 256 kB.
 - A transfer keeps its holdings, and applies a signal in one pass instead of one per identifier range.
 - All flows of a node that are due share one event and one commit point.
 - A neighbor's queues, span and channels are created on first use.
@@ -58,6 +58,14 @@ events. A received bundle now waits for its aggregation tick, if its class's lat
 then. On `multihomed` with 1,000 nodes, the sum over seconds of the slowest node's CPU time fell from 673 to
 602 µs per plan second (one run each). We had estimated 1.5 to 2 times. A class whose route has closed is
 still routed at once, because waiting could miss a last contact.
+
+## Hubs
+
+A 1,000-node `mars-relay` plan fell to 75x once its orbiters were short of storage, which no small plan had
+shown. Each release checked the credit of every neighbor, and each overdue signal sorted all held bundles.
+Checks now wait for the neighbor's contact, and reviews are spaced in proportion to their cost. Rerouting then
+took 64% of the orbiters' time. So bundles from different sources now share a decision if its route leads none
+of them back, and a blocked queue is held as a whole if its first eight bundles find no other route.
 
 ## A wrong turn
 

@@ -10,7 +10,6 @@ from lighttime.ledger.schema import (
     QUEUED_RETRY,
     STATE_NO_ROUTE,
     STATE_QUEUED,
-    STREAM_NODE_BITS,
 )
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.context import Context
@@ -104,7 +103,7 @@ class Forwarder(Timer):
         self._reroute_overbooked(holding.priority)
 
     def route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
-        """Route new ranges. The small ones of each class and source share decisions."""
+        """Route new ranges. The small ones of each class share decisions."""
         if len(ranges) == 1 and not ranges[0].holding.is_fragment:
             self.route_range(ranges[0], reason)
             return
@@ -117,7 +116,7 @@ class Forwarder(Timer):
             elif not self.routes_batches:
                 self.route_range(bundle_range, reason)
             else:
-                key = holding.traffic_class << STREAM_NODE_BITS | holding.source
+                key = holding.traffic_class
                 batch = batches.get(key)
                 if batch is None or not batch.add_range(bundle_range, self._has_policies):
                     if batch is not None:
@@ -134,15 +133,26 @@ class Forwarder(Timer):
         for bundle_range in ranges:
             self.withdraw_range(bundle_range)
         fragments: list[tuple[BundleRange, int]] = []
+        batch: RouteBatch | None = None
         for index, bundle_range in enumerate(ranges):
             holding = bundle_range.holding
+            may_share = self.routes_batches and hold_reasons[index] < 0 and not holding.is_fragment
+            if batch is not None:
+                if may_share and batch.add_range(bundle_range, self._has_policies):
+                    continue
+                self._route_batch(batch, reason)
+                batch = None
             if fragments and holding.priority != fragments[0][0].holding.priority:
                 self._route_fragments(fragments, reason)
                 fragments = []
             if holding.is_fragment and (fragments or bundle_range.count > 1):
                 fragments.append((bundle_range, hold_reasons[index]))
+            elif may_share:
+                batch = RouteBatch(bundle_range)
             else:
                 self.route_range(bundle_range, reason, hold_reasons[index])
+        if batch is not None:
+            self._route_batch(batch, reason)
         if fragments:
             self._route_fragments(fragments, reason)
 
@@ -222,7 +232,7 @@ class Forwarder(Timer):
         if len(batch.ranges) > 1:
             request = batch.build_request()
             decision = self.router.route(self._context.now, request)
-            if decision.next_hop >= 0 and decision.count == batch.count:
+            if batch.can_share(decision, self._context.plan):
                 for bundle_range in batch.ranges:
                     self._apply_decision(bundle_range, decision, reason, -1)
                 self._reroute_overbooked(priority)

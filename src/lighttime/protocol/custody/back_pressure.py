@@ -192,7 +192,22 @@ class BackPressure(TransferClient):
             for other in queued
             if other.holding.traffic_class == key and not isinstance(other.decision, ClaimDecision)
         ]
-        self._forwarder.reroute_ranges(blocked, QUEUED_NEIGHBOR_FULL)
+        sample, others = blocked[:REROUTE_SAMPLE_COUNT], blocked[REROUTE_SAMPLE_COUNT:]
+        for other in others:
+            self._forwarder.withdraw_range(other)
+        self._forwarder.reroute_ranges(sample, QUEUED_NEIGHBOR_FULL)
+        if all(
+            isinstance(routed.owner, HeldQueue) and routed.owner.peer == self._span.peer
+            for routed in sample
+        ):
+            for other in others:  # their decision has lapsed, so they are routed when they resume
+                other.decision = Decision(
+                    self._span.peer, other.count, self._context.now, NEVER, []
+                )
+                record_queueing(other, self._span.peer, 0, HELD_NEIGHBOR_FULL)
+                other.move_to(self._held[key])
+        else:
+            self._forwarder.reroute_ranges(others, QUEUED_NEIGHBOR_FULL)
         self._await_credit(key)
 
     def handle_advertisement(self, has_progressed: bool) -> None:
