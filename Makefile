@@ -36,9 +36,9 @@ demo: install
 test: $(VENV)/.installed-dev
 	$(FROM_SOURCE) $(PYTEST)
 
-# The protocol tests again, on the compiled modules.
+# The protocol tests again, on the compiled modules. Those accept no substitute objects.
 test-installed: $(VENV)/.installed-dev install
-	$(PYTEST) tests/protocol tests/emulator
+	$(PYTEST) tests/protocol tests/emulator --ignore tests/protocol/test_agent_pair.py
 
 # The main job, on the lowest version of each dependency that pyproject.toml permits.
 test-lowest: LOWEST := build/lowest
