@@ -19,6 +19,22 @@ Unless stated otherwise, times here come from a shared 32-core machine with a lo
 | Ledger | Kept; folded in every 0.25 s | Folded. A Halcyon trial peaks at 330 MB, and a host returns its outcome instead of its ledger. `ccsds-leo` still reached 2.1 GB at 9% of its plan, from held fragments, so trials also poll their resident size. |
 | 1,000 nodes | Whole runs on processes only; periods in-process, and whole runs to confirm | The second. 1/256 of a `multihomed` week takes 30 s, plus 10 s of setup, in 1.1 GB; so a whole in-process week would take hours, and 30 minutes hold only a few runs on processes. |
 
+## Results
+
+One run each. The first three had an idle 32-core machine.
+
+| Case | Result |
+|---|---|
+| Halcyon week, seed 741 | 125 s, 195 replays, 100 of 100 samples, confirmed; 54 lines of settings |
+| The same at 1.8 times the traffic, proved impossible | 50 s, four verified remedies |
+| `products` week, seed 742, budget of 170 s | 32 periods validated; the confirming run did not finish in 90 s |
+| `products` week, seed 201, 16 shared cores | 222 s, 100 of 100 periods, confirmed in 144 s; validation now overlaps that run |
+| Settings of seed 11 on four other weeks at 4-22 min, two seeds each | All on time |
+| `benchmarks/tuning.py`, 58 starts on 53 small scenarios, 20 other seeds | None worse; none uncured that the defaults cure |
+
+An eighth of a `products` week takes 15 s in-process, so 100 whole samples would take over 6 minutes of
+32 cores. That, and the confirming run, bind the target of 3 minutes. No 1,000-node week was tuned to the end.
+
 ## What went wrong
 
 - **The loss estimate** of 0.128% for a true 0.01% did not reproduce with a wrong light time alone

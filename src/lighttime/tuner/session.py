@@ -208,6 +208,10 @@ class TuningSession:
                 or trial_count < 2 * VALIDATION_SAMPLE_COUNT
             ):
                 self._budget.reserved_seconds = 0
+                self._result.notes.append(
+                    "No lifetimes or budgets were derived: that takes two whole runs without "
+                    "misses within --budget."
+                )
                 return []
             summary = confirmation.summary
         measured = MeasuredLimits(

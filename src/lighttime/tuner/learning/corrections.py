@@ -25,7 +25,7 @@ from lighttime.tuner.trials.samples import Outages, SampleModel
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count
 MIN_DEVIANCE: Final = 16  # four standard deviations, because each link is a separate test
-MIN_LOSS_EVENT_COUNT: Final = 10  # fewer are reported as a count, not as a rate
+MIN_LOSS_EVENT_COUNT: Final = 10  # fewer give no rate; the edges of outages can cause them
 _DAMAGE_KINDS: Final = ("lost", "late", "cut_short", "interrupted")
 
 
@@ -91,7 +91,8 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
         if abs(rate_ratio - 1) > TOLERANCE:
             rate[rows] = np.ceil(rate[rows] * rate_ratio)
             differences.append(f"the rate is {rate_ratio:.0%} of the planned rate")
-        if _differs_significantly(lost / burst, planned_loss * sent / burst):
+        counts = lost / burst, planned_loss * sent / burst
+        if max(counts) >= MIN_LOSS_EVENT_COUNT and _differs_significantly(*counts):
             loss[rows] = measured_loss
             differences.append(f"the segment loss is {losses[1]}, planned {losses[0]}")
         findings.contradictions += [f"{names[link]}: {text}" for text in differences]

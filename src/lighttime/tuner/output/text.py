@@ -84,7 +84,8 @@ def _describe_margins(result: TuningResult) -> Iterator[str]:
             if worst.missed_count:
                 effect = f"misses {format_count(worst.missed_count, 'submission')} "
                 effect += f"({describe_size(worst.missed_bytes)})"
-            yield f"Worst lost {kind} of {len(losses)} tried: {worst.description}. That {effect}."
+            scope = f"{len(losses)} tried" + " in one period" * (result.period_count > 1)
+            yield f"Worst lost {kind} of {scope}: {worst.description}. That {effect}."
 
 
 def list_verdicts(result: TuningResult) -> list[str]:
