@@ -29,6 +29,7 @@ One run each. The first three had an idle 32-core machine.
 | The same at 1.8 times the traffic, proved impossible | 50 s, four verified remedies |
 | `products` week, seed 742, budget of 170 s | 32 periods validated; the confirming run did not finish in 90 s |
 | `products` week, seed 201, 16 shared cores | 222 s, 100 of 100 periods, confirmed in 144 s; validation now overlaps that run |
+| `multihomed`, 1,000 nodes, 6 h of traffic, 16 shared cores | 439 s, 100 of 100 periods, seven limits, confirmed; the periods hid backlogs, so no bound |
 | Settings of seed 11 on four other weeks at 4-22 min, two seeds each | All on time |
 | `benchmarks/tuning.py`, 58 starts on 53 small scenarios, 20 other seeds | None worse; none uncured that the defaults cure |
 

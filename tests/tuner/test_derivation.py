@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Policy
-from lighttime.plan.settings import Settings
+from lighttime.plan.settings import CustodySettings, Settings
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import derive_hop_values
 from lighttime.solvers.derived_profiles import build_hop_profiles
@@ -48,9 +48,10 @@ def test_forecast_counts_blocks_that_wait_for_a_repair():
     assert forecast.peak_storage[1] == pytest.approx(measured, rel=0.2)
 
 
-def test_hop_without_a_return_link_gets_small_blocks():
+def test_hop_without_a_return_link_or_partial_custody_gets_small_blocks():
     plan = make_scenario([("a", "b", 0, 100, 1e6, 1, 0.01)]).plan
-    values = derive_hop_values(plan, Settings(), build_hop_profiles(plan)[0], 1000)
+    settings = Settings(custody=CustodySettings(partial_blocks=False))
+    values = derive_hop_values(plan, settings, build_hop_profiles(plan)[0], 1000)
     assert values["block_size"] == 5 * 1400
 
 

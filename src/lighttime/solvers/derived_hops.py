@@ -49,7 +49,10 @@ def derive_hop_values(
         HopParameters(plan, item, hop.source, hop.destination).get_block_size(
             hop.max_rate, hop.loss, can_repair=hop.return_rate > 0
         )
-        for item in (Settings(ltp=LtpSettings(ltp.segment_size)), settings)
+        for item in (
+            Settings(ltp=LtpSettings(ltp.segment_size), custody=settings.custody),
+            settings,
+        )
     )
     block_airtime = compute_airtime(max(block_size, mean_bundle_size), hop.max_rate)
     segment_count = math.ceil(max(block_size, mean_bundle_size) / ltp.segment_size)
