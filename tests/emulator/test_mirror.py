@@ -115,6 +115,21 @@ def test_regenerated_bytes_inside_a_mirrored_range_reach_the_mirror(host, tmp_pa
     host.verify_mirror(workload)
 
 
+def test_damage_before_the_commit_is_repaired(host, tmp_path):
+    workload = Workload(1)
+    with closing(host.create_store(tmp_path)) as store:
+        store.recover()
+        for is_committed_first in (False, True):
+            position = workload.add_extent(store, 5000, mirrored=True)
+            store.flush_payloads()
+            damage_payload(tmp_path, workload.extents[position][0])
+            if is_committed_first:
+                workload.commit_record(store)
+            store.repair_payload(position, 5000)
+            assert store.verify_payload(position, 5000)
+    host.verify_mirror(workload)
+
+
 def test_close_mirrors_payload_written_after_last_commit(host, tmp_path):
     workload = Workload(1)
     with closing(host.create_store(tmp_path)) as store:

@@ -73,7 +73,7 @@ class DiskStore:
             self._restored_marker = state.restored_marker if is_restored else None
             self._snapshot_ticket = 0
             self._writer = LogWriter(replica, state.term, watermark)
-            self._payloads = PayloadFile(self._writer)
+            self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
             if self._replicator is not None:
@@ -189,8 +189,15 @@ class DiskStore:
         return True
 
     def _repair_pieces(self, pieces: list[Piece]) -> None:
-        if pieces and self._replicator is not None:
-            self._replicator.fetch_pieces(pieces, self._restore_range)
+        replica = self._writer.replica
+        mirrored: list[Piece] = []
+        for piece in pieces:
+            if piece in replica.unmirrored.contents:
+                self._restore_range(replica.export_piece(piece))
+            else:
+                mirrored.append(piece)
+        if mirrored and self._replicator is not None:
+            self._replicator.fetch_pieces(mirrored, self._restore_range)
 
     def _restore_range(self, file_range: FileRange) -> None:
         self._payloads.write_unchecked(file_range.offset, file_range.data)

@@ -27,7 +27,8 @@ _MIN_WRITEBACK_SIZE: Final = 128 << 10
 class PayloadFile:
     """Used by the committing thread only."""
 
-    def __init__(self, writer: LogWriter) -> None:
+    def __init__(self, writer: LogWriter, has_mirror: bool) -> None:
+        self._unmirrored = writer.replica.unmirrored if has_mirror else None
         self._allocator = ExtentAllocator(self)
         self._writer = writer
         self._fd = writer.replica.payload_fd
@@ -66,6 +67,8 @@ class PayloadFile:
         return self._allocator.list_used_extents()
 
     def reclaim_extents(self) -> None:
+        if self._unmirrored is not None:
+            self._unmirrored.discard_pieces(self._writer.durable_ticket)
         if self._allocator.reclaim_extents(self._writer.durable_ticket):
             disk = os.fstatvfs(self._fd)
             self._allocator.trim_backing(min(_MAX_SPARE_SIZE, disk.f_bavail * disk.f_frsize // 32))
@@ -148,11 +151,11 @@ class PayloadFile:
             self._buffer.flush_writes()
         end = position + len(data)
         start = position
-        changed: list[Piece] = []
+        changed: list[tuple[int, memoryview]] = []
         for piece in overlapping:
             base, size, checksum = piece
             low, high = max(base, position), min(base + size, end)
-            changed += compute_pieces(start, data[start - position : low - position])
+            changed.append((start, data[start - position : low - position]))
             start = high
             content = read_piece(self._fd, piece)
             if not match_piece(piece, content):
@@ -163,10 +166,14 @@ class PayloadFile:
                 self._change_piece((base, size, UNCHECKED))
                 self._commit_changes()
                 content[low - base : high - base] = overlap
-                changed += compute_pieces(base, memoryview(content))
-        changed += compute_pieces(start, data[start - position :])
-        for piece in changed:
-            self._change_piece(piece)
+                changed.append((base, memoryview(content)))
+        changed.append((start, data[start - position :]))
+        for base, part in changed:
+            for piece in compute_pieces(base, part):
+                self._change_piece(piece)
+                if self._unmirrored is not None:
+                    ticket = self._writer.issued_ticket + 1
+                    self._unmirrored.add_piece(piece, part[piece[0] - base :][: piece[1]], ticket)
 
     def _remove_pieces(self, position: int, size: int) -> bool:
         if not self._pieces.find_overlapping(position, size):

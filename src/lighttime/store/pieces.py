@@ -1,6 +1,7 @@
 """The checksums of mirrored payload bytes, which cannot be recomputed."""
 
 from bisect import bisect_left, bisect_right, insort
+from collections import deque
 from collections.abc import Sequence
 from itertools import chain
 from typing import Final
@@ -15,6 +16,7 @@ MAX_PIECE_SIZE: Final = 4 << 20
 # In place of a checksum:
 UNCHECKED: Final = -1  # the range is being overwritten
 REMOVED: Final = -2  # the range was freed; only in a change
+_MAX_UNMIRRORED_SIZE: Final = 128 << 20
 _MAX_SKIPPED_SIZE: Final = 16 << 10  # pieces this close to each other share a read
 
 
@@ -132,3 +134,25 @@ class PieceTable:
             self._starts[index] = page[0][0]
         else:
             del self._pages[index], self._starts[index]
+
+
+class UnmirroredPieces:
+    """The bytes of new pieces, which the mirror must get even if the disk damages them first."""
+
+    def __init__(self) -> None:
+        self.contents: dict[Piece, bytes] = {}
+        self._tickets: deque[tuple[int, Piece]] = deque()
+        self._size = 0
+
+    def add_piece(self, piece: Piece, data: memoryview, ticket: int) -> None:
+        """Keep `data` until the commit `ticket` is durable, unless that takes too much memory."""
+        if self._size < _MAX_UNMIRRORED_SIZE:
+            self.contents[piece] = bytes(data)
+            self._tickets.append((ticket, piece))
+            self._size += piece[1]
+
+    def discard_pieces(self, durable_ticket: int) -> None:
+        while self._tickets and self._tickets[0][0] <= durable_ticket:
+            piece = self._tickets.popleft()[1]
+            self.contents.pop(piece, None)
+            self._size -= piece[1]

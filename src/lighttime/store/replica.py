@@ -15,6 +15,7 @@ from lighttime.store.log_format import SALT_SIZE, Frame, Piece, Segment, Segment
 from lighttime.store.pieces import (
     MAX_PIECE_SIZE,
     PieceTable,
+    UnmirroredPieces,
     find_damaged_pieces,
     match_piece,
     read_piece,
@@ -45,6 +46,7 @@ class Replica:
         self.version = EMPTY_VERSION
         self.payload_size = 0
         self.pieces = PieceTable()
+        self.unmirrored = UnmirroredPieces()
         self.has_reserve = False
         self._header = segment.header
         self._log_size = segment.size
@@ -123,13 +125,18 @@ class Replica:
     def find_damaged_pieces(self) -> list[Piece]:
         return find_damaged_pieces(self.payload_fd, self.pieces.get_pieces())
 
+    def export_piece(self, piece: Piece) -> FileRange:
+        """Return the unverified bytes of `piece`."""
+        data = self.unmirrored.contents.get(piece) or read_piece(self.payload_fd, piece)
+        return FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
+
     def export_files(self) -> Iterator[FileRange]:
         """Yield a copy of the replica, without the payload bytes that can be recomputed."""
         yield from _generate_blank_files()
         yield from _export_file(LOG_NAMES[0], self._log.fd, self._log_size)
         yield from _export_file(ARCHIVE_NAME, self._archive.fd, self._header.archive_size)
         for piece in self.pieces.get_pieces():  # a damaged one may still have intact bundles
-            yield FileRange(PAYLOAD_NAME, piece[0], memoryview(read_piece(self.payload_fd, piece)))
+            yield self.export_piece(piece)
 
     def close(self) -> None:
         for fd in (self._log.fd, self._spare_log.fd, self._archive.fd, self.payload_fd):
@@ -190,17 +197,13 @@ def install_replica(staging: Path) -> Replica:
     return Replica(layout.install_files(staging))
 
 
-def export_intact_pieces(payload_fd: int, pieces: Iterable[Piece]) -> Iterator[FileRange]:
-    for piece in pieces:
-        if match_piece(piece, data := read_piece(payload_fd, piece)):
-            yield FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
-
-
 def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[FileRange]:
     """Yield those `pieces` that a store directory has intact, whatever the state of its log."""
     path = directory / layout.CURRENT_NAME / PAYLOAD_NAME
     with suppress(FileNotFoundError), path.open("rb") as file:
-        yield from export_intact_pieces(file.fileno(), pieces)
+        for piece in pieces:
+            if match_piece(piece, data := read_piece(file.fileno(), piece)):
+                yield FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
 
 
 def _generate_blank_files() -> Iterator[FileRange]:

@@ -15,7 +15,7 @@ from lighttime.store.log_format import Frame, Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.pieces import REMOVED, match_piece
 from lighttime.store.recovery import RecoveryState
-from lighttime.store.replica import Replica, Version, export_intact_pieces
+from lighttime.store.replica import Replica, Version
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.gateway import create_route
 from lighttime.transport.retry_log import RetryLog
@@ -224,9 +224,11 @@ def _update_mirror(connection: BlockingConnection, writer: LogWriter, version: V
 def _send_pieces(connection: BlockingConnection, replica: Replica, pieces: list[Piece]) -> int:
     """Send the intact ones of `pieces`, and return their number."""
     count = 0
-    for file_range in export_intact_pieces(replica.payload_fd, pieces):
-        send_message(connection, file_range)
-        count += 1
+    for piece in pieces:
+        file_range = replica.export_piece(piece)
+        if match_piece(piece, file_range.data):
+            send_message(connection, file_range)
+            count += 1
     return count
 
 
