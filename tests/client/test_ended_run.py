@@ -47,6 +47,7 @@ def test_bundles_and_reports_can_be_fetched_after_a_stop(tmp_path, capsys):
         with client.open_receiver("earth"), pytest.raises(EndpointBusyError):
             client.open_receiver("earth")
     assert (summary["bundles"]["delivered"], summary["bundles"]["held"]) == (2, 4)
+    assert "Held at earth" in run_command("explain", "client/earth/earth:0")
 
     output = run_command("extract", "--out", tmp_path / "all")
     assert read_files(tmp_path / "all") == select_contents(*list(SIZES)[1:])

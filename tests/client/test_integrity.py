@@ -72,6 +72,8 @@ def test_irreparable_bundles_are_reported_and_block_nothing(tmp_path, capsys):
     summary = read_summary(run.directory)
     assert [violation["check"] for violation in summary["violations"]] == ["delivery.corrupt"]
     assert summary["bundles"]["delivered"] == 1
+    _, output = capture_command(capsys, "explain", run.directory, "client/earth/earth:0")
+    assert "Damaged beyond repair at earth" in output
 
 
 def test_mirrors_repair_damage_and_hosts_export_what_they_hold(tmp_path, capsys):

@@ -65,7 +65,9 @@ def find_outcome(records: list[Record], offer: Record) -> tuple[Outcome, Record]
     if offer["kind"] == schema.REFUSE:
         cause = Cause.SOURCE_DOWN if offer["reason"] == schema.REFUSED_DOWN else Cause.SOURCE_FULL
         return Outcome.REFUSED, offer | {"state": cause, "peer": -1}
-    if deliveries := filter_records(records, schema.DELIVER):
+    deliveries = filter_records(records, schema.DELIVER)
+    # A client's bundle counts only once it is acknowledged, which releases it.
+    if deliveries and filter_records(records, schema.RELEASE, reason=schema.RELEASED_DELIVERED):
         return Outcome.DELIVERED, deliveries[0]
     expiries = filter_records(records, schema.EXPIRE)
     reported = [
@@ -144,6 +146,8 @@ def describe_outcome(
         return text, offset
     is_expired = outcome in (Outcome.EXPIRED, Outcome.REPORT_PENDING)
     verb = "Expired" if is_expired else outcome.name.capitalize()
+    if is_expired and filter_records(records, schema.CORRUPT, node=last["node"]):
+        verb = "Damaged beyond repair"
     text = f"{verb} at {run.get_name(last['node'])}: {describe_state(last)}."
     if is_expired:
         verb = "reached" if outcome == Outcome.EXPIRED else "has not reached"

@@ -22,6 +22,9 @@ from lighttime.solvers.traffic_profile import sample_traffic
 
 _TIME_STEP_COUNT: Final = 256
 _BASE_DESCRIPTOR_COUNT: Final = 24
+# Freed space that a node of a small run cannot reuse yet, because its disk lags behind its events.
+_UNSYNCED_DISK: Final = 256_000_000
+_MAX_SMALL_NODE_COUNT: Final = 32
 _MIN_NODE_DISK: Final = 1_500_000
 _MIN_NODE_MEMORY: Final = 2_000_000
 # The rest is fitted to measured runs (journal/check.md).
@@ -125,7 +128,11 @@ class ResourceModel:
         share = len(nodes) / len(self._plan.nodes)
         live = queue[nodes].sum(axis=0) + _COPY_COUNT * in_transit * share
         budget = sum(self._plan.nodes[node].storage_bytes for node in nodes)
-        return backlog[nodes].sum(axis=0).max(), min(float(live.max()), budget)
+        unsynced = 0.0
+        if len(self._plan.nodes) <= _MAX_SMALL_NODE_COUNT:
+            offered = sum(flow.count_bytes(self._plan.end) for flow in self._plan.flows)
+            unsynced = min(offered * share / 4, _UNSYNCED_DISK * len(nodes))
+        return backlog[nodes].sum(axis=0).max(), min(float(live.max()), budget) + unsynced
 
     def estimate_nodes(self, nodes: Sequence[int]) -> ResourceEstimate:
         """Estimate the peak needs of `nodes` as processes on one machine."""
