@@ -1,0 +1,57 @@
+"""Records that are consistent in their own ledger, and that only the plan or a peer can refute."""
+
+import pytest
+
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
+from lighttime.protocol.bp.header import Header, make_stream
+from tests.analysis.test_audit_tampering import hold_expedited_bundle
+from tests.support.audit_cases import (
+    ROVER,
+    LedgerEditor,
+    list_failed_checks,
+    make_full_run_config,
+    make_relay_run_config,
+)
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+from verification.simulated_clients import store_submission
+
+
+def test_client_bundle_must_be_queued_at_the_priority_of_its_acceptance():
+    def submit_bundle(simulation):
+        stream = make_stream(schema.CLIENT_STREAM, 0, 2)
+        header = Header(stream, 0, 1, 2, 1, 0, 1, BULK, 0, 0, DAY, 100, 0, 100)
+        simulation.run_until(0)
+        store_submission(simulation.nodes[ROVER], header, 0, 100, SECOND)
+        simulation.nodes[ROVER].commit_if_requested()
+        simulation.schedule_node(ROVER, SECOND)
+
+    run = RecordedRun(make_relay_run_config([]), drive_simulation=submit_bundle)
+    editor = LedgerEditor(run.run_config, run.ledgers)
+    assert list_failed_checks(editor.audit_ledgers()) == set()
+    editor.add_to_fields(ROVER, schema.ACCEPT, priority=EXPEDITED - BULK)
+    assert list_failed_checks(editor.audit_ledgers()) == {"priority.mislabeled"}
+
+
+def test_node_with_unlimited_storage_must_not_refuse_for_lack_of_storage():
+    editor = LedgerEditor(make_full_run_config())
+    assert list_failed_checks(editor.audit_ledgers()) == set()
+    editor.run_config = make_relay_run_config()
+    assert list_failed_checks(editor.audit_ledgers()) == {"storage.accounting"}
+
+
+@pytest.mark.parametrize(
+    ("non_transit", "expected"), [([], {"priority.withheld"}), (["relay"], set())]
+)
+def test_only_a_route_through_transit_nodes_refutes_a_hold(non_transit, expected):
+    """The ledgers of one run are audited against plans that differ in the relay's `transit`."""
+    contacts = [*both_ways("rover", "relay", 10, 900), *both_ways("relay", "earth", 10, 900)]
+    flows = [
+        make_flow("rover", "relay", size=100_000, priority=BULK),
+        make_flow("rover", "earth", start=600, priority=EXPEDITED),
+    ]
+    editor = LedgerEditor(make_run_config(contacts, flows))
+    hold_expedited_bundle(-1)(editor)
+    editor.run_config = make_run_config(contacts, flows, non_transit=non_transit)
+    assert list_failed_checks(editor.audit_ledgers()) & {"priority.withheld"} == expected
