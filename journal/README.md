@@ -10,18 +10,29 @@ Rejected designs are in `experiments/`.
 | [balanced-routing](balanced-routing.md) | Balanced routing and the capacity bound |
 | [baseline](baseline.md) | The baseline |
 | [benchmark-generators](benchmark-generators.md) | Benchmark generators |
+| [block-cost](block-cost.md) | Cost per block and per signal |
+| [bundle-cost](bundle-cost.md) | Cost per bundle |
+| [check](check.md) | `check` at 1,000 nodes |
 | [client-api](client-api.md) | Client API |
 | [compilation](compilation.md) | Compiling the core |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
+| [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
+| [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
+| [handovers](handovers.md) | Partial custody and selective resending |
 | [history-check](history-check.md) | History check |
+| [hop-costs](hop-costs.md) | Hop costs, cost tables and bookings |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [mirroring](mirroring.md) | Mirroring |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
+| [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
+| [payload-mover](payload-mover.md) | Payload I/O behind the events |
 | [placement](placement.md) | Placing nodes on hosts |
+| [plan-dialects](plan-dialects.md) | Reading other people's plans |
+| [plan-updates](plan-updates.md) | Plan updates |
 | [reports](reports.md) | Reports and failure diagnosis |
 | [route-search](route-search.md) | Route search and cache |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
@@ -29,13 +40,16 @@ Rejected designs are in `experiments/`.
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
 | [status](status.md) | Detecting a stall from one sample |
+| [storage-classes](storage-classes.md) | Storage classes |
 | [storage-deadlock](storage-deadlock.md) | Storage deadlocks |
 | [store-log](store-log.md) | The commit log |
 | [store-payloads](store-payloads.md) | Payload I/O |
 | [supervision](supervision.md) | Supervising node processes |
 | [synchronization](synchronization.md) | Time synchronization |
 | [test-stability](test-stability.md) | Intermittent test failures |
+| [tls](tls.md) | TLS between hosts |
 | [transport](transport.md) | Transport |
+| [tuner-requirements](tuner-requirements.md) | A tuner that keeps requirements |
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
 | [tuner](tuner.md) | The tuner's search |
 | [wide-workloads](wide-workloads.md) | Wide workloads and paced delays |

@@ -141,9 +141,12 @@ def test_airtime_of_refused_blocks_is_counted():
     ]
     flows = [make_flow(source, "earth", size=600_000) for source in "ab"]
     options = {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
-    summary = run_passing(make_run_config(contacts, flows, payload_mode="virtual", **options))
+    run = RecordedRun(make_run_config(contacts, flows, payload_mode="virtual", **options))
+    summary = audit_ledgers(run.run_config, run.ledgers)
+    assert summary.violations == []
     refused = {link.source: link.refused_bytes for link in summary.links if link.refused_bytes}
-    admitted_size = 2 * 1_000_000 // 8  # two fragments
+    admitted_size = run.sum_field(schema.STORE, "length", node="relay", stream=1)
+    assert admitted_size < 400_000
     assert refused == {"b": pytest.approx(600_000 - admitted_size, rel=0.03)}
 
 

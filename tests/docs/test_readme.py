@@ -28,10 +28,19 @@ def test_readme_commands_deliver_every_byte(tmp_path):
     assert read_summary(tmp_path / "runs" / "second").is_fully_delivered
 
 
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
 def test_relative_links_resolve():
-    for page in [ROOT / "README.md", *(ROOT / "docs").glob("*.md")]:
-        for target in re.findall(r"\]\((?!http)([^)#]+)", page.read_text()):
-            assert (page.parent / target).exists(), f"{page.name} links to {target}"
+    broken = []
+    for page in [*ROOT.glob("*.md"), *(ROOT / "docs").glob("*.md")]:
+        for target, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+            path = page.parent / target if target else page
+            if not path.exists() or (anchor and anchor not in list_anchors(path)):
+                broken.append(f"{page.name} links to {target}#{anchor}")
+    assert not broken, "\n".join(broken)
 
 
 def test_command_reference_lists_every_option():
