@@ -12,9 +12,7 @@ class PayloadPieces(msgspec.Struct, array_like=True, gc=False):
     total_size: int
     ranges: list[int]
     is_mirrored: bool  # the block has client payloads, which cannot be recomputed
-    is_damaged: bool = (
-        False  # the sender could not repair these bytes of a bundle with a green part
-    )
+    is_damaged: bool = False  # the sender could not repair a payload of the block
     stream: tuple[int, int] | None = None  # the identifier and offset, if the bytes travel apart
 
 

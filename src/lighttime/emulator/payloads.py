@@ -57,6 +57,7 @@ class Outbound:
         self.placements: list[Placement] = []
         self.headers: list[Header] = []  # of each placement
         self.starts = [0]
+        self.is_damaged = False
         self.file_ranges: list[weakref.ref[PayloadRange]] = []
 
     def locate_ranges(self, ranges: list[int]) -> list[tuple[int, int]]:
@@ -186,7 +187,9 @@ class Payloads(PayloadPort):
             return None
         layout = outbound.layout
         ranges = layout.map_ranges(frame.batch.ranges)
-        frame.pieces = PayloadPieces(layout.payload_size, ranges, layout.has_client_payload)
+        frame.pieces = PayloadPieces(
+            layout.payload_size, ranges, layout.has_client_payload, outbound.is_damaged
+        )
         if self.is_recomputing:
             return None
         if self.mover is not None and ranges:
@@ -271,8 +274,11 @@ class Payloads(PayloadPort):
             return True
         header, first, count = self._addressing.convert_bundles(header, first, count)
         if is_client_bundle(header):
-            if spool.is_damaged or self._verifier.read_intact(header, position) is None:
+            is_unverifiable = spool.is_damaged and header.green_length > 0
+            if is_unverifiable or self._verifier.read_intact(header, position) is None:
                 _logger.warning("a bundle from node %d failed verification, and is declined", peer)
+                if not spool.is_damaged:
+                    self.on_repair(header.length)  # the sender's intact copy replaces it
                 return False
         else:
             self._generated.verify_bundles(header, first, count, position, gaps, spool)
@@ -303,8 +309,8 @@ class Payloads(PayloadPort):
                 self.index.pin_extent(placement.extent_position)
                 outbound.placements.append(placement)
                 outbound.headers.append(header)
-                if is_client_bundle(header):
-                    self._read_exported(header, placement)
+                if is_client_bundle(header) and self._read_exported(header, placement) is None:
+                    outbound.is_damaged = True
                 outbound.starts.append(outbound.starts[-1] + placement.count * placement.length)
         if outbound.placements:
             self._outbound[session] = outbound
