@@ -69,6 +69,15 @@ and mixed priorities that its schedule did not respect. Both were corrected, whi
 | Busy periods on later hops, blocks limited by slack, and a timer margin per repair in the schedule | 494 of 500 | 282 of 300 |
 | Relay storage bookings, and storage classes that lend their guarantees | | 591 of 600 |
 | A lossy long-delay hop's fallback starts after its next window; new seeds 2000-2999 | | 991 of 1,000 |
+| Stores lend more than half; new seeds 3000-3999 | | 992 of 1,000 |
+| No detour that arrives at the expiry; new seeds 5000-5999 | | 984 of 1,000 |
+
+**The target of 995 is missed.** Nine of the last 16 failures are refusals by a source. Of the eight
+before: in four, a source refused a submission of about half its
+store while other bundles took 37-50% of it. In one, a relay gave no credit for the last of 123
+fragments. In one, a route through a 5 kB relay was projected at the link's rate, not at one store per
+round trip. In one, a repair on a 300 s link needed two further passes. In the last, a detour from a
+fragile connection arrived at the expiry, which is now refused.
 
 A later window used to be filled from its start, even if the bundles could reach it only near its end.
 That was the main overbooking. The second was that bundles with early deadlines were booked at the next

@@ -119,6 +119,10 @@ class BalancedDetourRule(DetourRule):
         ):
             resume_time = self._neighbors[route.next_hop].unavailable_until
             return not self._can_wait(now, request, max(detour.arrival, resume_time))
+        if detour.detour_basis == BASIS_FRAGILE:
+            return (
+                detour.arrival + detour.arrival_step + detour.windows[-1].latency <= request.expiry
+            )
         is_visited = detour.detour_basis == BASIS_VISITED
         return not (is_visited and self._should_return(now, request, route, detour))
 
