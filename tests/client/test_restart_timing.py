@@ -7,6 +7,9 @@ import time
 import pytest
 
 from lighttime.client import Client, Submission
+from lighttime.ledger.schema import CLIENT_STREAM
+from lighttime.protocol.bp.encoder import make_sequence_number
+from lighttime.protocol.bp.header import make_stream
 from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
@@ -98,3 +101,13 @@ def test_restored_backup_reuses_no_bundle_id(tmp_path):
             shutil.rmtree(run.directory)
             shutil.copytree(tmp_path / "backup", run.directory)
     assert len(bundle_ids) == 3
+
+
+def test_encoded_sequence_numbers_stay_distinct_after_restarts():
+    start = 1_800_000_000_000_000
+    numbers = {
+        make_sequence_number(make_stream(CLIENT_STREAM, 0, destination), sequence)
+        for destination in (1, 2)
+        for sequence in (start % 2**32, start, start + 2**32)
+    }
+    assert len(numbers) == 6 and min(numbers) >= 2**32 and max(numbers) < 2**63

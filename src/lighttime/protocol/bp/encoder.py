@@ -9,6 +9,7 @@ from typing import Final
 import cbor2
 from crc32c import crc32c
 
+from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.plan.constants import DAY, MILLISECOND
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import SignalBundle
@@ -150,7 +151,12 @@ def _encode_gaps(header: Header, gaps: tuple[int, ...]) -> bytes:
 
 
 def make_sequence_number(stream: int, sequence: int) -> int:
-    return (stream + 1) << 32 | sequence & 0xFFFFFFFF
+    """Return a number that is unique at the source, and at least 2**32."""
+    if sequence < 1 << 32:
+        return (stream + 1) << 32 | sequence
+    # A restarted source numbers client bundles from the time in microseconds; 48 bits last 8 years.
+    destination = stream % (1 << STREAM_NODE_BITS)
+    return 1 << 62 | destination << 48 | sequence % (1 << 48)
 
 
 def encode_external_bundle(
