@@ -41,13 +41,15 @@ Without clients, a node's state is a function of the input and of the frames tha
 
 | Failure | Halcyon week, virtual | Halcyon week, real | `multihomed` week, 250 nodes, virtual |
 |---|---|---|---|
-| Busiest node | 1.4 s | 2.5 s | @W1 |
-| The same, with its checkpoint | 1.6 s | 2.8 s | @W2 |
-| All processes and the shared memory | 2.7 s | 6.6 s | @W3 |
-| Frame logs | 15 MB | 17 MB | @W4 |
+| Busiest node | 1.4 s | 2.5 s | 1.3 s |
+| The same, with its checkpoint | 1.6 s | 2.8 s | 28 s |
+| All processes and the shared memory | 2.7 s | 6.6 s | 317 s |
+| Frame logs | 15 MB | 17 MB | 949 MB |
 
-A replay moves no payload bytes and wakes nobody, so it is several times faster than the run. Halcyon
-therefore gains little from checkpoints. @W5
+A replay moves no payload bytes and wakes nobody, so Halcyon gains little from checkpoints. A large run
+is bound by protocol CPU time, and replaying all its nodes takes over half as long as running them did.
+**The target of 60 s is therefore missed for a power loss.** Only checkpoints on disk would meet it. The
+250 nodes have the load per core of 1,000 nodes on 32 cores, which were not measured.
 
 On four VMs, six hours of 250 `multihomed` nodes with real payloads had a 6 s partition, power losses
 on two hosts, and one host destroyed at two thirds of the traffic. The digest was that of an
@@ -76,3 +78,6 @@ waits: the reuse of an extent or of a log segment. That needs one time per node 
   only because it compares the whole summary, and only after 210 clean runs without scripted crashes.
 - A coordinator did not write log chunks whose end time was 0, so a host that reconnected early missed
   frames. It showed at once, because a gap in the sequence numbers is a fatal error.
+- A new coordinator sent rounds with reports that its nodes had written for its predecessor, before they
+  had resent the frames that died with it. Another host then ran past one of those frames, in 1 of
+  about 300 runs. A frame in a node's past is a fatal error too.

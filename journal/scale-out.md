@@ -202,3 +202,49 @@ track both ends closed their imports. Afterwards each sent its one probe per rou
 session that the other had closed, so a working link stayed silent for hours. A checkpoint of a
 cancelled import now resends the overdue cancellation, and the same plan delivers everything (182 s
 on 12 hosts). A probe of a closed import whose block was delivered still gets no answer.
+
+## Rounds between hosts
+
+Everything above describes the first release. Unpaced runs now have no mirrors, and coupled nodes can
+span hosts: in each round, every coordinator sends every other its next event times and frames.
+**The targets are still missed.**
+
+Eight-core VMs with a round trip of 2 ms, whose speeds differ by a factor of 2. Compiled, real payloads,
+1,000 nodes, six hours of traffic; whole command, with the replay alone in parentheses. Digests were equal
+across host counts, and every byte was delivered.
+
+| Plan | 1 host | 4 hosts | 12 or 16 hosts |
+|---|---|---|---|
+| `stress` | 245x to 284x | 57, 58, 70 s (38, 39, 46) | 56 s (31), on 2 of 12 |
+| `solar-system` | | 120 s (91) | 76 s (49), on 3 of 12 |
+| `constellation` | 99x | 110x and 150x, on two sets of VMs | 236 s (215), 110x, on all 16 |
+
+The one-host speeds and the 150x are samples of unfinished runs, from before the interpreter lock fix in
+[synchronization.md](synchronization.md); the 110x on 4 hosts was cut off during its audit.
+
+**What binds.** In a split constellation, a round advances 1.05 plan seconds and takes 4.5 ms on 4 hosts
+with virtual payloads, 7 ms with real ones, and about 9 ms on 16 hosts. A host spends a quarter of that on
+its own nodes, and the rest waiting for the network and the slowest other host. Skipping idle time gains
+nothing, because some node beside a cut has an event in every second. A week in 300 s needs 0.5 ms per
+round, half of the one-way delay. Only a larger lookahead would do that: a promise by the protocol that
+most events cannot cause forwarding. In `stress` and `solar-system` the largest coupled part, 30% to 45% of
+the load, stays on one host.
+
+| When a host starts the next round | Plan seconds per round | Speed |
+|---|---|---|
+| Once none of its nodes can run | 1.2 to 1.4 | 92x |
+| Once all have passed the last round's earliest time plus one lookahead (kept) | 1.03 | 149x |
+
+**Halcyon.** One day split over 3 hosts takes 104 to 121 s, so placement keeps it on one. Alternating, a
+fixed host took 21.5, 19.3 and 21.9 s, and the choice among three 27.8, 27.2 and 27.1 s. The probable cause
+is that placement measures processors, whereas the disk binds.
+
+**Host speed.** The mean of a 0.15 s loop gave equal VMs from 631 to 2,371 nodes. The fastest of 60
+repetitions varies only twofold.
+
+**Trials.** 24 Halcyon trials took 37.6 s on one host, and 288 took 54.3 s on 12: 8.3 times the rate.
+
+**10,000 nodes.** Six hours of `stress` traffic with virtual payloads took 823 s on 7 hosts: 95 s to
+load and start, about 45x under traffic, and 50 s to close and audit. Every byte was delivered, and the
+hosts used 85 GB. The ground network was split, so rounds bind; in a similar run, half of the cores were
+idle. A whole day was not run.

@@ -1,13 +1,18 @@
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from lighttime.emulator.context import CoordinatorContext
+from lighttime.emulator.sync.host_exchange import HostExchange
 from lighttime.emulator.sync.lookahead import MAX_RUN_AHEAD, build_contact_graph, compute_safe_times
+from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.rounds import Round, Rounds
 from lighttime.emulator.sync.scheduler import create_schedule
-from lighttime.emulator.sync.table import SyncTable
+from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.transport.event_loop import EventLoop
 from tests.support.scenarios import both_ways, make_run_config
 
 
@@ -70,3 +75,19 @@ def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
     assert complete_round(1, 10 * SECOND) == [10, 12]
     assert complete_round() == [402, 400]
     assert rounds.start_round(0) is None
+
+
+def test_new_coordinator_sends_no_round_until_its_nodes_have_resent_their_frames(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("host")
+    table, loop, open_mesh = SyncTable(directory, 2), EventLoop(), Mock()
+    table.header[GENERATION] = 5
+    run_config = make_run_config(both_ways("a", "b", 0, 1000))
+    context = CoordinatorContext(
+        run_config, 0, [0, 1], table, directory, memoryview(b""), open_mesh
+    )
+    schedule = create_schedule(table, [0])
+    exchange = HostExchange(context, schedule, loop, Sleeper(table, table.coordinator, loop))
+    for generation in (4, 5):
+        schedule.generations[0] = generation
+        exchange.send_output(False, np.zeros(2, np.int64))
+        assert open_mesh.called == (generation == 5)

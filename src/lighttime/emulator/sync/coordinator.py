@@ -43,6 +43,7 @@ class Coordinator:
     def __init__(self, context: CoordinatorContext) -> None:
         table = self._table = context.table
         self._status = context.status
+        table.header[GENERATION] += 1
         loop = EventLoop()
         self._sleeper = Sleeper(table, table.coordinator, loop)
         is_local = np.array(context.node_hosts) == context.host
@@ -54,7 +55,6 @@ class Coordinator:
         has_many_cores = len(os.sched_getaffinity(0)) >= _MIN_SPIN_CORE_COUNT
         self._may_spin = has_many_cores and context.run_config.speed is None
         self._activity_time = 0
-        table.header[GENERATION] += 1
 
     def schedule_nodes(self) -> NoReturn:
         status_time = 0

@@ -86,6 +86,7 @@ class HostExchange(MeshHandler):
             self._node_loop, table.directory, table.coordinator, self._relay.add_outbound_message
         )
         self._mesh: Mesh | None = None
+        self._first_generation = int(table.header[GENERATION])
         self._generation = 0
         self._round_time = self._log_time = 0
 
@@ -117,7 +118,8 @@ class HostExchange(MeshHandler):
         mesh = self._mesh
         self._watch_loop(self._node_loop, mesh is None or mesh.unsent_size < _MAX_UNSENT_SIZE)
         if mesh is None:
-            if self._schedule.generations[self._schedule.nodes].all():  # `Hello` needs their times
+            # An earlier report omits the frames that the previous coordinator has lost.
+            if self._schedule.generations[self._schedule.nodes].min() >= self._first_generation:
                 self._mesh = self._context.open_mesh(self._network_loop, self)
             return False
         now = time.monotonic_ns()
