@@ -24,3 +24,7 @@ def test_store_that_skips_syncs_is_detected(monkeypatch):
     monkeypatch.setattr(MemoryStore, "commit", commit_without_sync)
     failures = (failure for seed in range(20) for failure in check_seed(seed).failures)
     assert any(failure.startswith("violation of custody.") for failure in failures)
+
+
+def test_segment_of_a_crashed_node_keeps_its_link_busy_after_a_further_death():
+    assert check_seed(609_473).failures == []

@@ -109,7 +109,9 @@ class EmulatedNode(ChannelOutput):
                 )
         self._channels: dict[int, list[Channel]] = {}  # by peer, once used
         self._earliest_send_times: dict[int, int] = {}  # by peer
-        self._busy_times: dict[int, int] = {}  # by link: the end of a crashed node's last segment
+        # By link: the end of the segment that was being radiated at a scripted crash.
+        pairs = state.values.get("busy_until", ())
+        self._busy_times: dict[int, int] = dict(zip(pairs[::2], pairs[1::2], strict=True))
         self.agent = Agent(
             self.context,
             self._journal,
@@ -129,10 +131,6 @@ class EmulatedNode(ChannelOutput):
         successor.splits_batches = self.splits_batches
         successor.payloads.inherit_spools(self.payloads)
         successor._earliest_send_times = self._earliest_send_times
-        successor._busy_times = self._busy_times
-        for channels in self._channels.values():
-            for channel in channels:
-                successor._busy_times[channel.link] = channel.busy_until
         return successor
 
     def finish_recomputing(self) -> None:
@@ -247,6 +245,14 @@ class EmulatedNode(ChannelOutput):
         self.agent.apply_plan_update(revision.routing_tables)
         self._traffic.apply_plan_update()
 
+    def _list_busy_times(self) -> tuple[int, ...]:
+        """Return each link that is radiating a segment, followed by the segment's end time."""
+        times = self._busy_times.copy()
+        for channels in self._channels.values():
+            for channel in channels:
+                times[channel.link] = channel.busy_until
+        return tuple([value for pair in times.items() if pair[1] > self.now for value in pair])
+
     def _get_peak_storage(self) -> int:
         return max(self.agent.custodian.budget.peak, self._journal.get_counter("peak_storage"))
 
@@ -282,6 +288,7 @@ class EmulatedNode(ChannelOutput):
             [
                 Value("crashes", (self._crash_count + 1,)),
                 Value("down_until", (self._restart_time,)),
+                Value("busy_until", self._list_busy_times()),
                 Value("peak_storage", (self._get_peak_storage(),)),
             ]
         )

@@ -181,7 +181,8 @@ class Neighbor(SpanClient):
 
     def build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
-        credit = self._advertiser.build_credit(stall is not None or bool(flags & STATUS_SCARCE))
+        has_overflowed = bool(flags & STATUS_SCARCE) and not self._advertiser.is_passing_through()
+        credit = self._advertiser.build_credit(stall is not None or has_overflowed)
         requests = self.back_pressure.build_requests(self._services.division)
         if credit is None and not requests and not flags:
             return EMPTY_STATUS

@@ -80,6 +80,19 @@ class Advertiser(Timer):
         shared_size = budget.measure_loan(0, used)
         return Credit(self._free_size, shared_size, default_sizes, class_sizes)
 
+    def is_passing_through(self) -> bool:
+        """Return whether a long link's partial blocks, and not stored bundles, fill the store.
+
+        Most bytes in flight will then leave on arrival, so credit would only idle the link.
+        """
+        budget = self._budget
+        stored_size = budget.get_stored_size()
+        return (
+            stored_size < min(budget.reserved_size, budget.scarcity_level)
+            and self._span.round_trip.inbound.get_delay() > MAX_SHORT_DELAY
+            and not budget.claimed_size
+        )
+
     def check_credit(self) -> None:
         """Advertise again, at the next contact, if the credit has grown enough."""
         context = self._span.context
@@ -117,6 +130,8 @@ class Advertiser(Timer):
         budget = self._budget
         if not self._division.is_scarce():
             self._overflow_count = 0
+            return False
+        if self.is_passing_through():
             return False
         if self._overflow_count > 1:  # ending the credit has failed once
             return True
