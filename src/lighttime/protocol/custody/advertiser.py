@@ -15,7 +15,8 @@ MAX_FORECAST_CLASSES: Final = 32  # in one advertisement, beside the requested o
 # request, of the store.
 REQUESTED_GROWTH_DIVISOR: Final = 8
 GROWTH_DIVISOR: Final = 8
-CHECK_PERIOD: Final = 30 * SECOND  # unless a nearby neighbor waits for credit
+CHECK_PERIOD: Final = 30 * SECOND  # unless the neighbor is one of few that wait for credit
+MAX_PROMPT_REQUESTERS: Final = 8
 INDIRECT_CHECK_PERIOD: Final = 5 * MINUTE  # if the advertisement needs other nodes
 
 
@@ -98,10 +99,12 @@ class Advertiser(Timer):
         context = self._span.context
         round_trip = self._span.round_trip
         time = context.now
-        if (
-            not self._division.get_requests(self._span.peer)
-            or round_trip.inbound.get_delay() > MAX_SHORT_DELAY
-        ):
+        division = self._division
+        # A distant neighbor's request would come too late.
+        is_awaited = round_trip.inbound.get_delay() > MAX_SHORT_DELAY or bool(
+            division.get_requests(self._span.peer)
+        )
+        if not is_awaited or division.count_requesters() > MAX_PROMPT_REQUESTERS:
             time = round_up(time, CHECK_PERIOD)
         start, _ = round_trip.outbound.find_window(time)
         if start > round_trip.inbound.find_window(time)[0] + MAX_DIRECT_WAIT:

@@ -202,6 +202,9 @@ class StorageDivision:
         self._context.advance_timer(self._claim_timer, timeout)
         self._budget.claimed_size = max(self._budget.claimed_size, charge)
 
+    def count_requesters(self) -> int:
+        return len(self._requests)
+
     def get_requests(self, peer: int) -> dict[int, CreditRequest]:
         return self._requests.get(peer, {})
 
