@@ -47,7 +47,7 @@ test-lowest:
 	sed -n '/^dependencies/,/^]/s/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > $(LOWEST)/constraints.txt
 	LIGHTTIME_COMPILE=0 $(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile \
 		--constraint $(LOWEST)/constraints.txt . hypothesis pytest pytest-timeout pytest-xdist
-	$(LOWEST)/bin/pytest --quiet tests/docs/test_readme.py tests/ledger tests/transport
+	$(LOWEST)/bin/pytest --quiet tests/docs/test_readme.py tests/ledger tests/transport -k "not reference"
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

@@ -104,6 +104,8 @@ def _describe_copy_record(run: RecordedRun, record: Record, queue_time: int) -> 
         return f"copy released: {peer} signalled custody"
     if kind == schema.REPORT:
         return f"expiry report from {run.get_name(record['reporter'])} delivered"
+    if kind == schema.DECLINE and len(run.read_records(schema.REPAIR, record["node"])):
+        return f"refused custody from {peer}: storage full, or the host had damaged the payload"
     if kind == schema.STORE and not peer:
         return ""
     state = describe_state(record) if "state" in record else ""
