@@ -67,6 +67,12 @@ Checks now wait for the neighbor's contact, and reviews are spaced in proportion
 took 64% of the orbiters' time. So bundles from different sources now share a decision if its route leads none
 of them back, and a blocked queue is held as a whole if its first eight bundles find no other route.
 
+The pressure began at a ground station, 78% of whose store was reserved for blocks that awaited repair. Its
+credit then limited the trunk to one store per round trip, so it now advertises none in that state. That moved
+the slowdown from plan hour 4 to hour 6, where the plan still runs at 46 to 73x on a loaded machine. A third of
+the orbiters' time is then routing, mostly the search for detours, and the rest is spread over signals and
+blocks. This is unresolved.
+
 ## A wrong turn
 
 A source deferred up to 16 MB while its link idled, which overfilled a contact. A limit of 2 s of airtime cured
