@@ -18,6 +18,7 @@ Rejected designs are in `experiments/`.
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
+| [first-release-figures](first-release-figures.md) | Figures of the first release |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
 | [handovers](handovers.md) | Partial custody and selective resending |

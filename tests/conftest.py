@@ -55,3 +55,8 @@ def pytest_xdist_setupnodes(config):
     ]
     for process in processes:
         process.wait()
+
+
+def pytest_collection_modifyitems(items):
+    """Start the longest tests first, so that no worker finishes alone."""
+    items.sort(key=lambda item: item.path.parent.name != "verification")
