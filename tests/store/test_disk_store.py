@@ -1,4 +1,5 @@
 import errno
+import itertools
 import multiprocessing
 import os
 import random
@@ -135,6 +136,28 @@ def test_recovered_store_returns_space_without_any_allocation(store, tmp_path):
     store.commit(b"", b"", snapshot=False, wait=True)
     store.close()
     assert get_disk_usage(tmp_path) < 8 << 20
+
+
+@pytest.mark.parametrize("function_name", ["mkdir", "open", "rename"])
+def test_store_creation_waits_for_free_space(tmp_path, monkeypatch, function_name):
+    original_function = getattr(os, function_name)
+    is_disk_full = itertools.repeat(True)
+
+    def call_unless_disk_is_full(path, *arguments, **options):
+        if (function_name != "open" or arguments[0] & os.O_CREAT) and next(is_disk_full):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return original_function(path, *arguments, **options)
+
+    monkeypatch.setattr(os, function_name, call_unless_disk_is_full)
+    monkeypatch.setattr(file_io, "DISK_FULL_TIMEOUT_SECONDS", 0.1)
+    watermark_path = tmp_path / "watermarks" / "0"
+    with closing(DiskStore(tmp_path / "store", watermark_path=watermark_path)) as store:
+        with pytest.raises(DiskFullError, match=f"the disk at .* free for {tmp_path}.* is full"):
+            store.recover()
+        is_disk_full = itertools.cycle([True, False])  # the first attempt of every call fails
+        store.recover()
+        store.commit(b"", b"rows", snapshot=False, wait=True)
+    assert list(read_ledger_chunks(tmp_path / "store")) == [b"rows"]
 
 
 def commit_beyond_file_size_limit(directory):

@@ -10,6 +10,7 @@ from typing import Final
 from lighttime.store.errors import CorruptStoreError, StoreLockedError
 from lighttime.store.file_io import (
     create_directory,
+    create_entry,
     describe_disk,
     has_payload_space,
     wait_for_space,
@@ -234,7 +235,7 @@ class DiskStore:
         return position
 
     def _lock_directory(self, resources: ExitStack) -> None:
-        create_directory(self._directory)
+        create_entry(self._directory, create_directory)
         fd = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
         resources.callback(os.close, fd)
         try:

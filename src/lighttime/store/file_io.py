@@ -11,12 +11,14 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeVar
 
 from lighttime.plan.file_system import sync_path
 from lighttime.plan.units import describe_size
 from lighttime.store.errors import CorruptStoreError, DiskFullError
 from lighttime.store.interface import Buffer
+
+ResultT = TypeVar("ResultT")
 
 DISK_FULL_TIMEOUT_SECONDS: Final = 60.0
 _DISK_FULL_RETRY_SECONDS: Final = 0.05
@@ -34,9 +36,12 @@ _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c
 
 def describe_disk(fd: int) -> str:
     """Name the file system of the file `fd`, its host and its free space."""
-    path = Path(_get_path(fd))
+    return _describe_path_disk(Path(_get_path(fd)))
+
+
+def _describe_path_disk(path: Path) -> str:
     mount_point = next(parent for parent in path.parents if parent.is_mount())
-    disk = os.fstatvfs(fd)
+    disk = os.statvfs(next(parent for parent in path.parents if parent.exists()))
     free_size = describe_size(disk.f_bavail * disk.f_frsize)
     return f"the disk at {mount_point} on host {os.uname().nodename} ({free_size} free for {path})"
 
@@ -52,6 +57,28 @@ def wait_for_space(attempt: Callable[[], str]) -> None:
         if not retry_count:
             _logger.warning("%s is full; waiting for free space", disk)
         time.sleep(_DISK_FULL_RETRY_SECONDS)
+
+
+def create_entry(path: Path, operation: Callable[[Path], ResultT]) -> ResultT:
+    """Return `operation(path)`, which adds `path` to a directory. Retry on a full disk."""
+    results: list[ResultT] = []
+
+    def attempt_operation() -> str:
+        try:
+            results.append(operation(path))
+        except OSError as error:
+            if error.errno not in _DISK_FULL_ERRORS:
+                raise
+            return _describe_path_disk(path.resolve())
+        return ""
+
+    wait_for_space(attempt_operation)
+    return results[0]
+
+
+def open_or_create_file(path: Path) -> int:
+    """Return a read-write descriptor of `path`. On a full disk, wait for free space."""
+    return create_entry(path, lambda path: os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
 
 
 def _attempt_write(fd: int, offset: int, data: Buffer) -> str:

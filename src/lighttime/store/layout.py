@@ -12,7 +12,14 @@ import msgspec
 
 from lighttime.plan.file_system import sync_path
 from lighttime.store.errors import CorruptStoreError
-from lighttime.store.file_io import create_directory, read_prefix, sync_file, write_range
+from lighttime.store.file_io import (
+    create_directory,
+    create_entry,
+    open_or_create_file,
+    read_prefix,
+    sync_file,
+    write_range,
+)
 from lighttime.store.log_format import SECTOR_SIZE, Offset, Segment, find_active_segment
 
 FileName = Literal["log-0", "log-1", "ledger", "payload", "restored"]
@@ -62,7 +69,8 @@ def find_current_directory(directory: Path) -> Path | None:
     """Return the subdirectory that has the store's files, or None for an empty store."""
     current = directory / CURRENT_NAME
     if not current.exists() and (directory / _PREVIOUS_NAME).exists():
-        (directory / _PREVIOUS_NAME).rename(current)  # `install_files` was interrupted
+        # `install_files` was interrupted.
+        create_entry(current, (directory / _PREVIOUS_NAME).rename)
     if not current.exists():
         return None
     sync_path(directory)  # a killed process may have left its rename unsynced
@@ -73,14 +81,14 @@ def create_staging_directory(directory: Path) -> Path:
     """Return an empty subdirectory for the files that will replace the current ones."""
     staging = directory / _STAGING_NAME
     shutil.rmtree(staging, ignore_errors=True)
-    create_directory(directory)
-    staging.mkdir(0o700)
+    create_entry(directory, create_directory)
+    create_entry(staging, lambda path: path.mkdir(0o700))
     return staging
 
 
 def stage_ranges(staging: Path, ranges: Iterable[FileRange]) -> None:
     for file_range in ranges:
-        fd = os.open(staging / file_range.name, os.O_WRONLY | os.O_CREAT, 0o600)
+        fd = open_or_create_file(staging / file_range.name)
         try:
             write_range(fd, file_range.offset, file_range.data)
         finally:
@@ -97,8 +105,8 @@ def install_files(staging: Path) -> Path:
     previous = staging.with_name(_PREVIOUS_NAME)
     if current.exists():
         shutil.rmtree(previous, ignore_errors=True)
-        current.rename(previous)
-    staging.rename(current)
+        create_entry(previous, current.rename)
+    create_entry(current, staging.rename)
     sync_path(current.parent)
     shutil.rmtree(previous, ignore_errors=True)
     return current

@@ -8,6 +8,7 @@ from typing import Final
 
 from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
+from lighttime.store.file_io import create_entry
 from lighttime.store.layout import RESTORED_NAME, FileRange
 from lighttime.store.replica import (
     EMPTY_VERSION,
@@ -82,4 +83,4 @@ class RecoveryState:
             size = os.fstat(self._replica.payload_fd).st_size
             if size < self._replica.payload_size:
                 _logger.warning("the payload file in %s is truncated", self._directory)
-                self.restored_marker.touch()
+                create_entry(self.restored_marker, Path.touch)

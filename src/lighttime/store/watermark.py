@@ -6,7 +6,7 @@ from typing import Final
 
 from xxhash import xxh3_64_digest
 
-from lighttime.store.file_io import write_range
+from lighttime.store.file_io import create_entry, open_or_create_file, write_range
 
 _MAGIC: Final = b"LTWITN1\n"
 _SEQUENCE_SIZE: Final = 8
@@ -21,8 +21,8 @@ class Watermark:
     """A lower bound on the durable sequence number. It is not synced, so it costs no disk I/O."""
 
     def __init__(self, path: Path) -> None:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        self._fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        create_entry(path.parent, lambda parent: parent.mkdir(parents=True, exist_ok=True))
+        self._fd = open_or_create_file(path)
 
     def read_sequence(self) -> int:
         """Return the recorded sequence number, or 0 if the file is new or damaged."""

@@ -16,6 +16,7 @@ from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
+from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.interface import Store
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
@@ -39,7 +40,7 @@ class HostServices:
         ]
         self._watermark_directory = state.control_directory / "witnesses"
         if self._run_config.speed is None or self._run_config.fast_forward:
-            state.frame_directory.mkdir(exist_ok=True)
+            create_entry(state.frame_directory, create_directory)
 
     def run_node(self, node: int, status: memoryview) -> None:
         run_node(

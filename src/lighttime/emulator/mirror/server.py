@@ -119,8 +119,8 @@ class _Session:
         self._connection = connection
         self._directory = directory
         self._min_epoch = min_epoch
-        file_io.create_directory(directory)
-        self._owner_fd = os.open(directory / "owner", os.O_RDWR | os.O_CREAT, 0o600)
+        file_io.create_entry(directory, file_io.create_directory)
+        self._owner_fd = file_io.open_or_create_file(directory / "owner")
         self._owner = b""
         self._replica: Replica | None = None
         self._staging: Path | None = None

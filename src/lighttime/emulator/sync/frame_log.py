@@ -12,7 +12,7 @@ import zstandard
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from lighttime.emulator.sync.frame_message import split_descriptors
-from lighttime.store.file_io import start_writeback, sync_file, write_range
+from lighttime.store.file_io import open_or_create_file, start_writeback, sync_file, write_range
 from lighttime.store.interface import Buffer
 
 _CHUNK_HEADER: Final = struct.Struct("<Iqq")  # the size of the data, and the times of `Chunk`
@@ -44,7 +44,7 @@ class FrameLog:
     """Opens the longest valid prefix of the file at `path`, which must reach `required_time`."""
 
     def __init__(self, path: Path, required_time: int) -> None:
-        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._descriptor: int = open_or_create_file(path)
         self._size = os.fstat(self._descriptor).st_size
         self._seed: int = get_checksum_seed()
         self._buffer: list[bytes] = []
