@@ -1,14 +1,29 @@
 """No failure changes the result of an unpaced run. `verification.exact_recovery` runs many more."""
 
+import shutil
 import signal
+from contextlib import closing
 from random import Random
 
 import pytest
 
 from lighttime.client import Client
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.cluster import TIMEOUT_S, read_summary, wait_for_status
+from lighttime.store.disk import DiskStore
+from tests.support.cluster import (
+    TIMEOUT_S,
+    find_local_hosts,
+    read_summary,
+    wait_for_status,
+    wait_until,
+)
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, check_result, compute_expected_result
 
@@ -53,6 +68,60 @@ def test_faults_leave_the_summary_unchanged(
     run = FaultyRun(testbed, ring, host_count, Random(host_count))
     assert run.inject_faults(faults) == faults
     check_result(run, expected)
+
+
+def wait_for_phase(host, phase):
+    wait_until(
+        lambda: {node.phase for node in host.get_status().nodes} == {phase},
+        f"the nodes in {host.state.directory} have phase {phase}",
+    )
+
+
+def test_host_is_recomputed_after_a_closed_host_lost_its_coordinator(
+    testbed, scenario_directory, expected_digest
+):
+    run = FaultyRun(testbed, scenario_directory, 2, Random(1))
+    wait_until(
+        lambda: sum(host.get_status().has_supervisor for host in run.list_hosts()) == 2,
+        "both supervisors run",
+    )
+    run.launcher.process.send_signal(signal.SIGSTOP)
+    closed_host, recomputed_host = hosts = run.list_hosts()
+    for host in hosts:
+        wait_for_phase(host, PHASE_FINISHED)
+    closed_host.stop_nodes(has_finished=True)
+    wait_for_phase(closed_host, PHASE_CLOSED)
+    recomputed_host.kill_processes()
+    shutil.rmtree(recomputed_host.state.frame_directory)
+    assert closed_host.state.coordinator_lock.signal_holder(signal.SIGKILL)
+    run.launcher.process.send_signal(signal.SIGCONT)
+    run.launcher.wait_for_exit()
+    assert read_summary(run.directory)["digest"] == expected_digest
+
+
+def test_ledgers_are_collected_again_if_the_host_restarts_meanwhile(
+    testbed, scenario_directory, expected_digest, monkeypatch
+):
+    collect_results = RemoteHost.collect_results
+    daemon = testbed.start_daemon("host")
+
+    def collect_during_recomputation(remote_host, run_directory):
+        monkeypatch.undo()
+        (host,) = find_local_hosts(daemon.directory)
+        host.kill_processes()
+        shutil.rmtree(host.state.frame_directory)
+        for directory in host.state.directory.glob("nodes/*"):  # as each restarted node does
+            shutil.rmtree(directory)
+            with closing(DiskStore(directory)) as store:
+                store.recover()
+        host.state.create_runtime_directory(len(host.get_status().nodes))
+        collect_results(remote_host, run_directory)
+
+    monkeypatch.setattr(RemoteHost, "collect_results", collect_during_recomputation)
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
+    hosts_file = read_hosts_file(testbed.write_hosts_file([daemon]))
+    Launcher(testbed.directory / "run").start_run(run_config, hosts_file)
+    assert read_summary(testbed.directory / "run")["digest"] == expected_digest
 
 
 def test_stop_during_recovery_gives_consistent_ledgers(testbed, ring):

@@ -59,8 +59,11 @@ class Host(Protocol):
     def set_elapsed_time(self, elapsed_time: int) -> None:
         """Start or advance a paced run's wall clock. It never moves backward."""
 
-    def stop_nodes(self) -> None:
-        """Tell the nodes to close their ledgers and exit."""
+    def stop_nodes(self, *, has_finished: bool) -> None:
+        """Tell the nodes to close their ledgers and exit.
+
+        With `has_finished`, nodes that are recomputed meanwhile first reach the plan's end again.
+        """
 
     def kill_nodes(self, epoch: int) -> None:
         """Kill the run's processes, unless their epoch is later than `epoch`. The stores stay."""

@@ -28,6 +28,7 @@ class Manifest(msgspec.Struct, frozen=True):
     key_file: str = ""
     has_started: bool = False  # every node has opened its store
     is_stopping: bool = False
+    has_finished: bool = False  # an unpaced run is stopping because all nodes reached `plan_end`
     plan_time: int = 0  # once the nodes have closed: the time that all reached
     closed_nodes: list[NodeStatus] = []  # set once all ledgers are in RUN/ledger
     is_audited: bool = False

@@ -111,6 +111,7 @@ class Monitor:
             changes["has_started"] = True
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
+            changes["has_finished"] = phase >= PHASE_FINISHED and manifest.layout.speed is None
         return update_manifest(self._run_directory, None, **changes) if changes else manifest
 
     def _direct_hosts(self, manifest: Manifest, statuses: list[HostStatus]) -> None:
@@ -118,7 +119,7 @@ class Monitor:
             status = statuses[index]
             if status.epoch == manifest.layout.epoch:
                 if manifest.is_stopping and (not status.is_stopping or status.is_supervisor_paused):
-                    host.stop_nodes()
+                    host.stop_nodes(has_finished=manifest.has_finished)
                 if not status.has_supervisor:
                     host.restart_supervisor()
 
@@ -151,19 +152,27 @@ class Monitor:
         ):
             raise RunError(f"the nodes cannot close without {'; '.join(status.waiting_for)}")
 
+    def _have_nodes_stayed_closed(self, nodes: list[NodeStatus]) -> bool:
+        """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
+        return merge_node_statuses(self.deployment.layout, self.deployment.poll_hosts()) == nodes
+
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):
             if read_manifest(self._run_directory).closed_nodes:
                 return True
             try:
                 self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
-            except OSError as error:
-                if any(status.connection_error for status in self.deployment.poll_hosts()):
+            except (OSError, RunError) as error:
+                if not self._have_nodes_stayed_closed(nodes):
                     return False
+                if isinstance(error, RunError):
+                    raise
                 if isinstance(error, ConnectionError | TimeoutError):
                     self._collection_log.record_failure(error)
                     return False
                 raise RunError(f"cannot collect the ledgers: {error}") from error
+            if not self._have_nodes_stayed_closed(nodes):
+                return False
             sync_tree(self._run_directory / "ledger")
             plan_time = min(node.plan_time for node in nodes)
             update_manifest(self._run_directory, closed_nodes=nodes, plan_time=plan_time)

@@ -187,7 +187,7 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
             host.upload_input(run_directory / "input")
         host.install_assignment(Assignment(layout, index, manifest.origin))
         if manifest.is_stopping:
-            host.stop_nodes()
+            host.stop_nodes(has_finished=manifest.has_finished)
 
     try:
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.

@@ -90,6 +90,7 @@ class HostState:
         self.assignment_path = self.control_directory / "assignment.json"
         self.active_path = self.control_directory / "active"  # exists while nodes should run
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
+        self.finished_path = self.control_directory / "finished"  # they close at the plan's end
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"

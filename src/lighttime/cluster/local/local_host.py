@@ -164,7 +164,10 @@ class LocalHost:
                 if table.get_row(node)[STATUS_PHASE] != PHASE_STARTING:
                     state.get_node_lock(node).signal_holder(signal.SIGUSR1)
 
-    def stop_nodes(self) -> None:
+    def stop_nodes(self, *, has_finished: bool) -> None:
+        if has_finished:
+            self.state.finished_path.touch()
+            sync_path(self.state.control_directory)
         self.state.stop_path.touch()
         sync_path(self.state.control_directory)
         for signal_number in (signal.SIGCONT, signal.SIGUSR1):

@@ -143,7 +143,7 @@ class Supervisor:
         snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
         try:
             while state.active_path.exists() and not state.read_failure():
-                if state.stop_path.exists() or self._has_run_reached(PHASE_FINISHED):
+                if self._is_stop_due():
                     self._stop_nodes()
                 self._reap_children()
                 if state.restart_path.exists():
@@ -181,7 +181,15 @@ class Supervisor:
 
     def _has_run_reached(self, phase: int) -> bool:
         """On one machine, a run ends without its launcher."""
-        return not self._layout.hosts and all(n.row[STATUS_PHASE] >= phase for n in self._nodes)
+        return not self._layout.hosts and self._have_nodes_reached(phase)
+
+    def _have_nodes_reached(self, phase: int) -> bool:
+        return all(node.row[STATUS_PHASE] >= phase for node in self._nodes)
+
+    def _is_stop_due(self) -> bool:
+        if not self._state.stop_path.exists():
+            return self._has_run_reached(PHASE_FINISHED)
+        return not self._state.finished_path.exists() or self._have_nodes_reached(PHASE_FINISHED)
 
     def _write_snapshot(self) -> None:
         self._state.write_snapshot(self._state.read_statuses(self._node_indexes))

@@ -140,8 +140,8 @@ class RequestServer:
             case messages.StartNodes(run_id):
                 self._get_run(run_id).start_nodes()
                 self._registry.watch_run(run_id)
-            case messages.StopNodes(run_id):
-                self._get_run(run_id).stop_nodes()
+            case messages.StopNodes(run_id, has_finished):
+                self._get_run(run_id).stop_nodes(has_finished=has_finished)
             case messages.KillNodes(run_id, epoch):
                 self._get_run(run_id).kill_nodes(epoch)
             case messages.RemoveRun(run_id):

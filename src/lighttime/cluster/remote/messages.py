@@ -79,7 +79,7 @@ class StartNodes(RunRequest, frozen=True):
 
 
 class StopNodes(RunRequest, frozen=True):
-    pass
+    has_finished: bool
 
 
 class KillNodes(RunRequest, frozen=True):

@@ -134,8 +134,8 @@ class RemoteHost(DaemonClient):
     def set_elapsed_time(self, elapsed_time: int) -> None:
         self.send_request(messages.SetElapsedTime(self._run_id, elapsed_time))
 
-    def stop_nodes(self) -> None:
-        self.send_request(messages.StopNodes(self._run_id))
+    def stop_nodes(self, *, has_finished: bool) -> None:
+        self.send_request(messages.StopNodes(self._run_id, has_finished))
 
     def kill_nodes(self, epoch: int) -> None:
         self.send_request(messages.KillNodes(self._run_id, epoch), timeout=STATUS_TIMEOUT_S)

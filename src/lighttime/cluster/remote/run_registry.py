@@ -67,7 +67,9 @@ class RunRegistry:
                 _logger.warning("run %s: %s", state.run_id, error)
                 continue
             if assignment is not None:
-                flags = state.stop_path.exists(), state.removed_path.exists()
+                # A new launcher decides again that the run has finished.
+                is_stopping = state.stop_path.exists() and not state.finished_path.exists()
+                flags = is_stopping, state.removed_path.exists()
                 runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
         return runs
 

@@ -12,13 +12,13 @@ import msgspec
 import numpy as np
 
 from lighttime.emulator.context import CoordinatorContext
-from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
+from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError, decode_chunk
 from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round, Rounds
 from lighttime.emulator.sync.scheduler import Schedule
-from lighttime.emulator.sync.table import GENERATION
+from lighttime.emulator.sync.table import GENERATION, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
 from lighttime.transport.event_loop import EventLoop
@@ -45,6 +45,7 @@ class Hello(msgspec.Struct, array_like=True, tag=1):
     logged_times: bytes  # of the sender's nodes
     start_times: bytes  # of the sender's nodes
     promised_times: bytes  # of the recipient's nodes
+    is_closing: bool  # the sender's nodes need no more frames
 
 
 class LoggedFrames(msgspec.Struct, array_like=True, tag=2):
@@ -87,6 +88,8 @@ class HostExchange(MeshHandler):
         )
         self._mesh: Mesh | None = None
         self._first_generation = int(table.header[GENERATION])
+        # Closed nodes neither report nor resend the frames that the previous coordinator has lost.
+        self._has_started_after_halt = bool(table.header[IS_CLOSING])
         self._generation = 0
         self._round_time = self._log_time = 0
 
@@ -119,7 +122,8 @@ class HostExchange(MeshHandler):
         self._watch_loop(self._node_loop, mesh is None or mesh.unsent_size < _MAX_UNSENT_SIZE)
         if mesh is None:
             # An earlier report omits the frames that the previous coordinator has lost.
-            if self._schedule.generations[self._schedule.nodes].min() >= self._first_generation:
+            generation = self._schedule.generations[self._schedule.nodes].min()
+            if generation >= self._first_generation or self._has_started_after_halt:
                 self._mesh = self._context.open_mesh(self._network_loop, self)
             return False
         now = time.monotonic_ns()
@@ -158,6 +162,7 @@ class HostExchange(MeshHandler):
             logged_times=table.logged_times[nodes].tobytes(),
             start_times=table.start_times[nodes].tobytes(),
             promised_times=promised_times[self._host_nodes[peer]].tobytes(),
+            is_closing=bool(table.header[IS_CLOSING]),
         )
         self._send_record(peer, hello)
 
@@ -182,6 +187,9 @@ class HostExchange(MeshHandler):
             self._answer_hello(peer, record)
 
     def _answer_hello(self, host: int, hello: Hello) -> None:
+        is_unpaced = self._context.run_config.speed is None
+        if is_unpaced and self._has_started_after_halt and not hello.is_closing:
+            raise LostFramesError(f"host {host} needs the frames of nodes that have closed")
         table, nodes, link = self._table, self._schedule.nodes, self._links[host]
         table.start_times[self._host_nodes[host]] = np.frombuffer(hello.start_times, np.int64)
         promised_times = np.frombuffer(hello.promised_times, np.int64)
