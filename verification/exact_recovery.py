@@ -7,6 +7,7 @@ import shutil
 import signal
 import sys
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
@@ -31,6 +32,7 @@ NODE_FAULTS = [
 SERVICE_FAULTS = ["kill_coordinator", "kill_supervisor", "kill_launcher"]
 DISK_FAULTS = ["cut_power", "erase_node_files", "restore_old_node_files"]
 CLUSTER_FAULTS = ["lose_host", "replace_disk"]
+CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 MAX_FAULT_INTERVAL_S = 0.3
 
 
@@ -85,6 +87,12 @@ class FaultyRun:
             getattr(self, name)()
             time.sleep(self.random.uniform(0, max_interval_s))
         return names
+
+    def inject_closing_fault(self, name):
+        """Inject a fault while the nodes close, or their ledgers are collected."""
+        wait_until(self.has_ended, "the nodes are told to close")
+        getattr(self, name)()
+        return f"{name} while closing"
 
     def sleep_randomly(self):
         time.sleep(self.random.uniform(0, MAX_FAULT_INTERVAL_S))
@@ -150,7 +158,7 @@ class FaultyRun:
         host = self.list_hosts()[index]
         self.launcher.kill()
         if self.daemons:
-            self.daemons[index].command.kill()
+            self.daemons[index].cut_power()
         host.kill_processes()
         for path in host.state.frame_directory.glob("*"):
             os.truncate(path, int(path.stat().st_size * min(1, self.random.uniform(0.5, 1.5))))
@@ -246,6 +254,8 @@ def run_trial(scenario_directory, expected, seed, fault_count, directory):
     with Testbed(directory) as testbed:
         run = FaultyRun(testbed, scenario_directory, host_count, random, "--payload", payload_mode)
         injected = run.inject_faults(random.choices(names, k=fault_count), MAX_FAULT_INTERVAL_S)
+        names = CLOSING_FAULTS + CLUSTER_FAULTS * bool(host_count)
+        injected.append(run.inject_closing_fault(random.choice(names)))
         check_result(run, expected | {"payload_mode": payload_mode})
     shutil.rmtree(directory)
     return injected
@@ -281,7 +291,7 @@ def main():
         for seed, future in futures.items():
             if error := future.exception():
                 failure_count += 1
-                print(f"seed {seed} FAILED: {error!r}", flush=True)
+                print(f"seed {seed} FAILED:", *traceback.format_exception(error), flush=True)
             else:
                 fault_counts.update(future.result())
                 print(f"seed {seed}: equal after {', '.join(future.result())}", flush=True)

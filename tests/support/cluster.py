@@ -116,6 +116,12 @@ class Daemon:
 
     def cut_power(self):
         """Kill the daemon and all its processes, and erase their shared memory."""
+        self.command.process.send_signal(signal.SIGSTOP)
+        # A supervisor that is still starting holds no lock, so `kill_processes` would miss it.
+        for path in Path(f"/proc/{self.command.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for pid in path.read_text().split():
+                    os.kill(int(pid), signal.SIGKILL)
         self.command.kill()
         for host in find_local_hosts(self.directory):
             host.kill_processes()
