@@ -55,9 +55,9 @@ def simulate_case(
         run_config, [MemoryStore(LOG_SEGMENT_SIZE) for _ in run_config.plan.nodes]
     )
     steps = [(random.uniform(0, FAULT_PHASE_END), -1) for _ in range(BACKGROUND_WRITE_COUNT)]
-    steps = [(to_nanoseconds(seconds), victim) for seconds, victim in steps + case.deaths]
+    steps = [(to_nanoseconds(seconds), killed_node) for seconds, killed_node in steps + case.deaths]
     steps += [(end, -1) for end in range(run_config.plan.end, 0, -HOUR)]
-    for step_time, victim in sorted(steps):
+    for step_time, killed_node in sorted(steps):
         for node in simulation.nodes:
             node.splits_batches = splits_batches
         simulation.run_until(step_time)
@@ -67,11 +67,11 @@ def simulate_case(
             if node.has_started:
                 if case.has_clients and node.now <= step_time < run_config.plan.end:
                     drive_clients(simulation, node, random)
-                wait = node.committer.needs_sync and node.index != victim
+                wait = node.committer.needs_sync and node.index != killed_node
                 node.committer.write_commit(node.now, wait)
-        if victim >= 0:
-            simulation.stores[victim].simulate_power_loss(random)
-            simulation.restart_node(victim)
+        if killed_node >= 0:
+            simulation.stores[killed_node].simulate_power_loss(random)
+            simulation.restart_node(killed_node)
     simulation.close()
     return simulation
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec import msgpack
 
 from lighttime.emulator.node import EmulatedNode
-from lighttime.protocol.custody.records import Placement, Record
+from lighttime.protocol.custody.records import Location, Record
 
 
 def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
@@ -42,19 +42,19 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
 
     references = Counter()
     extents = set(node.committer._retired_extents + index.retired_extents)
-    placements = index.build_snapshot()
+    locations = index.build_snapshot()
     implicit_references = {}
     if agent.custodian.backlog:
         snapshot = msgpack.encode(agent.custodian.backlog.build_snapshot())
         for record in msgpack.decode(snapshot, type=list[Record]):
-            if isinstance(record, Placement):
-                placements.append(record)
+            if isinstance(record, Location):
+                locations.append(record)
                 implicit_references[record.extent_position] = 1
-    pins = [(placement, placement.count) for placement in placements]
-    pins += [(pinned, 1) for block in payloads._outbound.values() for pinned in block.placements]
-    for placement, count in pins:
-        references[placement.extent_position] += count
-        extents.add((placement.extent_position, placement.extent_size))
+    pins = [(location, location.count) for location in locations]
+    pins += [(pinned, 1) for block in payloads._outbound.values() for pinned in block.locations]
+    for location, count in pins:
+        references[location.extent_position] += count
+        extents.add((location.extent_position, location.extent_size))
     for spool in payloads._spools.values():
         references[spool.position] += 1
         extents.add((spool.position, spool.size))

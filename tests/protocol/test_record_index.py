@@ -18,7 +18,7 @@ from lighttime.protocol.bp.header import (
 )
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.record_index import RecordIndex
-from lighttime.protocol.custody.records import Clock, Delivered, Drop, Hold, Placement, Value
+from lighttime.protocol.custody.records import Clock, Delivered, Drop, Hold, Location, Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.link_policy import LinkPolicy
 from tests.support.scenarios import both_ways, make_run_config
@@ -57,7 +57,7 @@ def generate_records(random):
             gaps = tuple(range(random.choice([0, 0, 2, 20])))
             yield Hold(pack_header(header), first, count, random.randrange(2), gaps)
         if kind != REPORT_STREAM and first % 3:
-            yield Placement(stream, offset, first, count, 100, number, number, 400)
+            yield Location(stream, offset, first, count, 100, number, number, 400)
         yield Value(
             "k" * random.choice([1, 40, 300]) + str(first),
             random.choice([(), (2**64 - 1, -1, -number)]),
@@ -73,11 +73,11 @@ def restore_state(commits):
 
 def describe_state(state):
     holds = state.list_holds()
-    placements = [
-        state.placements.find_placements(unpack_header(hold.packed_header), hold.first, hold.count)
+    locations = [
+        state.locations.find_locations(unpack_header(hold.packed_header), hold.first, hold.count)
         for hold in holds
     ]
-    return holds, placements, state.values, state.delivered, state.time, state.max_lag
+    return holds, locations, state.values, state.delivered, state.time, state.max_lag
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -142,21 +142,21 @@ def test_extent_of_an_unexpanded_bundle_is_claimed_once_and_outlasts_other_refer
     client_header, flow_header = (Header(stream, *[0] * 12, 100) for stream in (STREAM, 0))
     headers = [client_header] if is_spooled else [client_header, flow_header]
     records = [Hold(pack_header(header), 0, 1, 0, ()) for header in headers]
-    records += [Placement(header.stream, 0, 0, 1, 100, 500, 500, 200) for header in headers]
+    records += [Location(header.stream, 0, 0, 1, 100, 500, 500, 200) for header in headers]
     state = DurableState([msgpack.encode(records)])
     rows = np.arange(1)
     claims = []
     index = PayloadIndex(SimpleNamespace(claim_extent=lambda *extent: claims.append(extent)))
     backlog = BacklogTable(DurableState([]), make_run_config(both_ways("a", "b", 0, 1)).plan, 0, 0)
     backlog.index, backlog.rows, backlog.other_holds = state.index, rows, state.list_holds()
-    index.recover_placements(state.placements, backlog)
+    index.recover_locations(state.locations, backlog)
     if is_spooled:
         index.claim_extent(500, 200)
         index.pin_extent(500)
         index.unpin_extent(500, 200)
     else:
-        index.remove_placements(flow_header, 0, 1)
+        index.remove_locations(flow_header, 0, 1)
     assert (claims, index.retired_extents) == ([(500, 200)], [])
-    index.restore_placement(*state.index.decode_placements(rows))
-    index.remove_placements(client_header, 0, 1)
+    index.restore_location(*state.index.decode_locations(rows))
+    index.remove_locations(client_header, 0, 1)
     assert index.retired_extents == [(500, 200)]

@@ -17,7 +17,7 @@ from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_c
 
 
 def make_mixed_lifetimes(loss=0.0, **options):
-    """The early downlink has room for one flow. The last 100 of "short" miss the only pass."""
+    """The early downlink has capacity for one flow. The last 100 of "short" miss the only pass."""
     contacts = [
         *both_ways("long", "early", 400, 700),
         *both_ways("short", "early", 897, 1200),

@@ -77,8 +77,8 @@ def _read_store(store_directory: Path) -> HeldBundles:
     for hold in state.list_all_holds():
         header = unpack_header(hold.packed_header)
         if _is_client_stream((header.subject or header).stream):
-            placements = state.placements.find_placements(header, hold.first, 1)
-            position = placements[0].position if placements else -1
+            locations = state.locations.find_locations(header, hold.first, 1)
+            position = locations[0].position if locations else -1
             green = pieces.find_overlapping(position, header.length) if header.green_length else []
             copies.append(HeldCopy(header, hold.first, hold.gaps, position, green))
     index = HeldIndex(

@@ -34,7 +34,7 @@ class StagedBatch:
             if self._position < 0:
                 self._position = self._payloads.store.allocate_extent(size)
                 self._payloads.store.write_payload(self._position, self._data, mirrored=True)
-            self._payloads.place_bundles(header, sequence, 1, self._position, size, start)
+            self._payloads.record_location(header, sequence, 1, self._position, size, start)
 
 
 class StagedSubmission:
@@ -70,13 +70,13 @@ class StagedSubmission:
             self._checksums[index] = crc32c(red_part, self._checksums[index])
 
     def adopt_fragments(self, sequence: int, created: int) -> list[Header]:
-        """Record the complete payload's placements, and return the final headers."""
+        """Record the complete payload's locations, and return the final headers."""
         headers = [
             replace(fragment, origin=created, checksum=checksum)
             for fragment, checksum in zip(self.fragments, self._checksums, strict=True)
         ]
         for header, position in zip(headers, self._positions, strict=True):
-            self.payloads.place_bundles(header, sequence, 1, position, header.length, 0)
+            self.payloads.record_location(header, sequence, 1, position, header.length, 0)
         return headers
 
     def close(self) -> None:

@@ -87,7 +87,7 @@ class EmulatedNode(ChannelOutput):
         )
         backlog = BacklogTable(state, run_config.plan, index, self._start_time)
         self._backlog: BacklogTable | None = backlog  # until the start
-        self.payloads.index.recover_placements(state.placements, backlog)
+        self.payloads.index.recover_locations(state.locations, backlog)
         if recovery.restored:
             self.payloads.regenerate_payloads(backlog.other_holds)
         self.committer = Committer(
@@ -272,7 +272,7 @@ class EmulatedNode(ChannelOutput):
             self._ledger.record_restart(self.now, self.context.incarnation, is_scripted)
         journal.request_sync()
         if self._backlog is not None:
-            self.agent.recover_bundles(self._backlog, self.payloads.index.restore_placement)
+            self.agent.recover_bundles(self._backlog, self.payloads.index.restore_location)
             self._backlog = None
         if is_scripted:
             self._traffic.refuse_downtime(self.now)

@@ -10,8 +10,8 @@ from lighttime.emulator.payload_units import ByteAddressing
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
-from lighttime.protocol.custody.placements import PlacementTable
-from lighttime.protocol.custody.records import Placement, Record
+from lighttime.protocol.custody.locations import LocationTable
+from lighttime.protocol.custody.records import Location, Record
 from lighttime.protocol.ranges import add_range
 from lighttime.store.interface import Store
 
@@ -50,10 +50,10 @@ class _PendingRange:
         self.end = end
 
 
-class _PendingPlacement(_PendingRange):
+class _PendingLocation(_PendingRange):
     """`record` is in `records`, and may grow until the journal has started another list."""
 
-    def __init__(self, header: Header, record: Placement, records: list[Record]) -> None:
+    def __init__(self, header: Header, record: Location, records: list[Record]) -> None:
         super().__init__(header, record.first, record.first + record.count)
         self.record = record
         self.records = records
@@ -63,18 +63,18 @@ class _PendingPlacement(_PendingRange):
 
 
 class PayloadIndex:
-    """The placements of stored bundles, and the reference counts of their extents."""
+    """The locations of stored bundles, and the reference counts of their extents."""
 
     def __init__(self, store: Store, flows: Sequence[Flow] = ()) -> None:
         self._store = store
         self.addressing = ByteAddressing(flows)
-        self._table = PlacementTable()  # without the bundles in unexpanded backlog slices
+        self._table = LocationTable()  # without the bundles in unexpanded backlog slices
         self._references: dict[int, int] = {}  # by extent position: stored bundles and pins
         # The ascending positions of the recovered extents that held only one bundle of the backlog.
         # Such an extent enters `_references` when it is first used.
         self._unshared_extents = memoryview(b"")
-        self._unplaced_extents: set[int] = set()  # those that no record has named
-        self._added: _PendingPlacement | None = None
+        self._unrecorded_extents: set[int] = set()  # those that no record has named
+        self._added: _PendingLocation | None = None
         self._removed: _PendingRange | None = None  # applied after `_added`
         self.open_position = -1  # of the `SourceExtent`, until its last reference is removed
         # Unreferenced extents that the committed records may still name, as (position, size).
@@ -87,7 +87,7 @@ class PayloadIndex:
         self._apply_addition()
         count = self._references.get(position, 0)
         if not count:
-            self._unplaced_extents.add(position)
+            self._unrecorded_extents.add(position)
         self._references[position] = count + 1
 
     def unpin_extent(self, position: int, size: int, count: int = 1) -> None:
@@ -98,8 +98,8 @@ class PayloadIndex:
         del self._references[position]
         if position == self.open_position:
             self.open_position = -1
-        if position in self._unplaced_extents:
-            self._unplaced_extents.remove(position)
+        if position in self._unrecorded_extents:
+            self._unrecorded_extents.remove(position)
             self._store.free_extent(position, size)
         else:
             self.retired_extents.append((position, size))
@@ -109,15 +109,15 @@ class PayloadIndex:
         if not self._count_recovered_references(position):
             self._store.claim_extent(position, size)
 
-    def recover_placements(self, logged: PlacementTable, backlog: BacklogTable) -> None:
-        """Add the `logged` placements of `backlog.other_holds`, and claim all bundles' extents."""
+    def recover_locations(self, logged: LocationTable, backlog: BacklogTable) -> None:
+        """Add the `logged` locations of `backlog.other_holds`, and claim all bundles' extents."""
         if not logged.is_empty():
             for hold in backlog.other_holds:
                 header = unpack_header(hold.packed_header)
                 header, first, count = self.addressing.convert_bundles(
                     header, hold.first, hold.count
                 )
-                self._table.copy_placements(logged, header, first, count)
+                self._table.copy_locations(logged, header, first, count)
         positions, sizes = backlog.index.read_extents(backlog.rows)
         positions, indexes, counts = np.unique(positions, return_index=True, return_counts=True)
         is_shared = counts > 1
@@ -129,21 +129,21 @@ class PayloadIndex:
         # Adjacent extents share a bound, so the remaining bounds are those of merged extents.
         bounds = np.setxor1d(positions, positions + sizes.take(indexes), assume_unique=True)
         extents = _list_extents(bounds.tolist())
-        for placement in self._table.list_placements():
-            position: int = placement.extent_position
+        for location in self._table.list_locations():
+            position: int = location.extent_position
             count = self._count_recovered_references(position)
             if not count:
-                extents.append((position, placement.extent_size))
-            references[position] = count + placement.count
+                extents.append((position, location.extent_size))
+            references[position] = count + location.count
         for position, size in merge_extents(extents):
             self._store.claim_extent(position, size)
 
-    def restore_placement(self, placement: Placement) -> None:
-        """Add the placement of a bundle of the backlog, whose extent is already claimed."""
-        self._table.add_placement(placement)
-        self._references.setdefault(placement.extent_position, 1)
+    def restore_location(self, location: Location) -> None:
+        """Add the location of a bundle of the backlog, whose extent is already claimed."""
+        self._table.add_location(location)
+        self._references.setdefault(location.extent_position, 1)
 
-    def add_placement(
+    def add_location(
         self,
         header: Header,
         first: int,
@@ -170,7 +170,7 @@ class PayloadIndex:
             added.record.count = added.end - added.first
             return
         self._apply_addition()
-        record = Placement(
+        record = Location(
             header.stream,
             header.offset,
             first,
@@ -181,15 +181,15 @@ class PayloadIndex:
             extent[1],
         )
         records.append(record)
-        self._added = _PendingPlacement(header, record, records)
+        self._added = _PendingLocation(header, record, records)
 
-    def find_placements(self, header: Header, first: int, count: int) -> list[Placement]:
+    def find_locations(self, header: Header, first: int, count: int) -> list[Location]:
         self.apply_changes()
-        return self._table.find_placements(header, first, count)
+        return self._table.find_locations(header, first, count)
 
-    def remove_placements(self, header: Header, first: int, count: int) -> None:
+    def remove_locations(self, header: Header, first: int, count: int) -> None:
         self._apply_addition()
-        for removed in self._table.remove_placements(header, first, count):
+        for removed in self._table.remove_locations(header, first, count):
             self.unpin_extent(removed.extent_position, removed.extent_size, removed.count)
 
     def defer_removal(self, header: Header, first: int, size: int) -> None:
@@ -207,20 +207,20 @@ class PayloadIndex:
         self._apply_addition()
         removed, self._removed = self._removed, None
         if removed is not None:
-            self.remove_placements(removed.header, removed.first, removed.end - removed.first)
+            self.remove_locations(removed.header, removed.first, removed.end - removed.first)
 
     def build_snapshot(self) -> list[Record]:
         self.apply_changes()
-        return [*self._table.list_placements()]
+        return [*self._table.list_locations()]
 
     def _apply_addition(self) -> None:
         added = self._added
         if added is not None:
             self._added = None
-            self._table.add_placement(added.record)
+            self._table.add_location(added.record)
             position = added.extent_position
             self._references[position] = self._references.get(position, 0) + added.end - added.first
-            self._unplaced_extents.discard(position)
+            self._unrecorded_extents.discard(position)
 
     def _count_recovered_references(self, position: int) -> int:
         """Return the reference count of an extent. Valid until the first extent is freed."""

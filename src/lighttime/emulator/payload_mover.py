@@ -89,7 +89,7 @@ class PayloadMover(GeneratedPayloads):
             self._add_bundles(header, first, count, position, inbound)
 
     def send_frame(
-        self, peer: int, pieces: PayloadPieces, locations: list[tuple[int, int]]
+        self, peer: int, pieces: PayloadPieces, file_ranges: list[tuple[int, int]]
     ) -> list[PayloadRange]:
         """Complete `pieces`. The extents must stay allocated while the returned ranges exist."""
         stream = self._outbound.get(peer)
@@ -98,7 +98,7 @@ class PayloadMover(GeneratedPayloads):
                 stream = self._outbound[peer] = OutboundStream(self._directory, peer)
             except (FileNotFoundError, ConnectionError):
                 return []
-        parts = [PayloadRange(self._fd, position, size) for position, size in locations]
+        parts = [PayloadRange(self._fd, position, size) for position, size in file_ranges]
         pieces.stream = (stream.identifier, stream.offset)
         stream.offset += measure_ranges(pieces.ranges)
         self._add_operation(partial(self._send_ranges, stream, parts), 0)

@@ -8,7 +8,7 @@ import numpy as np
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.header import Header
 
-# Each 2**n submissions have their own list of placements, which keeps those lists short.
+# Each 2**n submissions have their own list of locations, which keeps those lists short.
 _PAGE_BITS: Final = 12
 
 

@@ -24,7 +24,7 @@ from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Hold, Placement
+from lighttime.protocol.custody.records import Hold, Location
 from lighttime.protocol.ranges import add_range, find_missing, measure_ranges
 from lighttime.store.interface import PayloadRange, Store
 
@@ -50,32 +50,32 @@ class Spool(InboundBytes):
 
 
 class Outbound:
-    """The pinned placements of an outbound block, and where each starts among its payloads."""
+    """The pinned locations of an outbound block, and where each starts among its payloads."""
 
     def __init__(self, layout: BlockLayout) -> None:
         self.layout = layout
-        self.placements: list[Placement] = []
-        self.headers: list[Header] = []  # of each placement
+        self.locations: list[Location] = []
+        self.headers: list[Header] = []  # of each location
         self.starts = [0]
         self.is_damaged = False
         self.file_ranges: list[weakref.ref[PayloadRange]] = []
 
     def locate_ranges(self, ranges: list[int]) -> list[tuple[int, int]]:
         """Return the (position, size) in the payload file of `ranges`, joining adjacent ones."""
-        locations: list[tuple[int, int]] = []
+        file_ranges: list[tuple[int, int]] = []
         end = -1
         for bound in range(0, len(ranges), 2):
             start = ranges[bound]
             index = bisect_right(self.starts, start) - 1
             while start < ranges[bound + 1]:
                 size = min(ranges[bound + 1], self.starts[index + 1]) - start
-                position: int = self.placements[index].position + start - self.starts[index]
-                first = locations.pop()[0] if position == end else position
+                position: int = self.locations[index].position + start - self.starts[index]
+                first = file_ranges.pop()[0] if position == end else position
                 end = position + size
-                locations.append((first, end - first))
+                file_ranges.append((first, end - first))
                 start += size
                 index += 1
-        return locations
+        return file_ranges
 
     def is_referenced(self) -> bool:
         """Return whether an unsent or unread frame refers to the block's bytes in the file."""
@@ -123,8 +123,8 @@ class Payloads(PayloadPort):
                 header, first, count = self._addressing.convert_bundles(
                     header, hold.first, hold.count
                 )
-                for placement in self.index.find_placements(header, first, count):
-                    self._write_generated(header, placement)
+                for location in self.index.find_locations(header, first, count):
+                    self._write_generated(header, location)
 
     def finish_recomputing(self, holds: list[Hold]) -> None:
         """Clear `is_recomputing`, and write the payloads of `holds` and of the open exports."""
@@ -137,8 +137,8 @@ class Payloads(PayloadPort):
             outbound.file_ranges = []
         self.regenerate_payloads(holds)
         for outbound in self._outbound.values():
-            for header, placement in zip(outbound.headers, outbound.placements, strict=True):
-                self._write_generated(header, placement)
+            for header, location in zip(outbound.headers, outbound.locations, strict=True):
+                self._write_generated(header, location)
 
     def inherit_spools(self, crashed: "Payloads") -> None:
         """Keep the bytes of the frames that were in flight at a scripted crash."""
@@ -171,7 +171,7 @@ class Payloads(PayloadPort):
         """Return a client bundle's verified payload with zeros in its `gaps`, or None."""
         if not header.length:
             return memoryview(b"")
-        position = self.index.find_placements(header, sequence, 1)[0].position
+        position = self.index.find_locations(header, sequence, 1)[0].position
         payload = self._verifier.read_repaired(header, position)
         if payload is not None and gaps:
             payload = memoryview(bytearray(payload))
@@ -292,7 +292,7 @@ class Payloads(PayloadPort):
             header, start = self._locate_import(spool, block, entry_index, first)
             if start >= 0:
                 header, first, count = self._addressing.convert_bundles(header, first, count)
-                self.place_bundles(header, first, count, spool.position, spool.size, start)
+                self.record_location(header, first, count, spool.position, spool.size, start)
 
     def close_import(self, peer: int, session: int) -> None:
         spool = self._find_spool(peer, session)
@@ -305,14 +305,14 @@ class Payloads(PayloadPort):
             return
         outbound = Outbound(BlockLayout(block, self._generates_payloads))
         for header, first, count in self._join_entries(block, outbound.layout):
-            for placement in self.index.find_placements(header, first, count):
-                self.index.pin_extent(placement.extent_position)
-                outbound.placements.append(placement)
+            for location in self.index.find_locations(header, first, count):
+                self.index.pin_extent(location.extent_position)
+                outbound.locations.append(location)
                 outbound.headers.append(header)
-                if is_client_bundle(header) and self._read_exported(header, placement) is None:
+                if is_client_bundle(header) and self._read_exported(header, location) is None:
                     outbound.is_damaged = True
-                outbound.starts.append(outbound.starts[-1] + placement.count * placement.length)
-        if outbound.placements:
+                outbound.starts.append(outbound.starts[-1] + location.count * location.length)
+        if outbound.locations:
             self._outbound[session] = outbound
 
     def close_export(self, session: int) -> None:
@@ -325,7 +325,7 @@ class Payloads(PayloadPort):
         if not self._generates_payloads or not header.length or self.is_recomputing:
             return True
         header, first, count = self._addressing.convert_bundles(header, first, count)
-        for found in self.index.find_placements(header, first, count):
+        for found in self.index.find_locations(header, first, count):
             self._generated.verify_bundles(
                 header, found.first, found.count, found.position, gaps, InboundBytes()
             )
@@ -338,7 +338,7 @@ class Payloads(PayloadPort):
             return
         converted, first, count = self._addressing.convert_bundles(header, first, count)
         if converted is header:
-            self.index.remove_placements(header, first, count)
+            self.index.remove_locations(header, first, count)
         else:
             self.index.defer_removal(converted, first, count)
 
@@ -378,15 +378,15 @@ class Payloads(PayloadPort):
             piece = data[missing[bound] - start : missing[bound + 1] - start]
             self.store.write_payload(spool.position + missing[bound], piece, mirrored=True)
 
-    def _read_exported(self, header: Header, placement: Placement) -> memoryview | None:
-        payload = self._verifier.read_repaired(header, placement.position)
+    def _read_exported(self, header: Header, location: Location) -> memoryview | None:
+        payload = self._verifier.read_repaired(header, location.position)
         if payload is None:
-            self.on_corruption(header, placement.first)
+            self.on_corruption(header, location.first)
         return payload
 
     def _load_green_frame(self, outbound: Outbound, pieces: PayloadPieces) -> memoryview:
         """Read a frame of a client bundle with a green part, which only the sender can verify."""
-        payload = self._read_exported(outbound.headers[0], outbound.placements[0])
+        payload = self._read_exported(outbound.headers[0], outbound.locations[0])
         ranges = pieces.ranges
         if payload is None:
             pieces.is_damaged = True
@@ -414,8 +414,8 @@ class Payloads(PayloadPort):
             if outbound.is_referenced():
                 self._closed_outbound.append(outbound)
                 continue
-            for placement in outbound.placements:
-                self.index.unpin_extent(placement.extent_position, placement.extent_size)
+            for location in outbound.locations:
+                self.index.unpin_extent(location.extent_position, location.extent_size)
 
     def _find_spool(self, peer: int, session: int) -> Spool | None:
         return self._spools.get((peer, session)) if self._spools else None
@@ -437,25 +437,23 @@ class Payloads(PayloadPort):
                 extent = self._source_extent
                 start = extent.allocate_range(header.stream, size)
                 unit, number, unit_count = self._addressing.convert_bundles(header, first, count)
-                self.place_bundles(unit, number, unit_count, extent.position, extent.size, start)
+                self.record_location(unit, number, unit_count, extent.position, extent.size, start)
                 if not self.is_recomputing:
                     self._generated.write_bundles(unit, number, unit_count, extent.position + start)
             else:
                 position = self.store.allocate_extent(size)
-                self.place_bundles(header, first, count, position, size, 0)
+                self.record_location(header, first, count, position, size, 0)
                 fragment = data[header.offset : header.offset + size]
                 self.store.write_payload(position, fragment, mirrored=True)
             first += count
 
-    def place_bundles(
+    def record_location(
         self, header: Header, first: int, count: int, position: int, size: int, start: int
     ) -> None:
         """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
-        records = self._journal.placements
-        self.index.add_placement(header, first, count, position + start, (position, size), records)
+        records = self._journal.locations
+        self.index.add_location(header, first, count, position + start, (position, size), records)
 
-    def _write_generated(self, header: Header, placement: Placement) -> None:
+    def _write_generated(self, header: Header, location: Location) -> None:
         if not self.is_recomputing:
-            self._generated.write_bundles(
-                header, placement.first, placement.count, placement.position
-            )
+            self._generated.write_bundles(header, location.first, location.count, location.position)

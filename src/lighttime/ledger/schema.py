@@ -111,7 +111,7 @@ USE_CUSTODY_RESEND: Final = 3  # first transmission of a block of bundles with `
 USE_CONTROL: Final = 4  # reports, acknowledgements, cancellations and custody signals
 USE_CONTROL_RESEND: Final = 5
 
-CANCELLED_NO_ROOM: Final = 4  # the RFC 5326 reason with which a receiver refuses a block
+CANCELLED_NO_STORAGE: Final = 4  # the RFC 5326 reason with which a receiver refuses a block
 
 TIMER_CHECKPOINT: Final = 0
 TIMER_REPORT: Final = 1

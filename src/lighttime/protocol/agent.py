@@ -23,7 +23,7 @@ from lighttime.protocol.custody.holdings import (
     get_recovery_rank,
 )
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Placement, SnapshotItem, Value
+from lighttime.protocol.custody.records import Location, SnapshotItem, Value
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarder import Forwarder
@@ -92,11 +92,11 @@ class Agent:
         self._services.signal_relay.spans = PeerTable(self._connect_peer)
 
     def recover_bundles(
-        self, table: BacklogTable, restore_placement: Callable[[Placement], None]
+        self, table: BacklogTable, restore_location: Callable[[Location], None]
     ) -> None:
         ranges = [self.custodian.recover_range(hold) for hold in table.other_holds]
         placeholders = (
-            Backlog(self.custodian, self.forwarder, table, restore_placement).recover_ranges()
+            Backlog(self.custodian, self.forwarder, table, restore_location).recover_ranges()
             if len(table.rows)
             else []
         )

@@ -41,7 +41,7 @@ def find_cheapest_paths(
 ) -> None:
     """Write the cost of each demand's cheapest path to `costs`; `demands` is sorted by LAST_SINK.
 
-    Paths cheaper than `max_costs` are written to `rows` while it has room, and their row counts to
+    Paths cheaper than `max_costs` are written to `rows` until it is full, and their row counts to
     `lengths`. A path's first row is the ROW of its demand.
     """
     vertex_count = vertices.shape[1]

@@ -19,7 +19,7 @@ from lighttime.analysis.tables import (
     sort_table,
     sum_groups,
 )
-from lighttime.ledger.schema import CANCEL, CANCELLED_NO_ROOM, RECEIVE, TRANSMIT
+from lighttime.ledger.schema import CANCEL, CANCELLED_NO_STORAGE, RECEIVE, TRANSMIT
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import ContactTable, IntArray
 
@@ -126,7 +126,7 @@ def check_links(shard: Shard) -> Evidence:
     _check_transmissions(shard)
     _check_receptions(shard)
     bursts, received = shard.records[TRANSMIT], shard.records[RECEIVE]
-    cancellations = shard.records[CANCEL][shard.records[CANCEL].reason == CANCELLED_NO_ROOM]
+    cancellations = shard.records[CANCEL][shard.records[CANCEL].reason == CANCELLED_NO_STORAGE]
     shard.findings.tally.add_checked("link", len(bursts) + len(received))
     names = ("node", "link", "start", "end", "size")
     return {

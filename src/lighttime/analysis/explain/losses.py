@@ -39,7 +39,7 @@ def select_gap_reports(run: RecordedRun, node: int, peer: int) -> Table:
 def is_block_refused(run: RecordedRun, node: int, peer: int, session: int) -> bool:
     """Return whether `peer` had no storage for the block `session` of `node`."""
     cancels = run.read_records(schema.CANCEL, peer)
-    is_refusal = (cancels.reason == schema.CANCELLED_NO_ROOM) & (cancels.is_sender == 0)
+    is_refusal = (cancels.reason == schema.CANCELLED_NO_STORAGE) & (cancels.is_sender == 0)
     return bool((is_refusal & (cancels.peer == node) & (cancels.session == session)).any())
 
 

@@ -20,7 +20,7 @@ from lighttime.protocol.bp.header import unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian, LazyBundles
 from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
-from lighttime.protocol.custody.records import Hold, Placement, SnapshotItem
+from lighttime.protocol.custody.records import Hold, Location, SnapshotItem
 from lighttime.protocol.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
@@ -131,7 +131,7 @@ class BacklogSlice(Holding):
 class Backlog(LazyBundles):
     """The slices of a non-empty `table`. It is the custodian's `backlog` until all are expanded.
 
-    `restore_placement` is called for each expanded bundle that has a payload.
+    `restore_location` is called for each expanded bundle that has a payload.
     """
 
     def __init__(
@@ -139,12 +139,12 @@ class Backlog(LazyBundles):
         custodian: Custodian,
         forwarder: Forwarder,
         table: BacklogTable,
-        restore_placement: Callable[[Placement], None],
+        restore_location: Callable[[Location], None],
     ) -> None:
         self.custodian = custodian
         self.forwarder = forwarder
         self._index = table.index
-        self._restore_placement = restore_placement
+        self._restore_location = restore_location
         self._remaining_count = len(table.rows)
         partition = table.partition_rows(forwarder.router.orders_by_deadline)
         self.slices = [BacklogSlice(self, table, rows) for rows in partition]
@@ -178,9 +178,9 @@ class Backlog(LazyBundles):
         return list(self.slices)
 
     def take_holds(self, rows: IntArray) -> list[Hold]:
-        """Restore the placements of a slice's `rows`, and return their `Hold` records."""
-        for placement in self._index.decode_placements(rows):
-            self._restore_placement(placement)
+        """Restore the locations of a slice's `rows`, and return their `Hold` records."""
+        for location in self._index.decode_locations(rows):
+            self._restore_location(location)
         self._remaining_count -= len(rows)
         if not self._remaining_count:
             self.custodian.backlog = None

@@ -18,7 +18,7 @@ class Journal:
         self.values = values
         self.records: list[Record] = []  # since the last commit point
         # Kept apart, so that the commit points do not depend on the payload mode.
-        self.placements: list[Record] = []
+        self.locations: list[Record] = []
         self.needs_commit = False
         # No output of this or a later event may leave the process before the commit is synced.
         self.needs_sync = False
@@ -61,9 +61,9 @@ class Journal:
 
     def take_records(self) -> list[Record]:
         """Return and clear the records since the last commit point."""
-        records = self.records + self.placements
+        records = self.records + self.locations
         self.records = []
-        self.placements = []
+        self.locations = []
         self.needs_commit = False
         self.needs_sync = False
         self._first_release_time = -1

@@ -19,7 +19,7 @@ from lighttime.protocol.custody.record_kernels import (
     ARRAY32_PREFIX_SIZE,
     COLUMN_COUNT,
     HOLD_POSITION,
-    PLACEMENT_POSITION,
+    LOCATION_POSITION,
     SEQUENCE,
     ByteArray,
 )
@@ -27,7 +27,7 @@ from lighttime.protocol.custody.records import (
     Clock,
     Drop,
     Hold,
-    Placement,
+    Location,
     Record,
     SnapshotItem,
     Value,
@@ -36,7 +36,7 @@ from lighttime.protocol.custody.records import (
 _CHUNK_COUNT: Final = 8192  # records that are processed at once
 _record_decoder: Final = msgspec.msgpack.Decoder(list[Record])
 _hold_decoder: Final = msgspec.msgpack.Decoder(list[Hold])
-_placement_decoder: Final = msgspec.msgpack.Decoder(list[Placement])
+_location_decoder: Final = msgspec.msgpack.Decoder(list[Location])
 
 
 def warm_up() -> None:
@@ -82,7 +82,7 @@ class RecordIndex:
         rows = np.flatnonzero(table.get_column(HOLD_POSITION) >= 0)
         self.sequences: IntArray = table.get_column(SEQUENCE)[rows]
         self._hold_positions: IntArray = table.get_column(HOLD_POSITION)[rows]
-        self._placement_positions: IntArray = table.get_column(PLACEMENT_POSITION)[rows]
+        self._location_positions: IntArray = table.get_column(LOCATION_POSITION)[rows]
         fields = self._read_fields(Hold, self._hold_positions, ["packed_header", "depth"])
         self._header_positions: IntArray = fields[0]
         self.depths: IntArray = fields[1]
@@ -104,15 +104,15 @@ class RecordIndex:
             hold.count = 1
         return holds
 
-    def decode_placements(self, rows: IntArray) -> list[Placement]:
-        """Return the placements of those `rows` that have a payload."""
-        return _placement_decoder.decode(self._gather_records(self._locate_placements(rows)))
+    def decode_locations(self, rows: IntArray) -> list[Location]:
+        """Return the locations of those `rows` that have a payload."""
+        return _location_decoder.decode(self._gather_records(self._find_location_records(rows)))
 
     def build_snapshot(self, rows: IntArray) -> list[SnapshotItem]:
-        """Return the holds and placements of `rows`, still encoded where possible."""
+        """Return the holds and locations of `rows`, still encoded where possible."""
         positions = self._hold_positions.take(rows)
         is_single = self._read_fields(Hold, positions, ["count"])[0] == 1
-        positions = np.concatenate([positions[is_single], self._locate_placements(rows)])
+        positions = np.concatenate([positions[is_single], self._find_location_records(rows)])
         # One item has all copied records; empty items give the array its correct length.
         items: list[SnapshotItem] = [msgspec.Raw()] * len(positions)
         if items:
@@ -121,9 +121,9 @@ class RecordIndex:
         return items
 
     def read_extents(self, rows: IntArray) -> IntArray:
-        """Return the extent positions and extent sizes of `decode_placements(rows)`."""
+        """Return the extent positions and extent sizes of `decode_locations(rows)`."""
         names = ["extent_position", "extent_size"]
-        return self._read_fields(Placement, self._locate_placements(rows), names)
+        return self._read_fields(Location, self._find_location_records(rows), names)
 
     def read_headers(self, names: list[str]) -> dict[str, IntArray]:
         """Return header fields of all rows, as `_read_fields` defines them."""
@@ -132,12 +132,12 @@ class RecordIndex:
 
     def _apply_records(self, table: _BundleTable, positions: IntArray) -> IntArray:
         """Update `table` with the records at `positions`; return the positions of all others."""
-        tags, streams = self._read_fields(Placement, positions, ["tag", "stream"])
+        tags, streams = self._read_fields(Location, positions, ["tag", "stream"])
         is_drop = tags == Drop.__struct_config__.tag
         # A `Drop` has the first fields of a `Hold`. Both begin with a header, not with a stream.
         has_header = is_drop | (tags == Hold.__struct_config__.tag)
         streams[has_header] = self._read_fields(Header, streams[has_header], ["stream"])[0]
-        is_indexed: NDArray[np.bool_] = has_header | (tags == Placement.__struct_config__.tag)
+        is_indexed: NDArray[np.bool_] = has_header | (tags == Location.__struct_config__.tag)
         is_indexed &= streams >> STREAM_KIND_SHIFT != FLOW_STREAM
 
         holds = positions[is_indexed & has_header]
@@ -146,9 +146,9 @@ class RecordIndex:
         holds[is_drop[is_indexed & has_header]] = -1
         table.update_column(HOLD_POSITION, np.array([*fields, *ranges, holds]))
 
-        placements = positions[is_indexed & ~has_header]
-        fields = self._read_fields(Placement, placements, ["stream", "offset", "first", "count"])
-        table.update_column(PLACEMENT_POSITION, np.array([*fields, placements]))
+        locations = positions[is_indexed & ~has_header]
+        fields = self._read_fields(Location, locations, ["stream", "offset", "first", "count"])
+        table.update_column(LOCATION_POSITION, np.array([*fields, locations]))
         return positions[~is_indexed]
 
     def _remove_stale_values(self, positions: IntArray) -> IntArray:
@@ -176,8 +176,8 @@ class RecordIndex:
         record_kernels.read_fields(self._data, positions, fields, columns)
         return columns
 
-    def _locate_placements(self, rows: IntArray) -> IntArray:
-        positions = self._placement_positions.take(rows)
+    def _find_location_records(self, rows: IntArray) -> IntArray:
+        positions = self._location_positions.take(rows)
         return positions.compress(positions >= 0)
 
     def _gather_records(self, positions: IntArray) -> memoryview:

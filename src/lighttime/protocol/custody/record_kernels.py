@@ -29,7 +29,7 @@ _OFFSET: Final = 1
 SEQUENCE: Final = 2
 _NEXT_ROW: Final = 3  # in the same bucket, or -1
 HOLD_POSITION: Final = 4  # -1 if the bundle is not in custody
-PLACEMENT_POSITION: Final = 5  # -1 if its payload is empty
+LOCATION_POSITION: Final = 5  # -1 if its payload is empty
 COLUMN_COUNT: Final = 6
 
 
@@ -190,7 +190,7 @@ def update_bundles(
                 table[row, _OFFSET] = offset
                 table[row, SEQUENCE] = sequence
                 table[row, _NEXT_ROW] = buckets[bucket]
-                table[row, HOLD_POSITION] = table[row, PLACEMENT_POSITION] = -1
+                table[row, HOLD_POSITION] = table[row, LOCATION_POSITION] = -1
                 buckets[bucket] = row
             table[row, column] = updates[4, index]
     return row_count

@@ -6,16 +6,16 @@ from typing import Final, TypeVar
 
 import msgspec
 
-from lighttime.protocol.custody.records import Hold, Placement
+from lighttime.protocol.custody.records import Hold, Location
 
 _get_first: Final = attrgetter("first")
-_Range = TypeVar("_Range", Hold, Placement)
+_Range = TypeVar("_Range", Hold, Location)
 
 
 def slice_record(record: _Range, first: int, end: int) -> _Range:
     """Return the part of `record` that covers sequence numbers `first:end`."""
     part = msgspec.structs.replace(record, first=first, count=end - first)
-    if isinstance(part, Placement):
+    if isinstance(part, Location):
         part.position += (first - record.first) * part.length
     return part
 

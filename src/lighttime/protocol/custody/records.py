@@ -40,7 +40,7 @@ class Value(_Record, tag=4):
     numbers: tuple[int, ...]
 
 
-class Placement(_Record, tag=5):
+class Location(_Record, tag=5):
     """Payloads of `length` bytes each lie back to back from `position`, inside an extent."""
 
     stream: int
@@ -61,5 +61,5 @@ class Clock(_Record, tag=6):
     paced_time: int = 0  # the plan time up to which a paced node had run all events
 
 
-Record = Hold | Drop | Delivered | Value | Placement | Clock
+Record = Hold | Drop | Delivered | Value | Location | Clock
 SnapshotItem = Record | msgspec.Raw  # `Raw` has records that are already encoded

@@ -3,7 +3,7 @@
 import numpy as np
 
 from lighttime.plan.model import IntArray
-from lighttime.protocol.custody.placements import PlacementTable
+from lighttime.protocol.custody.locations import LocationTable
 from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.record_ranges import overwrite_range
 from lighttime.protocol.custody.records import (
@@ -11,7 +11,7 @@ from lighttime.protocol.custody.records import (
     Delivered,
     Drop,
     Hold,
-    Placement,
+    Location,
     Record,
     Value,
 )
@@ -52,7 +52,7 @@ class DurableState:
         self.max_lag = 0
         self.values: dict[str, tuple[int, ...]] = {}
         self.delivered: dict[int, list[int]] = {}  # ranges of sequence numbers, by stream
-        self.placements = PlacementTable()  # includes those of bundles that have left custody
+        self.locations = LocationTable()  # includes those of bundles that have left custody
         self._holds: dict[bytes, list[Hold]] = {}  # by packed header
         self.index = RecordIndex(commits)  # of the bundles whose records are not applied
         for records in self.index.decode_other_records():
@@ -61,8 +61,8 @@ class DurableState:
     def apply_records(self, records: list[Record]) -> None:
         for record in records:
             # The most frequent records skip the slower `isinstance` tests.
-            if type(record) is Placement:
-                self.placements.add_placement(record)
+            if type(record) is Location:
+                self.locations.add_location(record)
             elif type(record) is Value:
                 self.values[record.name] = record.numbers
             else:
@@ -70,7 +70,7 @@ class DurableState:
 
     def restore_rows(self, rows: IntArray) -> None:
         """Apply the records of `rows` of the index."""
-        self.apply_records([*self.index.decode_holds(rows), *self.index.decode_placements(rows)])
+        self.apply_records([*self.index.decode_holds(rows), *self.index.decode_locations(rows)])
 
     def list_holds(self) -> list[Hold]:
         """Return the maximal ranges of the applied records, by header and sequence number."""

@@ -52,7 +52,7 @@ class QuotaDecision(BookedDecision):
 class QuotaAllocator(Allocator):
     """Uses quotas first, then capacity that the forecast leaves spare, then any capacity.
 
-    Expedited bundles never wait for a quota; the quotas leave room for them.
+    Expedited bundles never wait for a quota; the quotas leave capacity for them.
 
     The "quotas" `table` is sorted, with the fields node, destination and those of `Quota`.
     """
