@@ -147,7 +147,3 @@ def describe_duration(duration: float) -> str:
 
 def describe_size(size: float) -> str:
     return "unlimited" if size >= UNLIMITED else _format_rounded(size, _SIZE_SCALES)
-
-
-def describe_rate(rate: float) -> str:
-    return _format_rounded(rate, _RATE_SCALES)

@@ -8,7 +8,6 @@ from typing import Final
 from lighttime.ledger.schema import (
     CLIENT_STREAM,
     RELEASED_DELIVERED,
-    REPORT,
     STATE_AT_DESTINATION,
     STATE_HANDED_OVER,
 )
@@ -312,8 +311,8 @@ class Delivery:
         stream, first, count = subject.stream, subject.first, subject.count
         # The reports about copies that expire at one instant are equal, so they can form a range.
         for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
-            self._context.ledger.append(
-                now, REPORT, stream, first, count, header.source, header.stream, sequence
+            self._context.ledger.record_report(
+                now, stream, first, count, header.source, header.stream, sequence
             )
         # Each fragment and each copy is reported, but a client reads one report per submission.
         # The reported submissions are kept with the delivered ones, under the negated stream.
