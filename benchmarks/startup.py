@@ -6,7 +6,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from run_config import LIGHTTIME, read_pss_bytes
+from replay import LIGHTTIME, read_pss_bytes
 
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import MANIFEST_NAME, read_manifest
