@@ -1,5 +1,6 @@
 """Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
 
+import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -12,6 +13,7 @@ from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_ru
 from lighttime.cluster.local.host_state import HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.manifest import (
+    MANIFEST_NAME,
     Manifest,
     RunError,
     get_lock_path,
@@ -20,6 +22,8 @@ from lighttime.cluster.manifest import (
 )
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_STARTING
 from lighttime.plan.file_system import sync_tree
+from lighttime.store.errors import DiskFullError
+from lighttime.store.file_io import create_entry
 from lighttime.transport.retry_log import RetryLog
 
 STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
@@ -61,11 +65,12 @@ class Monitor:
                 time.sleep(delay + _POLL_INTERVAL_PER_NODE_S * len(layout.node_names))
         except (RunError, KeyboardInterrupt) as error:
             self._kill_nodes()
-            update_manifest(
-                self._run_directory,
-                self.deployment.layout.epoch,
-                failure=str(error) or "the run was aborted before its nodes had closed",
-            )
+            with contextlib.suppress(OSError):  # a full disk must not replace `error`
+                update_manifest(
+                    self._run_directory,
+                    self.deployment.layout.epoch,
+                    failure=str(error) or "the run was aborted before its nodes had closed",
+                )
             raise
         self._kill_nodes()
 
@@ -112,7 +117,15 @@ class Monitor:
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
             changes["has_finished"] = phase >= PHASE_FINISHED and manifest.layout.speed is None
-        return update_manifest(self._run_directory, None, **changes) if changes else manifest
+        if not changes:
+            return manifest
+        try:
+            return create_entry(
+                self._run_directory / MANIFEST_NAME,
+                lambda path: update_manifest(path.parent, None, **changes),
+            )
+        except DiskFullError as error:
+            raise RunError(str(error)) from error
 
     def _direct_hosts(self, manifest: Manifest, statuses: list[HostStatus]) -> None:
         def direct_host(index: int, host: Host) -> None:
