@@ -14,6 +14,7 @@ from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
 from lighttime.emulator.sync.table import HAS_INPUT
+from lighttime.ledger.schema import REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
 from lighttime.protocol.ltp.messages import Batch
 from tests.support.local_nodes import run_until_output, start_local_nodes
@@ -157,9 +158,15 @@ def test_frame_log_keeps_its_whole_chunks_after_any_truncation(tmp_path):
 
 
 def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_written_again():
+    def encode_rows(letters):
+        """Return one row per letter; "R" is a REPAIR row, which is not recomputed."""
+        kinds = [REPAIR if letter == "R" else ord(letter) for letter in letters]
+        return b"".join(kind.to_bytes(8, "little") * ROW_WIDTH for kind in kinds)
+
     prefix = LedgerPrefix()
-    prefix.read_stored_rows([b"abc", b"de"])
-    assert [prefix.remove_stored_rows(rows) for rows in (b"ab", b"cdef", b"g")] == [b"", b"f", b"g"]
-    prefix.read_stored_rows([b"abcdefgh"])
+    prefix.read_stored_rows(map(encode_rows, ["aRbc", "de"]))
+    for computed, expected in [("ab", ""), ("cdeRf", "fR"), ("Rg", "Rg")]:
+        assert prefix.remove_stored_rows(encode_rows(computed)) == encode_rows(expected)
+    prefix.read_stored_rows([encode_rows("aRbcdefRRgh")])
     with pytest.raises(LedgerMismatchError):
-        prefix.remove_stored_rows(b"x")
+        prefix.remove_stored_rows(encode_rows("x"))

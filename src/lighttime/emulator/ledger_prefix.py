@@ -4,9 +4,21 @@ from collections.abc import Iterable
 
 from xxhash import xxh3_64
 
+from lighttime.ledger.columns import view_rows
+from lighttime.ledger.schema import REPAIR
+
 
 class LedgerMismatchError(Exception):
     """The stored rows are not a prefix of the recomputed ones, so the store must be discarded."""
+
+
+def _split_repair_rows(rows: bytes) -> tuple[bytes, bytes]:
+    """Return the deterministic `rows`, and the REPAIR rows, which depend on the host."""
+    matrix = view_rows(rows)
+    is_repair = matrix[:, 1] == REPAIR
+    if not is_repair.any():
+        return rows, b""
+    return matrix[~is_repair].tobytes(), matrix[is_repair].tobytes()
 
 
 class LedgerPrefix:
@@ -21,14 +33,17 @@ class LedgerPrefix:
         stored_hash = xxh3_64()
         self._stored_size = 0
         for chunk in chunks:
-            stored_hash.update(chunk)
-            self._stored_size += len(chunk)
+            rows = _split_repair_rows(chunk)[0]
+            stored_hash.update(rows)
+            self._stored_size += len(rows)
         self._stored_digest = stored_hash.intdigest()
         if self._stored_size <= self._computed_size:
             self._compare_digests()
 
     def remove_stored_rows(self, rows: bytes) -> bytes:
         """Return those of the next computed `rows` that the store does not have yet."""
+        all_rows = rows
+        rows, repair_rows = _split_repair_rows(all_rows)
         size = min(len(rows), self._stored_size - self._computed_size)
         if size > 0:
             self._add_rows(rows[:size])
@@ -36,7 +51,7 @@ class LedgerPrefix:
             if self._computed_size == self._stored_size:
                 self._compare_digests()
         self._add_rows(rows)
-        return rows
+        return rows + repair_rows if size > 0 else all_rows
 
     def check_complete(self) -> None:
         if self._computed_size < self._stored_size:
