@@ -48,15 +48,42 @@ Without clients, a node's state is a function of the input and of the frames tha
 
 A replay moves no payload bytes and wakes nobody, so Halcyon gains little from checkpoints. A large run
 is bound by protocol CPU time, and replaying all its nodes takes over half as long as running them did.
-**The target of 60 s is therefore missed for a power loss.** Only checkpoints on disk would meet it. The
-250 nodes have the load per core of 1,000 nodes on 32 cores, which were not measured.
+**The target of 60 s is therefore missed for a power loss.** Only checkpoints on disk would meet it.
 
 On four VMs, six hours of 250 `multihomed` nodes with real payloads had a 6 s partition, power losses
 on two hosts, and one host destroyed at two thirds of the traffic. The digest was that of an
 in-process run. Plan time advanced again 10 to 20 s after `resume`.
 
-The cost without a failure was not isolated by a run without logs. In a profile of 250 nodes, logging
-and all other periodic work of the main thread took under 6% of the CPU time.
+## A week of 1,000 nodes
+
+One run of `multihomed`, seed 811, compiled, with virtual payloads. The nodes had 22 cores, which they
+shared with other work at a load average of up to 470.
+
+| Quantity | Measured | `check`'s estimate |
+|---|---|---|
+| Whole command | 1,170 s; 11,041 CPU seconds | |
+| Export and audit of 304 million records | 36 s | |
+| Delivered | all 10,004,445 bundles | |
+| Stall after a SIGKILL of the busiest node on day 5.2 | 14.9 s | |
+| Peak PSS of all processes | 15.6 GB, and 0.6 GB of page tables | 9.8 GB |
+| Peak disk | 24.5 GB in the export; 16.4 GB before, of which 3.7 GB were frame logs | 14.4 GB |
+
+Both estimates are too low. Memory grew by about 0.75 GB per plan day, checkpoints included.
+
+## Cost without a failure
+
+A throwaway patch made frame logs and retention no-ops, and no checkpoint was taken. Both variants used
+one compiled build, virtual payloads and four cores of an overloaded machine, alternately. The figures
+are seconds of the whole command, and the digests were equal.
+
+| Plan | CPU, on | CPU, off | Wall, on | Wall, off |
+|---|---|---|---|---|
+| Halcyon week, seed 813 | 35, 35, 40 | 40, 41, 48 | 29, 33, 38 | 39, 38, 40 |
+| `multihomed` day, 100 nodes, seed 812 | 213, 216, 194 | 189, 201, 175 | 106, 105, 99 | 85, 88, 90 |
+
+**With 100 nodes, 10% more CPU time and 18% more wall time miss the target of under 10%.** A profile of
+250 nodes had suggested under 6%. Halcyon was 17% more expensive *without* logs. That is unexplained,
+so the error may be as large as the effect; repeat this on a quiet machine.
 
 ## Commits
 
@@ -81,3 +108,13 @@ waits: the reuse of an extent or of a log segment. That needs one time per node 
 - A new coordinator sent rounds with reports that its nodes had written for its predecessor, before they
   had resent the frames that died with it. Another host then ran past one of those frames, in 1 of
   about 300 runs. A frame in a node's past is a fatal error too.
+- The randomized check stopped injecting faults once the nodes were told to close, which hid three
+  defects. It now injects one more at that point.
+  - A coordinator that started after its nodes had closed waited for their reports, and never connected.
+    It now connects at once, and has its host recomputed only if another host is not closing yet.
+  - The end of the plan and `stop` were the same request, so a host that restarted without its logs
+    closed early. The request now says which it is.
+  - Ledgers could be exported while a restarted host rewrote its stores. The launcher now compares the
+    nodes' statuses before and after the export.
+- Writes waited on a full disk, but `mkdir`, `open` and `rename` did not.
+- The ledger comparison included `REPAIR` rows, which are not recomputed.
