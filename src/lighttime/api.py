@@ -39,6 +39,7 @@ RECORD_KINDS: Final = {
     "merge": schema.MERGE,
     "duplicate": schema.DUPLICATE,
     "decline": schema.DECLINE,
+    "repair": schema.REPAIR,
     "commit": schema.COMMIT,
     "signal": schema.SIGNAL,
     "queue": schema.QUEUE,
