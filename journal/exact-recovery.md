@@ -81,11 +81,11 @@ are seconds of the whole command, and the digests were equal.
 | Halcyon week, seed 813 | 35, 35, 40 | 40, 41, 48 | 29, 33, 38 | 39, 38, 40 |
 | `multihomed` day, 100 nodes, seed 812 | 213, 216, 194 | 189, 201, 175 | 106, 105, 99 | 85, 88, 90 |
 | Halcyon again, 8 cores, load average 8 to 16 | 37, 40, 39 | 31, 36, 34 | 13, 14, 14 | 11, 14, 13 |
-| `multihomed` again, 12 cores, the same load | 147, 144, 183 | 162, 153, 222 | 26, 27, 34 | 32, 27, 47 |
+| `multihomed` again, 12 cores, load average 9 to 38 | 147, 144, 183 | 162, 153, 222 | 26, 27, 34 | 32, 27, 47 |
 
 **The target of under 10% is not shown.** Halcyon's CPU time was 15% lower with logs in the first series,
-and 13% higher in the second. With 100 nodes it was 10% higher in the first, and the pairs of the second
-disagree in sign. So the noise is as large as the effect. A profile of 250 nodes suggested under 6%.
+and 13% higher in the second. With 100 nodes it was 10% higher in the first, and 6% to 18% lower in
+the second. So the noise is as large as the effect. A profile of 250 nodes suggested under 6%.
 
 ## Commits
 
