@@ -228,3 +228,31 @@ Client bundles missed the target tenfold. Each has its own header, so each costs
 placement and a routing decision: about 50 µs, of which routing is 43% in a profile. Disabling the
 garbage collector changed 5.7 s to 5.5 s at 100,000 bundles, which is about the number that meets the
 target. [Lazy recovery](lazy-recovery.md) later closed that gap.
+
+## Results of the first release
+
+All promises held in these runs, with the compiled core. Each had a 4-core virtual machine to itself.
+The figures are totals, and a bundle can be both delivered and reported.
+
+| Options | Runs | Kills and pauses | Full, old, empty disks | Accepted | Delivered | Reported |
+|---|---|---|---|---|---|---|
+| none | 26 | 5,200 | 182, 0, 0 | 986,532 | 870,126 | 125,480 |
+| `--rate 200` | 4 | 800 | 28, 0, 0 | 255,347 | 224,641 | 32,930 |
+| `--full-duration 100 --interval 1 --disk-size 400MB` | 1 | 200 | 8, 0, 0 | 72,027 | 63,475 | 9,197 |
+| `--scenario` with three small stores and opposing flows | 3 | 600 | 22, 0, 0 | 2,960 | 2,914 | 71 |
+| `--daemons 3` | 10 | 2,000 | 56, 60, 58 | 471,303 | 413,676 | 61,472 |
+| `--daemons 3 --full-duration 30 --disk-size 400MB` | 7 | 1,400 | 39, 42, 40 | 384,756 | 331,051 | 56,045 |
+| `--daemons 3 --faults 600 --interval 0.1` | 1 | 600 | 18, 19, 19 | 70,591 | 61,429 | 9,687 |
+| `--hosts`, see below | 1 | | 0, 1, 1 | 69,918 | 61,779 | 8,788 |
+
+The three hosts were 2-core virtual machines, and the clients ran on a fourth. They had 5 power
+losses of one host and 3 of all; three partitions, one of them one-way; clock steps of an hour; a disk
+at 60 IOPS; a restored old disk; and a host that was destroyed and replaced. Without clients, two
+scenarios with real payloads kept their one-host digests on three hosts through pauses and partitions.
+
+Two more runs of this series failed, and their [causes](#repeat-on-dedicated-machines)
+are fixed. An older run failed `no-loss`, and [its cause is unknown](#one-unexplained-failure):
+a receiver recorded nothing after a pause, although the 50 missing reports had reached its node. The
+evidence suggests that its process stopped running, which `client-alive` detects. That did not recur
+in 190 runs.
+

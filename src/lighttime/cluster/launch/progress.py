@@ -14,7 +14,7 @@ from lighttime.plan.units import describe_duration
 
 _SPEED_WINDOW_S: Final = 15.0
 _LINE_INTERVAL_S: Final = 10.0
-_MAX_OBSTACLE_COUNT: Final = 5
+_MAX_STALL_CAUSE_COUNT: Final = 5
 
 
 class ProgressDisplay:
@@ -50,7 +50,7 @@ class ProgressDisplay:
     def show_status(self, status: RunStatus) -> None:
         if status.waiting_for != self._waiting_for:
             self._waiting_for = status.waiting_for
-            for stall_cause in status.waiting_for[:_MAX_OBSTACLE_COUNT]:
+            for stall_cause in status.waiting_for[:_MAX_STALL_CAUSE_COUNT]:
                 self._console.out(f"waiting for {stall_cause}")
         details = status.describe_progress()
         if status.state == "running":
