@@ -7,7 +7,6 @@ import msgspec
 
 from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
-from lighttime.ledger.schema import COMMIT
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
@@ -84,7 +83,7 @@ class Committer:
             self.needs_snapshot = False
             self._is_snapshot = True
         self._time = agent.context.now
-        self._ledger.append(self._time, COMMIT)
+        self._ledger.record_commit(self._time)
         self._row_count = self._ledger.row_count
         while self._index.retired_extents:
             self._retired_extents.append(self._index.retired_extents.pop())
@@ -127,7 +126,6 @@ class Committer:
         self._retired_extents = []
         self._row_count = self._retired_size = 0
         self._is_snapshot = self.needs_sync = self.needs_signal_sync = False
-        self._journal.needs_write = False
         if store.needs_snapshot():
             self.request_snapshot()
         return ticket

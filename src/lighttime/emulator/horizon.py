@@ -16,7 +16,6 @@ class LinkHorizon:
         self._row = -1
         self._later_arrival = NEVER  # over the contacts after the cursor's
         self.departure = 0  # of the frame that `find_earliest_frame` last considered
-        self.contact_end = 0
         self.latency = 0
 
     def find_earliest_frame(self, time: int) -> int:
@@ -34,7 +33,6 @@ class LinkHorizon:
     def _scan_later_contacts(self) -> None:
         cursor = self._cursor
         self._row = cursor.row
-        self.contact_end = cursor.end
         self._later_arrival = cursor.end + cursor.delay
         for row in range(cursor.row + 1, self._end_row):
             start: int = self._table.start.item(row)

@@ -22,7 +22,6 @@ class Journal:
         self.needs_commit = False
         # No output of this or a later event may leave the process before the commit is synced.
         self.needs_sync = False
-        self.needs_write = False  # a hint to write the commit points now, for a later output
         self._first_release_time = -1
         self._released_size = 0
 
