@@ -40,6 +40,8 @@ RECORD_KINDS: Final = {
     "duplicate": schema.DUPLICATE,
     "decline": schema.DECLINE,
     "repair": schema.REPAIR,
+    "regenerate": schema.REGENERATE,
+    "failure": schema.FAILURE,
     "commit": schema.COMMIT,
     "signal": schema.SIGNAL,
     "queue": schema.QUEUE,

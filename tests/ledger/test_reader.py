@@ -55,7 +55,7 @@ def test_unknown_version_and_empty_directory_are_input_errors(tmp_path):
     with pytest.raises(InputError, match="no ledger files"):
         open_ledger(tmp_path)
     pl.DataFrame({"row": [0]}).write_parquet(
-        get_ledger_path(tmp_path, 0), metadata={VERSION_KEY: "3"}
+        get_ledger_path(tmp_path, 0), metadata={VERSION_KEY: "99"}
     )
-    with pytest.raises(InputError, match="format version is 3"):
+    with pytest.raises(InputError, match="format version is 99"):
         open_ledger(tmp_path)

@@ -14,7 +14,7 @@ from lighttime.ledger.columns import COLUMN_NAMES, ROW_COLUMN, batch_rows, sort_
 from lighttime.plan.file_system import replace_file, sync_path
 from lighttime.plan.model import IntArray
 
-FORMAT_VERSION: Final = "2"
+FORMAT_VERSION: Final = "3"
 VERSION_KEY: Final = "lighttime.ledger.format_version"
 # Each batch of this many consecutive records is sorted by kind. Version 1 has a single batch.
 BATCH_ROW_COUNT: Final = 1 << 18

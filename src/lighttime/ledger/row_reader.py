@@ -15,6 +15,7 @@ from lighttime.ledger.export import BATCH_ROW_COUNT, FORMAT_VERSION, VERSION_KEY
 from lighttime.plan.model import IntArray
 
 _SINGLE_BATCH_VERSION: Final = "1"
+_READABLE_VERSIONS: Final = (_SINGLE_BATCH_VERSION, "2", FORMAT_VERSION)
 
 
 def _get_version(file: Any) -> str:
@@ -26,7 +27,7 @@ def open_file(path: Path) -> Iterator[Any]:
     """Open a ledger file of a known version; a read error in the block raises `LedgerError`."""
     try:
         with path.open("rb") as source, pq.ParquetFile(source, pre_buffer=False) as file:
-            if (version := _get_version(file)) not in (_SINGLE_BATCH_VERSION, FORMAT_VERSION):
+            if (version := _get_version(file)) not in _READABLE_VERSIONS:
                 raise LedgerError(f"{path}: format version is {version}, expected {FORMAT_VERSION}")
             yield file
     except (OSError, pa.ArrowException) as error:

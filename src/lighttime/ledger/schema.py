@@ -70,9 +70,25 @@ RESTART: Final = 23
 RECOVER: Final = 24
 HELD: Final = 25  # a copy still stored when the run ended; `state` is STATE_*
 END: Final = 26  # the last record of a complete ledger
-# `size` stored payload bytes failed verification and were restored. Not part of the digest: it
-# depends on the host.
+# `size` bytes of a client's payload failed verification, and an intact copy replaced them. Before
+# format 3, the record also covers generated payloads.
 REPAIR: Final = 27
+# `size` bytes of generated payloads were written from their definition, and not as received from
+# `peer` (-1 for bytes that were already stored). `cause` is LOST_*.
+REGENERATE: Final = 28
+FAILURE: Final = 29  # an unscripted failure affected this node; `cause` is FAILED_*
+# These describe the host and not the emulated network, so they are not part of the digest.
+HOST_KINDS: Final = (REPAIR, REGENERATE, FAILURE)
+
+# In ascending order of the evidence that the audit requires.
+LOST_IN_TRANSIT: Final = 0  # the frame was resent without its bytes, or its sender ended
+LOST_AT_RECEIVER: Final = 1  # the bytes were for an earlier process or store of this node
+LOST_UNSENT: Final = 2  # the sender emitted the frame without its bytes
+LOST_DAMAGED: Final = 3  # the stored bytes failed verification
+
+FAILED_PROCESS: Final = 0  # the node's process was restarted
+FAILED_STORE: Final = 1  # its store lacked payload bytes, as after a rebuild from the mirror
+FAILED_CONNECTION: Final = 2  # its host had to connect to the host of a neighbor again
 
 REFUSED_STORAGE: Final = 0
 REFUSED_DOWN: Final = 1
@@ -172,4 +188,6 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     HELD: (*_BUNDLES, "peer", "state"),
     END: ("peak_storage",),
     REPAIR: ("size",),
+    REGENERATE: ("size", "peer", "cause"),
+    FAILURE: ("cause",),
 }

@@ -10,9 +10,11 @@ from lighttime.ledger.schema import (
     CRASH,
     DELIVER,
     END,
+    FAILURE,
     FEEDBACK,
     RECEIVE,
     REFUSE,
+    REGENERATE,
     REPAIR,
     REPORT,
     RESERVE,
@@ -242,3 +244,9 @@ class LedgerWriter:
 
     def record_repair(self, time: int, size: int) -> None:
         self.append(time, REPAIR, size)
+
+    def record_regeneration(self, time: int, size: int, peer: int, cause: int) -> None:
+        self.append(time, REGENERATE, size, peer, cause)
+
+    def record_failure(self, time: int, cause: int) -> None:
+        self.append(time, FAILURE, cause)
