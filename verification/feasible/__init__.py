@@ -1,0 +1,1 @@
+"""Generators of feasible plans, and the proof that they are feasible."""
