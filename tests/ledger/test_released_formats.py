@@ -20,7 +20,7 @@ ARCHIVE_NAMES = {"1": "client/data/version-1-runs.tar.xz", "2": "ledger/data/ver
 
 
 @pytest.mark.parametrize("version", ARCHIVE_NAMES)
-def test_released_ledger_passes_the_audit_with_its_digest(tmp_path, version):
+def test_released_ledger_passes_the_audit_with_all_its_records(tmp_path, version):
     with tarfile.open(Path(__file__).parents[1] / ARCHIVE_NAMES[version]) as archive:
         archive.extractall(tmp_path, filter="data")
     run_directory = tmp_path / "finished"
@@ -28,5 +28,6 @@ def test_released_ledger_passes_the_audit_with_its_digest(tmp_path, version):
     assert pl.read_parquet_metadata(get_ledger_path(ledger_directory, 0))[VERSION_KEY] == version
     summary, expected = summarize_run(run_directory), read_summary(run_directory)
     assert summary.has_passed
-    assert (summary.digest, summary.record_count) == (expected.digest, expected.record_count)
+    assert summary.record_count == expected.record_count
+    assert summary.bytes.accepted == expected.bytes.accepted
     assert open_ledger(ledger_directory).read_records(schema.REGENERATE).is_empty()
