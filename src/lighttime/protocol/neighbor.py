@@ -16,7 +16,7 @@ from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import BundleRange, Holding
-from lighttime.protocol.custody.reception import BlockReception
+from lighttime.protocol.custody.reception import BlockReception, record_expedited_refusal
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import (
     EMPTY_STATUS,
@@ -211,7 +211,11 @@ class Neighbor(SpanClient):
         return self.aggregator.get_ready_time(transmitter)
 
     def has_expedited(self, type_bit: int) -> bool:
-        return self.aggregator.has_expedited(type_bit) or self.back_pressure.has_expedited(type_bit)
+        return (
+            self.aggregator.has_expedited(type_bit)
+            or self.back_pressure.has_expedited(type_bit)
+            or self.transfers.expedited.is_resending(type_bit)
+        )
 
     def open_block(self, priority: int, transmitter: Transmitter) -> bool:
         if not self.state.backlog[priority]:
@@ -233,8 +237,7 @@ class Neighbor(SpanClient):
             self._eviction.is_granted() and charge <= budget.get_free_size()
         ):
             if priority == EXPEDITED:
-                delay = self.span.round_trip.inbound.get_delay()
-                self._services.division.record_expedited_refusal(self.peer, charge, delay)
+                record_expedited_refusal(self._services, self.span, session, charge)
             self.signals.request_signal(STATUS_SCARCE)
             return False
         self._change_reservation(session, charge)

@@ -37,3 +37,5 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     custody_id: int
     entries: list[Entry]
     signal: SignalBundle | None = None
+    # Bulk: this session number less that of the oldest unconfirmed expedited block, or 0.
+    expedited_distance: int = 0

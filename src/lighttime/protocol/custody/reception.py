@@ -6,8 +6,17 @@ from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
 from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
+from lighttime.protocol.custody.overtaking import is_overtaking, record_declined_session
+from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ranges import add_range, find_missing
 from lighttime.protocol.services import NodeServices
+
+
+def record_expedited_refusal(services: NodeServices, span: Span, session: int, charge: int) -> None:
+    """Keep `charge` bytes for declined expedited bundles, and decline the bulk behind them."""
+    record_declined_session(services.journal, span.peer, session)
+    delay = span.round_trip.inbound.get_delay()
+    services.division.record_expedited_refusal(span.peer, charge, delay)
 
 
 class BlockPart:
@@ -150,7 +159,9 @@ class BlockReception:
 
     def _count_admissible(self, holding: Holding, first: int, end: int) -> int:
         services = self._services
-        if not self._is_stored:
+        if not self._is_stored or is_overtaking(
+            services.journal, self._peer, self._session, self._block
+        ):
             return 0
         if self._sender.may_use_headroom(holding, first):
             return min(end - first, services.custodian.budget.get_free_size() // holding.charge)
@@ -187,8 +198,8 @@ class BlockReception:
 
     def _skip_bundles(self, kind: int, part: BlockPart, first: int, end: int) -> None:
         if kind == DECLINE and self._is_stored and part.holding.priority == EXPEDITED:
-            delay = self._sender.span.round_trip.inbound.get_delay()
-            self._services.division.record_expedited_refusal(self._peer, part.holding.charge, delay)
+            span = self._sender.span
+            record_expedited_refusal(self._services, span, self._session, part.holding.charge)
         custody_id = part.custody_offset + first
         part.holding.record_transfer(kind, first, end - first, self._peer, part.depth, custody_id)
         self._signals.add_disposition(custody_id, end - first, kind == DUPLICATE)

@@ -23,6 +23,7 @@ from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
+from lighttime.protocol.custody.overtaking import ExpeditedTransfers
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
@@ -116,6 +117,7 @@ class Transfer(ExportObserver):
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
         if not needs_storage:
             charge = 0
+        expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
         for bundle_range in ranges:
             bundle_range.attempt += 1
             bundle_range.decision = None
@@ -123,7 +125,7 @@ class Transfer(ExportObserver):
         red_length = length
         if holding.green_length:
             red_length -= holding.green_length + get_trailer_size(holding.header)
-        block = Block(length, red_length, self.custody_id, entries)
+        block = Block(length, red_length, self.custody_id, entries, None, expedited_distance)
         self.export = ExportSession(
             table.span.exports,
             self.session,
@@ -150,6 +152,7 @@ class Transfer(ExportObserver):
         export = self.export
         if export is not None and covers_prefix(export.claimed, export.block.red_length):
             self._is_reported = True
+            table.expedited.record_arrival(self.session)
         self._end_export()
         self._arrival = arrival
         if not self._has_fixed_deadline:
@@ -162,6 +165,7 @@ class Transfer(ExportObserver):
         self._end_export()
         if reason == REASON_SYSTEM:
             for bundle_range in self.ranges.list_ranges():
+                self._table.expedited.record_refusal(bundle_range)
                 self._table.client.hold_range(bundle_range)
             self._close()
         else:
@@ -298,6 +302,7 @@ class Transfer(ExportObserver):
         table = self._table
         for bundle_range in self._select_ranges(sent, first_id, end_id):
             if not is_accepted:
+                table.expedited.record_refusal(bundle_range)
                 # After a timeout, the range is queued or in a later transfer.
                 if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
                     table.forwarder.refund_range(bundle_range)
@@ -339,6 +344,7 @@ class Transfer(ExportObserver):
         self.is_abandoned = True
         self._end_flight(self._unsignalled)
         self._is_in_flight = False
+        table.expedited.close_transfer(self.session)
         table.update_first_open_id()
         table.context.set_timer(self, table.context.now + DAY)
         for bundle_range in self.ranges.list_ranges():
@@ -362,6 +368,7 @@ class Transfer(ExportObserver):
         self._end_flight(self._unsignalled)
         self._unsignalled = []
         self.is_abandoned = self.is_closed = True
+        self._table.expedited.close_transfer(self.session)
         self.cancel()
         self._table.remove_transfer(self)
 
@@ -414,6 +421,7 @@ class TransferTable:
         self.client = client
         self.signal_delay: int = self.context.settings.custody_signal_delay
         self.observer = TransferObserver()
+        self.expedited = ExpeditedTransfers(span)
         self.transfers: list[Transfer] = []
         self._custody_ids: list[int] = []
         self._closed_count = 0  # among `transfers`

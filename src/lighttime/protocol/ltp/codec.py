@@ -55,6 +55,8 @@ def _encode_data(
         tag = EXTENSION_CHECKPOINT
         reorder_time = segment.reorder_time // MILLISECOND
         value += struct.pack(">qqI", segment.departure, segment.excess_delay, reorder_time)
+        if segment.block is not None and segment.block.expedited_distance:
+            value += encode_sdnvs(segment.block.expedited_distance)
     return _encode_header(segment.type, session_id, tag, value) + fields + data
 
 

@@ -183,6 +183,8 @@ class DataTransmission(Transmission):
         if tail.type <= CHECKPOINT_END_OF_BLOCK:
             self.size += CHECKPOINT_TIMING_SIZE
             self.size += measure_sdnv(tail.serial) + measure_sdnv(tail.reply_serial)
+            if tail.block is not None and tail.block.expedited_distance:
+                self.size += measure_sdnv(tail.block.expedited_distance)
 
 
 def _find_stretch(stretches: list[int], column: int, value: int) -> int:
