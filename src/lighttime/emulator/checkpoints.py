@@ -11,6 +11,7 @@ import time
 from typing import Final
 
 from lighttime.emulator.context import STATUS_CHECKPOINT_PID, STATUS_PID
+from lighttime.transport.system_calls import open_process
 
 # The period is in CPU seconds of the node. It grows with the run, so that few nodes reach it.
 MIN_PERIOD_SECONDS: Final = 5.0
@@ -71,7 +72,7 @@ class Checkpoints:
         if os.read(reader, 1):
             os._exit(0)
         with contextlib.suppress(ProcessLookupError):  # wait until its sockets and locks are closed
-            descriptor = os.pidfd_open(self._status[STATUS_PID])
+            descriptor = open_process(self._status[STATUS_PID])
             poller = select.poll()
             poller.register(descriptor, select.POLLIN)
             poller.poll()

@@ -1,17 +1,17 @@
 """Shares the routers' cost tables among the node processes of a host."""
 
 import fcntl
-import os
 
 from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.cost_tables import create_table_ring
+from lighttime.transport.system_calls import create_memory_file
 
 
 class ProcessLock:
     """Excludes the processes that inherit it from each other. A killed holder releases it."""
 
     def __init__(self) -> None:
-        self._descriptor = os.memfd_create("cost-table-lock")
+        self._descriptor = create_memory_file("cost-table-lock")
 
     def __enter__(self) -> None:
         fcntl.lockf(self._descriptor, fcntl.LOCK_EX)

@@ -1,7 +1,6 @@
 """Mutual TLS 1.3, without I/O. Both ends present, and trust only, the key's certificate."""
 
 import mmap
-import os
 import ssl
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -10,6 +9,7 @@ from typing import Final
 
 from lighttime.store.interface import Buffer
 from lighttime.transport.framing import AuthenticationError
+from lighttime.transport.system_calls import create_memory_file
 
 CHUNK_SIZE: Final = 256 << 10  # bytes per read or write; they stay in the processor's cache
 
@@ -27,7 +27,7 @@ def _create_context(key: bytes, is_client: bool) -> ssl.SSLContext:
     if not is_client:
         context.num_tickets = 0
     # `ssl` reads a private key only from a path, and this one never reaches a disk.
-    with open(os.memfd_create("certificate"), "wb", buffering=0) as file:
+    with open(create_memory_file("certificate"), "wb", buffering=0) as file:
         file.write(certificate + private_key)
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     return context
