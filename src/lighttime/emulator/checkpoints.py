@@ -13,7 +13,7 @@ from typing import Final
 from lighttime.emulator.context import STATUS_CHECKPOINT_PID, STATUS_PID
 from lighttime.transport.system_calls import open_process
 
-# The period is in CPU seconds of the node. It grows with the run, so that few nodes reach it.
+# In CPU seconds of the node's main thread. The period grows with the run, so few nodes reach it.
 MIN_PERIOD_SECONDS: Final = 5.0
 PERIOD_PER_NODE_SECONDS: Final = 0.025
 PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
@@ -36,7 +36,7 @@ class Checkpoints:
         self._pipe = -1  # the checkpoint exits when it reads a byte, and takes over at its end
 
     def is_due(self) -> bool:
-        return time.process_time() >= self._due_time
+        return time.thread_time() >= self._due_time
 
     def replace_checkpoint(self) -> bool:
         """Return False in the node. Return True in the checkpoint once the node has died."""
@@ -49,7 +49,7 @@ class Checkpoints:
             os.close(writer)
             self._wait_for_death(reader)
         os.close(reader)
-        self._due_time = time.process_time() + (self._period if pid else 0)
+        self._due_time = time.thread_time() + (self._period if pid else 0)
         return not pid
 
     def discard_checkpoint(self) -> None:

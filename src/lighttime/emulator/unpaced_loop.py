@@ -159,9 +159,15 @@ class UnpacedLoop:
         self._table.logged_times[self._sync.node.index] = self._log.end_time
 
     def _replace_checkpoint(self) -> bool:
-        """Return `has_taken_over`. The checkpoint has a snapshot with which to reset the store."""
+        """Return `has_taken_over`.
+
+        The store must have all ledger rows that the checkpoint has committed, and the checkpoint a
+        snapshot that supersedes the store's records.
+        """
         committer = self._sync.node.committer
-        if committer.has_snapshot():
+        if not self._commits.release_synced_commits():
+            self._commits.write_commit(True)
+        elif committer.has_snapshot():
             self._is_checkpoint_due = False
             self._write_log()
             self.has_taken_over = self._checkpoints.replace_checkpoint()
