@@ -46,6 +46,7 @@ class LocalNodes:
             store_directory=directory / "store",
             frame_directory=directory,
             status=memoryview(bytearray(8 * STATUS_WIDTH)).cast("q"),
+            is_store_disposable=False,
             open_store=lambda: store,
         )
         emulated_node = EmulatedNode(self.run_config, node, store)

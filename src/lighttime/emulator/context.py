@@ -60,6 +60,7 @@ class NodeContext:
     frame_directory: Path
     status: memoryview  # STATUS_WIDTH int64 values shared with the daemon
     open_store: Callable[[], Store]
+    is_store_disposable: bool  # no client has had access to the node
 
 
 @dataclass(frozen=True)

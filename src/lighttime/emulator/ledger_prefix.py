@@ -8,6 +8,10 @@ from lighttime.ledger.columns import view_rows
 from lighttime.ledger.schema import REPAIR
 
 
+class OutdatedStoreError(Exception):
+    """The store has lost commits of the running node, which must restart from its frame log."""
+
+
 class LedgerMismatchError(Exception):
     """The stored rows are not a prefix of the recomputed ones, so the store must be discarded."""
 
@@ -37,7 +41,12 @@ class LedgerPrefix:
             stored_hash.update(rows)
             self._stored_size += len(rows)
         self._stored_digest = stored_hash.intdigest()
-        if self._stored_size <= self._computed_size:
+        if self._stored_size < self._computed_size:
+            raise OutdatedStoreError(
+                f"the stored ledger has {self._stored_size} bytes; "
+                f"expected {self._computed_size} or more"
+            )
+        if self._stored_size == self._computed_size:
             self._compare_digests()
 
     def remove_stored_rows(self, rows: bytes) -> bytes:

@@ -24,7 +24,7 @@ from lighttime.emulator.context import (
     WAITING_FOR_STORE,
     NodeContext,
 )
-from lighttime.emulator.ledger_prefix import LedgerMismatchError
+from lighttime.emulator.ledger_prefix import LedgerMismatchError, OutdatedStoreError
 from lighttime.emulator.node import GC_THRESHOLDS, EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
@@ -33,9 +33,10 @@ from lighttime.emulator.recomputation import (
     create_initial_node,
     discard_store,
     list_captured_links,
-    open_disposable_store,
     open_frame_log,
     open_successor,
+    open_unpaced_store,
+    recover_store,
     replay_frame_log,
     resume_checkpoint,
 )
@@ -133,10 +134,9 @@ def _create_synchronizer(context: NodeContext) -> Synchronizer:
     ):
         log = open_frame_log(context)
     if log is not None and run_config.speed is None:
-        store, state = open_disposable_store(context, log)
+        store, state = open_unpaced_store(context, log)
     else:
-        store = context.open_store()
-        recovery = store.recover()
+        store, recovery = recover_store(context)
         state = DurableState([] if log is None else recovery.records)
         if log is None or state.time >= run_config.fast_forward or "closed" in state.values:
             node = EmulatedNode(run_config, context.node, store, recovery)
@@ -234,6 +234,9 @@ def run_node(context: NodeContext) -> None:
     try:
         if sync.inbox.log is None or not _run_unpaced(context, sync, status, checkpoints):
             _run_paced(context, sync, status)
+    except OutdatedStoreError as error:
+        _logger.warning("restarting from the frame log: %s", error)
+        return
     except LedgerMismatchError:
         discard_store(context)
         raise

@@ -11,7 +11,7 @@ from lighttime.emulator.context import (
     STATUS_PROGRESS_TIME,
     NodeContext,
 )
-from lighttime.emulator.ledger_prefix import LedgerPrefix
+from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
 from lighttime.emulator.sync.frame_message import MessageHeader
@@ -28,20 +28,31 @@ def discard_store(context: NodeContext) -> None:
     shutil.rmtree(context.store_directory, ignore_errors=True)
 
 
-def open_disposable_store(context: NodeContext, log: FrameLog) -> tuple[Store, DurableState]:
-    """Open a store without client data, or replace it if its ledger cannot be continued."""
-    if log.end_time:
-        store = context.open_store()
-        try:
-            state = DurableState(store.recover().records)
-            if "closed" not in state.values:
-                return store, state
-            store.close()
-        except CorruptStoreError as error:
-            _logger.warning("recomputing the store: %s", error)
+def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
+    """Open the node's store. A disposable one that is corrupt is replaced by an empty one."""
+    store = context.open_store()
+    try:
+        return store, store.recover()
+    except CorruptStoreError as error:
+        if not context.is_store_disposable:
+            raise
+        _logger.warning("recomputing the store: %s", error)
     discard_store(context)
     store = context.open_store()
-    return store, DurableState(store.recover().records)
+    return store, store.recover()
+
+
+def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, DurableState]:
+    """Open the store of an unpaced run, or replace it if its ledger cannot be continued."""
+    if log.end_time:
+        store, recovery = recover_store(context)
+        state = DurableState(recovery.records)
+        if "closed" not in state.values:
+            return store, state
+        store.close()
+    discard_store(context)
+    store, recovery = recover_store(context)
+    return store, DurableState(recovery.records)
 
 
 def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
@@ -66,6 +77,10 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     """Recover the node after a scripted crash. Its store must have been closed."""
     crashed = sync.node
     sync.replace_node(crashed.create_successor(context.open_store()))
+    if not sync.node.has_run or sync.node.now < crashed.now:
+        raise OutdatedStoreError(
+            f"the store ends at plan time {sync.node.now}; expected the crash at {crashed.now}"
+        )
     sync.node.committer.ledger_prefix = crashed.committer.ledger_prefix
 
 
@@ -77,7 +92,10 @@ def resume_checkpoint(context: NodeContext, sync: Synchronizer) -> None:
     _logger.warning("continuing from the checkpoint at plan time %d", start_time)
     sync.reopen(context, open_frame_log(context))
     committer = sync.node.committer
-    committer.store.reopen()
+    try:
+        committer.store.reopen()
+    except CorruptStoreError as error:
+        raise OutdatedStoreError(str(error)) from error
     assert committer.ledger_prefix is not None
     committer.ledger_prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
     replay_frame_log(context, sync, start_time)

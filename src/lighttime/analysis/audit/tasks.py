@@ -26,11 +26,12 @@ from lighttime.analysis.audit.streams import FlowTable
 from lighttime.ledger.columns import view_rows
 from lighttime.ledger.export import export_ledger
 from lighttime.ledger.row_reader import read_rows
+from lighttime.ledger.schema import END
 from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
-from lighttime.store.errors import StoreError
+from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
 LOCAL_STAGE: Final = "nodes"  # the file suffix of `AuditNodes`; `AuditPartitions` uses its group
@@ -76,6 +77,15 @@ def open_stage(evidence_directory: Path, stage: str) -> StageOutput:
     return StageOutput(files, merge_evidence([file.read_shared() for file in files] or [{}]))
 
 
+def _read_closed_ledger(store_directory: Path) -> Iterator[bytes]:
+    """An old copy of a closed store, or one with a truncated log, is valid but lacks END."""
+    chunk = b""
+    for chunk in read_ledger_chunks(store_directory):
+        yield chunk
+    if END not in view_rows(chunk)[-1:, 1]:
+        raise CorruptStoreError(f"the ledger in {store_directory} has no END record")
+
+
 @contextmanager
 def _create_output(path: Path, run_config: RunConfig) -> Iterator[EvidenceWriter]:
     with replace_file(path, sync=False) as temporary_path, temporary_path.open("wb") as file:
@@ -100,7 +110,7 @@ class TaskRunner:
 
     def run_task(self, task: Task) -> None:
         if isinstance(task, ExportStore):
-            chunks = read_ledger_chunks(_decode_path(task.store_directory))
+            chunks = _read_closed_ledger(_decode_path(task.store_directory))
             export_ledger(chunks, _decode_path(task.ledger_directory), task.node)
         elif isinstance(task, AuditNodes):
             self._audit_nodes(task)

@@ -20,7 +20,7 @@ from lighttime.cluster.manifest import (
     read_manifest,
     update_manifest,
 )
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_STARTING
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.file_system import sync_tree
 from lighttime.store.errors import DiskFullError
 from lighttime.store.file_io import create_entry
@@ -32,6 +32,7 @@ _PACED_POLL_INTERVAL_S: Final = 0.2
 _POLL_INTERVAL_PER_NODE_S: Final = 0.0003
 _STALLED_POLL_INTERVAL_S: Final = 0.5  # each such poll makes every daemon probe all others
 _SNAPSHOT_INTERVAL_S: Final = 1.0
+_MAX_EXPORT_FAILURE_COUNT: Final = 5
 
 StatusCallback = Callable[[RunStatus], None]
 
@@ -53,6 +54,7 @@ class Monitor:
         self._progress: list[tuple[int, int]] = []
         self._progress_time = time.monotonic()
         self._snapshot_time = 0.0
+        self._export_failure_count = 0
         self._collection_log = RetryLog("collecting the ledgers")
 
     def watch_run(self) -> None:
@@ -112,7 +114,7 @@ class Monitor:
 
     def _record_decisions(self, manifest: Manifest, phase: int) -> Manifest:
         changes: dict[str, object] = {}
-        if phase > PHASE_STARTING and not manifest.has_started:
+        if phase >= PHASE_RUNNING and not manifest.has_started:
             changes["has_started"] = True
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
@@ -176,7 +178,9 @@ class Monitor:
             try:
                 self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
             except (OSError, RunError) as error:
-                if not self._have_nodes_stayed_closed(nodes):
+                self._export_failure_count += isinstance(error, RunError)
+                can_retry = self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT
+                if can_retry and not self._have_nodes_stayed_closed(nodes):
                     return False
                 if isinstance(error, RunError):
                     raise

@@ -173,7 +173,8 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
                 f"the hosts file omits {' and '.join(sorted(names))}, which hold the only copies "
                 f"of the store of node {layout.node_names[node]}; keep at least one of them"
             )
-    layout = relocate_nodes(layout, hosts, manifest.has_started)
+    has_clock = any(status.elapsed_time is not None for status in statuses)
+    layout = relocate_nodes(layout, hosts, manifest.has_started or has_clock)
     return update_manifest(run_directory, layout=layout, key_file=key_file, failure="")
 
 

@@ -91,6 +91,7 @@ class HostState:
         self.active_path = self.control_directory / "active"  # exists while nodes should run
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
+        self.paced_path = self.control_directory / "paced"  # exists before any client is served
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"

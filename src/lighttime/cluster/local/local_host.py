@@ -157,6 +157,8 @@ class LocalHost:
             previous_origin = table.get_row(0)[STATUS_WALL_ORIGIN]
             if assignment is None or (previous_origin and previous_origin <= origin):
                 return
+            if not state.paced_path.exists():
+                write_record(state.paced_path, True)
             nodes = assignment.get_nodes()
             for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete on every host
                 table.get_row(node)[STATUS_WALL_ORIGIN] = origin
@@ -191,10 +193,20 @@ class LocalHost:
                 self.state.write_snapshot(self.get_status().nodes)
             self.state.remove_runtime_directory()
 
+    def reopen_nodes(self) -> None:
+        """Make the closed nodes restart, and so restore their stores and close them again."""
+        with self.lock:
+            self.kill_processes()
+            statuses = self.get_status().nodes
+            self.state.write_snapshot(
+                [msgspec.structs.replace(status, phase=PHASE_STARTING) for status in statuses]
+            )
+            write_record(self.state.active_path, True)
+
     def collect_results(self, run_directory: Path) -> None:
         from lighttime.cluster.local.results import export_results  # imports Polars
 
-        export_results(self.state)
+        export_results(self)
 
     def close(self) -> None:
         discard_unused_supervisor(self._spare_supervisor)

@@ -1,13 +1,17 @@
 """Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
 from lighttime.analysis.audit.run_directory import export_stores
-from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError
 from lighttime.store.errors import StoreError
 
 
-def export_results(state: HostState) -> None:
-    """Write the ledgers as Parquet, audit them locally, and delete the empty logs."""
+def export_results(host: LocalHost) -> None:
+    """Write the ledgers as Parquet, audit them locally, and delete the empty logs.
+
+    If a store is missing, corrupt or not the closed one, restart the nodes and raise `RunError`.
+    """
+    state = host.state
     assignment = state.read_assignment()
     assert assignment is not None
     stores = {
@@ -22,6 +26,7 @@ def export_results(state: HostState) -> None:
             for node, directory in stores.items():
                 export_held_bundles(directory, state.directory, node)
     except StoreError as error:
+        host.reopen_nodes()
         raise RunError(str(error)) from error
     for path in state.log_directory.iterdir():
         if not path.stat().st_size:

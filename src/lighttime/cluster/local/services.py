@@ -43,6 +43,12 @@ class HostServices:
             create_entry(state.frame_directory, create_directory)
 
     def run_node(self, node: int, status: memoryview) -> None:
+        is_store_disposable = self._run_config.speed is None or (
+            self._run_config.fast_forward > 0
+            and not (self._layout.has_stores or self._state.paced_path.exists())
+        )
+        if is_store_disposable:
+            (self._watermark_directory / str(node)).unlink(missing_ok=True)
         run_node(
             NodeContext(
                 run_config=self._run_config,
@@ -55,6 +61,7 @@ class HostServices:
                 frame_directory=self._state.frame_directory,
                 status=status,
                 open_store=partial(self._open_store, node),
+                is_store_disposable=is_store_disposable,
             )
         )
 

@@ -39,7 +39,7 @@ class Layout(msgspec.Struct, frozen=True):
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
-    has_stores: bool = False  # every node had opened its store before this epoch began
+    has_stores: bool = False  # every node had been running before this epoch began
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]

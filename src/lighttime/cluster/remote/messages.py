@@ -4,7 +4,7 @@ The daemon sends empty messages while it works on a request, so that a client ca
 operation from a silent host.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path, PurePosixPath
 from typing import Annotated, Final
 
@@ -129,7 +129,10 @@ def send_files(connection: BlockingConnection, directory: Path, paths: Iterable[
 
 
 def receive_files(
-    connection: BlockingConnection, directory: Path, subdirectories: tuple[str, ...] = ()
+    connection: BlockingConnection,
+    directory: Path,
+    subdirectories: tuple[str, ...] = (),
+    rename: Callable[[Path], Path] = Path,
 ) -> None:
     """Receive `send_files`. The files must lie in `subdirectories`, or else in no subdirectory."""
     for name in msgspec.msgpack.decode(connection.receive(), type=list[str]):
@@ -137,7 +140,7 @@ def receive_files(
         is_permitted = len(parts) > 1 and parts[0] in subdirectories
         if not (is_permitted if subdirectories else len(parts) == 1) or {"..", "/"} & set(parts):
             raise ProtocolError(f"unexpected file name {name!r}")
-        path = directory / name
+        path = rename(directory / name)
         path.parent.mkdir(parents=True, exist_ok=True)
         with path.open("wb") as file:
             while chunk := connection.receive():

@@ -15,6 +15,7 @@ from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
+from lighttime.store.layout import encode_file_name
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.framing import ProtocolError
 
@@ -64,7 +65,13 @@ class DaemonClient:
 
     def download_files(self, directory: Path, subdirectories: tuple[str, ...] = ()) -> None:
         with self._use_connection() as connection:
-            messages.receive_files(connection, directory, subdirectories)
+            messages.receive_files(connection, directory, subdirectories, self._qualify_log_path)
+
+    def _qualify_log_path(self, path: Path) -> Path:
+        """Add the host's name to the logs of its services, whose names all hosts share."""
+        if not path.match("logs/*.txt"):
+            return path
+        return path.with_stem(f"{path.stem}-{encode_file_name(self.entry.name)}")
 
     def close(self) -> None:
         if self._connection is not None:

@@ -13,10 +13,10 @@ def run_trial(directory: Path) -> None:
 
 
 def export_run(directory: Path) -> None:
-    from lighttime.cluster.local.host_state import HostState
+    from lighttime.cluster.local.local_host import LocalHost
     from lighttime.cluster.local.results import export_results
 
-    export_results(HostState(directory, directory.name))
+    export_results(LocalHost(directory, directory.name))
 
 
 def _exit_with_daemon() -> None:

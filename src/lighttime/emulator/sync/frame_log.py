@@ -44,6 +44,8 @@ class FrameLog:
     """Opens the longest valid prefix of the file at `path`, which must reach `required_time`."""
 
     def __init__(self, path: Path, required_time: int) -> None:
+        if not path.parent.is_dir():
+            raise LostFramesError(f"{path.parent} is missing")
         self._descriptor: int = open_or_create_file(path)
         self._size = os.fstat(self._descriptor).st_size
         self._seed: int = get_checksum_seed()
