@@ -15,9 +15,10 @@ from pathlib import Path
 from random import Random
 
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.manifest import read_manifest
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
-from lighttime.emulator.context import PHASE_RUNNING
+from lighttime.emulator.context import PHASE_RUNNING, STATUS_CHECKPOINT_PID
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.cluster import Testbed, find_local_hosts, read_summary, wait_until
@@ -28,12 +29,14 @@ NODE_FAULTS = [
     "kill_neighbors",
     "kill_during_recovery",
     "kill_beside_paused_nodes",
+    "kill_after_checkpoint",
 ]
 SERVICE_FAULTS = ["kill_coordinator", "kill_supervisor", "kill_launcher"]
-DISK_FAULTS = ["cut_power", "erase_node_files", "restore_old_node_files"]
+DISK_FAULTS = ["cut_power", "erase_node_files", "restore_old_node_files", "detach_open_store"]
 CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 MAX_FAULT_INTERVAL_S = 0.3
+CHECKPOINT_TIMEOUT_S = 2
 
 
 class FaultyRun:
@@ -109,13 +112,23 @@ class FaultyRun:
         for lock in [self.find_state(node).get_node_lock(node) for node in nodes]:
             lock.signal_holder(number)
 
-    def kill_process(self):
+    def kill_process(self, node=None):
         """Kill a node's process but not its checkpoint, which is in the same process group."""
-        node = self.choose_node()
+        node = self.choose_node() if node is None else node
         (status,) = self.find_state(node).read_statuses([node])
         with contextlib.suppress(ProcessLookupError):
             if status.pid:
                 os.kill(status.pid, signal.SIGKILL)
+
+    def kill_after_checkpoint(self):
+        """Kill a node's process as soon as it has a new checkpoint, or after a timeout."""
+        node = self.choose_node()
+        row = StatusTable(self.find_state(node).table_path).get_row(node)
+        previous_pids = (0, row[STATUS_CHECKPOINT_PID])
+        deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
+        while row[STATUS_CHECKPOINT_PID] in previous_pids and time.monotonic() < deadline:
+            time.sleep(0.001)
+        self.kill_process(node)
 
     def kill_node(self):
         self.signal_nodes([self.choose_node()], signal.SIGKILL)
@@ -203,10 +216,26 @@ class FaultyRun:
                 backup.rename(store_directory)
                 log_path.write_bytes(log)
 
+    def detach_open_store(self):
+        """Replace a running node's store with a copy, which it does not write, or with nothing."""
+        node = self.choose_node()
+        directory = self.find_state(node).get_store_directory(self.plan.nodes[node].name)
+        detached = self.testbed.directory / "detached"
+        self.signal_nodes([node], signal.SIGSTOP)
+        with contextlib.suppress(FileNotFoundError):  # an earlier fault has removed it
+            directory.rename(detached)
+            if self.random.random() < 0.5:
+                shutil.copytree(detached, directory)
+            shutil.rmtree(detached)
+        self.signal_nodes([node], signal.SIGCONT)
+        if self.random.random() < 0.5:
+            self.kill_process(node)
+
     def erase_host(self):
         index = self.random.randrange(len(self.daemons))
         self.launcher.kill()
         self.daemons[index].cut_power()
+        self.testbed.scan_logs()
         shutil.rmtree(self.daemons[index].directory)
         return index
 
@@ -239,8 +268,6 @@ def check_result(run, expected):
     result = read_result(run.directory)
     differences = [key for key in expected if result[key] != expected[key]]
     assert not differences, f"{run.directory}: the summary differs in {differences}"
-    for path in run.directory.glob("logs/*"):
-        assert "Traceback" not in path.read_text(), f"{path}:\n{path.read_text()}"
 
 
 def run_trial(scenario_directory, expected, seed, fault_count, directory):

@@ -95,7 +95,6 @@ def test_mirrors_repair_damage_and_hosts_export_what_they_hold(tmp_path, capsys)
         launcher.process.terminate()
         launcher.wait_for_exit()
     assert [node["repaired_payloads"] for node in read_summary(run_directory)["nodes"]] == [2, 1]
-    assert not any("Traceback" in path.read_text() for path in run_directory.glob("logs/*"))
     assert capture_command(capsys, "recv", run_directory, *options)[0] == 0
     names = ["green", "sent green", "sent red", "held"]
     assert read_files(tmp_path / "out") == {name: make_payload(name) for name in names}

@@ -1,5 +1,6 @@
 """No failure changes the result of an unpaced run. `verification.exact_recovery` runs many more."""
 
+import os
 import shutil
 import signal
 from contextlib import closing
@@ -9,10 +10,12 @@ import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, STATUS_CHECKPOINT_PID
+from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
@@ -28,11 +31,19 @@ from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, check_result, compute_expected_result
 
 END_S = 60_000
+LATE_CRASH_S = 59_000
+# Python as conda-forge builds it, on a disk whose syncs are so slow that commits queue.
+SITE_CUSTOMIZATION = """
+import os, signal, time
+for module, name in [(os, "memfd_create"), (os, "pidfd_open"), (signal, "pidfd_send_signal")]:
+    vars(module).pop(name, None)
+os.fdatasync = lambda descriptor: time.sleep(0.02)
+"""
 
 
 @pytest.fixture(scope="module")
 def ring(tmp_path_factory):
-    """A lossy ring with a scripted crash and lifetimes so short that a delay changes the counts."""
+    """A lossy ring with scripted crashes and lifetimes so short that a delay changes the counts."""
     contacts = both_ways("d", "a", 0, END_S, 1e6, 40, 0.01)
     for start in range(0, END_S - 600, 600):
         for offset, pair in zip((0, 100, 250), ("ab", "bc", "cd"), strict=True):
@@ -42,7 +53,9 @@ def ring(tmp_path_factory):
         for pair, size in [("ac", 70_000), ("db", 500)]
     ]
     directory = tmp_path_factory.mktemp("ring")
-    scenario = make_scenario(contacts, flows, crashes=[("b", 700, 60)], end=END_S)
+    scenario = make_scenario(
+        contacts, flows, crashes=[("b", 700, 60), ("c", LATE_CRASH_S, 60)], end=END_S
+    )
     write_files(directory, format_scenario(scenario))
     return directory
 
@@ -68,6 +81,21 @@ def test_faults_leave_the_summary_unchanged(
     run = FaultyRun(testbed, ring, host_count, Random(host_count))
     assert run.inject_faults(faults) == faults
     check_result(run, expected)
+
+
+def test_checkpoint_takes_over_with_queued_commits_and_without_optional_system_calls(
+    testbed, ring, expected, monkeypatch
+):
+    (testbed.directory / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+    monkeypatch.setenv("PYTHONPATH", str(testbed.directory), prepend=os.pathsep)
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.2")
+    run = FaultyRun(testbed, ring, 1, Random(1))
+    faults = ["kill_after_checkpoint"] * 2
+    assert run.inject_faults(faults) == faults
+    check_result(run, expected)
+    output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
+    assert "continuing from the checkpoint" in output
+    assert "restarting from the frame log" not in output
 
 
 def wait_for_phase(host, phase):
@@ -124,6 +152,34 @@ def test_ledgers_are_collected_again_if_the_host_restarts_meanwhile(
     assert read_summary(testbed.directory / "run")["digest"] == expected_digest
 
 
+def test_old_and_missing_stores_are_recomputed_whenever_they_are_opened(
+    testbed, ring, expected, monkeypatch
+):
+    """A scripted crash, a checkpoint that takes over, and the export each open the store."""
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
+    run = FaultyRun(testbed, ring, 0, Random(1))
+    stores = run.directory / "nodes"
+    wait_until(run.has_advanced, "the nodes run")
+    (host,) = run.list_hosts()
+    indexes = {node.name: index for index, node in enumerate(run.plan.nodes)}
+    row = StatusTable(host.state.table_path).get_row(indexes["d"])
+    wait_until(lambda: row[STATUS_CHECKPOINT_PID], "node d has a checkpoint")
+    run.launcher.process.send_signal(signal.SIGSTOP)
+    run.signal_nodes([indexes["a"]], signal.SIGSTOP)
+    old_store = shutil.copytree(stores / "a", testbed.directory / "old")
+    assert host.get_status().nodes[0].plan_time < LATE_CRASH_S * SECOND
+    for name in "cd":
+        (stores / name).rename(testbed.directory / name)
+    run.kill_process(indexes["d"])
+    run.signal_nodes([indexes["a"]], signal.SIGCONT)
+    wait_for_phase(host, PHASE_CLOSED)
+    assert "expected the crash" in (run.directory / "logs/c.log").read_text()
+    shutil.rmtree(stores / "a")
+    old_store.rename(stores / "a")
+    run.launcher.process.send_signal(signal.SIGCONT)
+    check_result(run, expected)
+
+
 def test_stop_during_recovery_gives_consistent_ledgers(testbed, ring):
     run = FaultyRun(testbed, ring, 0, Random(1))
     assert run.inject_faults(["cut_power"])
@@ -134,6 +190,8 @@ def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     options = ("--speed", 100, "--fast-forward", "30000 s")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)
     wait_for_status(run.directory, "starting", lambda status: status.plan_time_s > 0)
+    with run.keep_node_dead(0) as (store_directory, _):
+        shutil.rmtree(store_directory)
     run.kill_neighbors()
     assert wait_for_status(run.directory, "running").plan_time_s >= 30_000
     with Client(run.directory) as client, client.open_receiver("d:9") as receiver:

@@ -67,6 +67,7 @@ def test_pauses_and_the_deaths_of_launcher_and_supervisor_leave_the_digest_uncha
 
 def test_nodes_recover_from_kills_but_never_from_an_unusable_store(testbed, scenario_directory):
     run_directory, launcher, pids = start_run(testbed, scenario_directory, 4000, 200)
+    testbed.expected_exception = "StoreError: the store in .*rover"
     store = run_directory / "nodes" / "rover"
     os.kill(pids["rover"], signal.SIGSTOP)
     wait_for_status(run_directory, "stalled")

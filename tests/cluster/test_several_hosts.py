@@ -79,6 +79,7 @@ def is_drained(status):
 def test_power_loss_with_lost_stores_and_then_a_lost_host_lose_no_bundle(
     testbed, long_scenario_directory
 ):
+    testbed.expected_exception = "^FencedError"
     daemons, launcher = start_cluster(testbed, long_scenario_directory, 3, 1500)
     run_directory = testbed.directory / "run"
     status = wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 400)

@@ -22,6 +22,9 @@ from lighttime.cluster.placement.layout import Assignment
 TIMEOUT_S = 120
 LOG_TAIL_LENGTH = 6000
 OPEN_TESTBEDS = []
+# A node that ends with a `StoreError` logs it without a traceback.
+EXCEPTION_PATTERN = re.compile(r"Traceback .*\n(?: .*\n)+.*|(?<=\d: )\w+Error: .*")
+LOG_PATTERNS = ("command-*.txt", "logs/*", "*/logs/*", "*/*/logs/*", "**/runs/*/logs/*")
 
 
 def describe_timeout(description):
@@ -128,13 +131,19 @@ class Daemon:
 
 
 class Testbed(contextlib.AbstractContextManager):
-    """Starts commands; on exit, kills them and every run under `directory`."""
+    """Starts commands; on exit, kills them and every run under `directory`.
+
+    It then fails if any process has logged an exception that `expected_exception` does not match.
+    """
 
     __test__ = False
 
     def __init__(self, directory):
         self.directory = directory
         self.key_file = self.write_key("cluster.key", "0123456789abcdef-test")
+        self.expected_exception = None  # a regular expression
+        self._exceptions = set()
+        self._taken_exceptions = set()
         self._commands = []
         self._reservations = contextlib.ExitStack()
 
@@ -142,13 +151,34 @@ class Testbed(contextlib.AbstractContextManager):
         OPEN_TESTBEDS.append(self)
         return self
 
-    def __exit__(self, *exception):
+    def __exit__(self, exception_type, *_):
         OPEN_TESTBEDS.remove(self)
         for command in self._commands:
             command.kill()
         for host in find_local_hosts(self.directory):
             host.kill_nodes(host.get_status().epoch)
         self._reservations.close()
+        if exception_type is None:
+            exceptions = self.take_exceptions()
+            assert not exceptions, "\n".join(exceptions)
+
+    def scan_logs(self):
+        """Record the logged exceptions. Call it before a fault erases a host's logs."""
+        for path in {path for pattern in LOG_PATTERNS for path in self.directory.glob(pattern)}:
+            with contextlib.suppress(FileNotFoundError):  # a finished run deletes its empty logs
+                text = path.read_text(errors="replace") if path.is_file() else ""
+                self._exceptions.update((path, match) for match in EXCEPTION_PATTERN.findall(text))
+
+    def take_exceptions(self):
+        """Return the unexpected exceptions in all logs. Later calls do not return them again."""
+        self.scan_logs()
+        exceptions = sorted(self._exceptions - self._taken_exceptions)
+        self._taken_exceptions.update(exceptions)
+        return [
+            f"{path}: {text}"
+            for path, text in exceptions
+            if not (self.expected_exception and re.search(self.expected_exception, text))
+        ]
 
     def print_diagnostics(self):
         """Print each host's status, the stacks of all processes and the end of each log."""

@@ -115,7 +115,7 @@ def run_check(options: argparse.Namespace) -> dict:
         if options.full_relay:
             violations += checker.find_priority_violations()
         violations += checker.find_violations(ArrivalBound(system.run_config).find_earliest_arrival)
-        violations += [Violation("no-exception", text) for text in system.find_tracebacks()]
+        violations += [Violation("no-exception", text) for text in system.testbed.take_exceptions()]
         read_ledger = partial(read_columns, system.run_directory / "ledger")
         refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)
         if not _is_verdict_expected(system, exit_status, outcomes):  # the ledger may be missing

@@ -222,6 +222,7 @@ class FaultInjector:
             subprocess.run(["cp", "-a", directory, backup], stderr=subprocess.DEVNULL)
             self._run_repairs(3)
         self._kill_host(index)
+        system.testbed.scan_logs()
         shutil.rmtree(directory)
         if is_restored:
             subprocess.run(["mv", backup, directory], check=True)

@@ -41,8 +41,6 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 EXTERNAL_RATE_FACTOR = 0.2  # a TCPCL session receives one bundle at a time
 RECOVERY_TIMEOUT_S = 60.0  # for a node to serve again, beyond the time for which its disk is full
 STACK_DUMP_TIMEOUT_S = 2.0
-# A node that ends with a `StoreError` logs it without a traceback.
-EXCEPTION_PATTERN = re.compile(r"(?:Traceback .*\n(?: .*\n)+|pid \d+: (?=\w+Error: ))(.*)")
 # How long a node may take to notice free space. A mirror polls its disk, and may be paused for 6 s.
 LOCAL_DISK_DELAY_S = 1.0
 MIRROR_DISK_DELAY_S = 10.0
@@ -88,7 +86,7 @@ class System(contextlib.ExitStack):
         disk_count = 0 if options.hosts else options.daemons or 1
         directories = [self._create_disk(index) for index in range(disk_count)]
         self.callback(self._save_run_files)
-        testbed = self.enter_context(Testbed(self._directory))
+        testbed = self.testbed = self.enter_context(Testbed(self._directory))
         arguments = ["--speed", options.speed, "--seed", options.seed, "--payload", options.payload]
         if options.hosts or options.daemons:
             arguments += ["--hosts", options.hosts or self._start_daemons(testbed, directories)]
@@ -215,15 +213,6 @@ class System(contextlib.ExitStack):
             elif path.exists():
                 history[config.role, config.endpoint] = records.read_events(path)
         return history
-
-    def find_tracebacks(self) -> list[str]:
-        """Return the path and the last line of each unhandled exception in the logs."""
-        return [
-            f"{path}: {message}"
-            for directory in (self._directory, self.run_directory)
-            for path in (directory / "logs").glob("*")
-            for message in EXCEPTION_PATTERN.findall(path.read_text())
-        ]
 
     def _create_disk(self, index: int) -> Path:
         directory = self._directory / f"disk{index}"
