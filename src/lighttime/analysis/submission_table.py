@@ -18,6 +18,7 @@ from lighttime.analysis.recorded_run import convert_frame
 from lighttime.analysis.tables import Table, expand_ranges, rank_values, search_rows
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import write_output
 from lighttime.plan.model import IntArray
@@ -175,6 +176,7 @@ def write_submissions(run: FinishedRun, path: Path) -> None:
         raise InputError(f"{path}: the file exists and was not written by `lighttime report`")
     frame, content = read_submissions(run), io.BytesIO()
     if path.suffix.lower() == ".csv":
+        frame = frame.with_columns(pl.col(pl.String).str.replace(f"^{FORMULA_START}", "'${0}"))
         frame.write_csv(content, float_precision=3, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
     else:
         frame.write_parquet(content)

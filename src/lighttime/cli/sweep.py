@@ -14,6 +14,7 @@ from lighttime.cli.trials import (
     observe_trials,
 )
 from lighttime.plan.errors import InputError
+from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import format_count
 from lighttime.tuner.sweep.execution import sweep_scenario
 from lighttime.tuner.sweep.output import FRAME_NAME, PAGE_NAME, TABLE_NAME, format_sweep
@@ -27,8 +28,8 @@ def _split_values(text: str) -> list[str]:
 def _parse_variations(texts: list[str]) -> dict[str, list[str]]:
     variations: dict[str, list[str]] = {}
     for text in texts:
-        key, _, values = text.partition("=")
-        if not _split_values(values):
+        key, values = split_assignment(text)
+        if not key or not _split_values(values):
             raise InputError(f"--vary {text}: expected KEY=V1,V2, such as timers.policy=plan,fixed")
         variations.setdefault(key.strip(), []).extend(_split_values(values))
     return variations

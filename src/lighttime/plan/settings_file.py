@@ -1,5 +1,6 @@
 """`settings.toml` and `--set KEY=VALUE`: reading, layering and writing."""
 
+import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, Final
@@ -82,13 +83,28 @@ def apply_settings_table(
     return msgspec.convert(_merge_tables(msgspec.to_builtins(base), values), Settings)
 
 
-def _parse_assignment(assignment: str) -> Document:
-    key, separator, value = assignment.partition("=")
-    if not separator:
+def split_assignment(assignment: str) -> tuple[str, str]:
+    """Return the key and the value of "KEY=VALUE". A flow name may contain "=", but no value."""
+    key, _, value = assignment.rpartition("=")
+    return key, value
+
+
+def _unquote_name(name: str, table: str, plan: Plan | None) -> str:
+    """Remove the quotes around `name`, unless they are part of a name in `plan`."""
+    match = re.fullmatch(r"""(["'])(.*)\1""", name, re.DOTALL)
+    if not match or plan is None:
+        return name
+    is_literal = any(matches_pattern(name, known) for known in _list_names(plan, table))
+    return name if is_literal else match[2]
+
+
+def _parse_assignment(assignment: str, plan: Plan | None) -> Document:
+    key, value = split_assignment(assignment)
+    if not key:
         raise InputError(f"--set {assignment}: expected KEY=VALUE, such as timers.policy=fixed")
     parts = key.strip().split(".")
     if parts[0] in _NAMED_TABLES and len(parts) > 2:  # the name may contain dots
-        parts = [parts[0], ".".join(parts[1:-1]).strip("\"'"), parts[-1]]
+        parts = [parts[0], _unquote_name(".".join(parts[1:-1]), parts[0], plan), parts[-1]]
     data: object = value.strip().strip("\"'")
     for part in reversed(parts):
         data = {part: data}
@@ -104,12 +120,12 @@ def load_settings(
 ) -> Settings:
     """Layer the file at `path`, then each "KEY=VALUE" of `assignments`, over `base`.
 
-    With `plan`, hop, flow and node names are checked too.
+    With `plan`, hop, flow and node names are checked too, and may be quoted as in TOML.
     """
     if path and path.is_dir():  # the output directory of `lighttime tune`
         path /= "settings.toml"
     documents = [read_toml(path)] if path else []
-    documents += map(_parse_assignment, assignments)
+    documents += [_parse_assignment(assignment, plan) for assignment in assignments]
     settings = base or Settings()
     for document in documents:
         settings = apply_settings_table(settings, document, document.data, plan)

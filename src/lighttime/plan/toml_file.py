@@ -67,6 +67,7 @@ def format_toml_value(value: object) -> str:
 
 
 def format_comment(text: str) -> list[str]:
+    text = re.sub(r"[\x00-\x08\x0e-\x1f\x7f]", " ", text)  # TOML forbids these in comments
     return [f"# {line}" for part in text.splitlines() for line in textwrap.wrap(part, 98)]
 
 

@@ -10,7 +10,7 @@ from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
-from lighttime.plan.settings_file import load_settings
+from lighttime.plan.settings_file import load_settings, split_assignment
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.resolve import resolve_plan
@@ -55,7 +55,7 @@ class RemedyReport(msgspec.Struct, frozen=True):
 
 def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:
     yield assignment
-    key, _, value = assignment.partition("=")
+    key, value = split_assignment(assignment)
     if WILDCARD in key:
         table, _, rest = key.partition(".")
         pattern, _, field = rest.rpartition(".")

@@ -10,6 +10,7 @@ from lighttime.analysis.summary import EXIT_AUDIT_FAILED, EXIT_UNDELIVERED
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import split_assignment
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.learning.corrections import Findings
@@ -84,7 +85,9 @@ class TuningResult:
         steps: list[Change] = [item.change for item in changes] + [item.change for item in limits]
         for step in steps:
             self.settings = change_settings(self.settings, [step])
-            self.reasons |= {item.partition("=")[0]: step.description for item in step.assignments}
+            self.reasons |= {
+                split_assignment(item)[0]: step.description for item in step.assignments
+            }
         self.safe_ranges = {item.key: f"{item.value} to {item.stated_value}" for item in limits}
 
     @property

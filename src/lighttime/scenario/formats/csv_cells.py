@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 
 import polars as pl
 
+from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import Column, Header
 
@@ -48,7 +49,9 @@ def _normalize_quotes(path: str, body: str, header: Header) -> str:
 def _select_cells(column: Column) -> pl.Expr:
     """Return the cells of `column`, each bare number followed by the unit in its unit column."""
     cells = pl.col(str(column.position))
-    if column.unit_position is None or column.kind in ("label", "text", "date"):
+    if column.kind in ("label", "text"):
+        return cells.str.replace(f"^'({FORMULA_START})", "${1}")
+    if column.unit_position is None or column.kind == "date":
         return cells
     units = pl.col(str(column.unit_position))
     is_bare = cells.str.contains(r"^[\d.,' ]+([eE][+-]?\d+)?$") & (units != "")

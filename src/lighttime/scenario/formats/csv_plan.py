@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
+from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
@@ -174,6 +175,7 @@ def _format_seconds(values: IntArray) -> pl.Series:
 def format_csv(contacts: ContactList) -> str:
     """Format `contacts` in the CCSDS layout, with `loss_rate` only if some contact has loss."""
     node_names = pl.Series(contacts.node_names, dtype=pl.String)
+    link_types = pl.Series(map(escape_formula, contacts.link_types), dtype=pl.String)
     columns = [
         node_names.gather(contacts.source),
         node_names.gather(contacts.destination),
@@ -181,7 +183,7 @@ def format_csv(contacts: ContactList) -> str:
         _format_seconds(contacts.end),
         pl.Series(contacts.rate),
         _format_seconds(contacts.delay),
-        pl.Series(contacts.link_types, dtype=pl.String).gather(contacts.link_type),
+        link_types.gather(contacts.link_type),
     ]
     if contacts.loss.any():
         columns.append(pl.Series(contacts.loss))

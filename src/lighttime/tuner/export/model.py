@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND
+from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import HopParameters
@@ -95,7 +96,8 @@ class ExportModel:
                 for endpoint in (flow.source, flow.destination)
             )
             limits = -(-flow.lifetime // SECOND), self.settings.max_bundle_size
-            writer.writerow([flow.name, *endpoints, PRIORITY_NAMES[flow.priority], *limits])
+            name = escape_formula(flow.name)
+            writer.writerow([name, *endpoints, PRIORITY_NAMES[flow.priority], *limits])
         return text.getvalue()
 
     def _build_span(

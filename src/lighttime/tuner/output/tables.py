@@ -9,6 +9,7 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import classify_names
+from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.result import TuningResult
@@ -75,7 +76,7 @@ def tabulate_changes(result: TuningResult) -> TextTable:
     rows = {}
     for item in result.changes:
         details = item.change.description, item.gain or NO_VALUE, item.cost or NO_VALUE
-        for key, _, value in (assignment.partition("=") for assignment in item.change.assignments):
+        for key, value in map(split_assignment, item.change.assignments):
             if old_values.get(key) != value:
                 rows[key] = (key, old_values.get(key) or "not set", value, *details)
     headers = "Setting", "Before", "After", "Reason", "Gain", "Cost"

@@ -11,7 +11,7 @@ from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import compress_names
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import FlowSettings, HopSettings, NodeSettings, Section, Settings
-from lighttime.plan.settings_file import list_hop_names
+from lighttime.plan.settings_file import list_hop_names, split_assignment
 from lighttime.scenario.changes import Change
 
 _TABLES: Final[dict[str, type[Section]]] = {
@@ -51,9 +51,13 @@ def format_assignments(
     """Return assignments of `values`, by name, with one pattern per class whose members agree."""
     texts = {name: _format_value(_TABLES[table], field, value) for name, value in values.items()}
     compressed = compress_names(texts, _list_names(plan, table))
-    return tuple(
-        f"{table}.{name.replace('=', WILDCARD)}.{field}={text}" for name, text in compressed.items()
-    )
+    return tuple(f"{table}.{name}.{field}={text}" for name, text in compressed.items())
+
+
+def _match_keys(pattern: str, keys: list[str]) -> list[str]:
+    return [
+        key for key in keys if matches_pattern(pattern, key) or matches_pattern(f"{pattern}.*", key)
+    ]
 
 
 class FixedKeys:
@@ -67,11 +71,7 @@ class FixedKeys:
         self._keys: set[str] = set()
         for text in patterns:
             pattern = text.strip().replace('"', "")
-            matches = [
-                key
-                for key in keys
-                if matches_pattern(pattern, key) or matches_pattern(f"{pattern}.*", key)
-            ]
+            matches = _match_keys(text.strip(), keys) or _match_keys(pattern, keys)
             if not matches:
                 problem = describe_unknown_name("key", pattern, keys)
                 if "=" in pattern:
@@ -84,7 +84,7 @@ class FixedKeys:
         )
 
     def is_fixed(self, assignment: str) -> bool:
-        key = assignment.partition("=")[0]
+        key = split_assignment(assignment)[0]
         other_fields = self._global_fields if key.startswith("hops.") else self._hop_fields
         if key in self._keys or key.rpartition(".")[2] in other_fields:
             return True
