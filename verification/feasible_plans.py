@@ -1,11 +1,11 @@
 """Replay random plans, each built with a schedule that proves that all of its traffic can arrive.
 
 python -m verification.feasible_plans [--kinds small wide] [--first-seed 0] [--count 1000]
-    [--compare] [--jobs 4]
+    [--router balanced] [--compare] [--jobs 4]
 
 The nodes know nothing of that schedule. `--compare` also runs `sabr` and `cgr`, and lists the plans
-that one of them delivers and `balanced` does not. The exit code is 1 if there is such a plan, or if
-`balanced` delivers under 99.5% of the plans of a kind.
+that one of them delivers and the router does not. The exit code is 1 if there is such a plan, or if
+the router delivers under 99.5% of the plans of a kind.
 """
 
 import argparse
@@ -51,9 +51,9 @@ def check_routers(kind: str, routers: list[str], seed: int) -> dict[str, list[st
 
 
 def report_kind(options: argparse.Namespace, kind: str) -> bool:
-    """Print the failures of the default router and each router's count; True if `kind` passed."""
+    """Print the failures of `options.router` and each router's count; True if `kind` passed."""
     seeds = range(options.first_seed, options.first_seed + options.count)
-    routers = [DEFAULT_ROUTER, *(OTHER_ROUTERS if options.compare else ())]
+    routers = list(dict.fromkeys([options.router, *(OTHER_ROUTERS if options.compare else ())]))
     shapes = KINDS[kind][1]
     delivering_counts: Counter[str] = Counter()
     inferior_seeds = []
@@ -62,17 +62,17 @@ def report_kind(options: argparse.Namespace, kind: str) -> bool:
         for seed, failures in zip(seeds, results, strict=True):
             delivering = [router for router in routers if not failures[router]]
             delivering_counts.update(delivering)
-            if failures[DEFAULT_ROUTER]:
+            if failures[options.router]:
                 label = f"{kind} {seed} {shapes[seed % len(shapes)]}"
                 if delivering:
                     inferior_seeds.append(seed)
                     label += f" (delivered by {' and '.join(delivering)})"
-                print(f"{label}: {'; '.join(failures[DEFAULT_ROUTER])}", flush=True)
+                print(f"{label}: {'; '.join(failures[options.router])}", flush=True)
     for router in routers:
         print(f"{router}: {delivering_counts[router]} of {len(seeds)} {kind} plans delivered")
     if options.compare:
         print(f"{kind} plans that only other routers deliver: {inferior_seeds or 'none'}")
-    has_enough = delivering_counts[DEFAULT_ROUTER] >= MIN_DELIVERING_SHARE * len(seeds)
+    has_enough = delivering_counts[options.router] >= MIN_DELIVERING_SHARE * len(seeds)
     return has_enough and not inferior_seeds
 
 
@@ -81,6 +81,7 @@ def main() -> None:
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS))
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=1000, help="plans of each kind")
+    parser.add_argument("--router", default=DEFAULT_ROUTER)
     parser.add_argument("--compare", action="store_true")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()

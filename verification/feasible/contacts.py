@@ -83,11 +83,16 @@ def subtract_interval(intervals: list[Interval], removed: Interval) -> list[Inte
 
 
 def build_scenario(
-    names: list[str], links: Links, flows: list[dict], storage_changes: StorageChanges, seed: int
+    names: list[str],
+    links: Links,
+    flows: list[dict],
+    storage_changes: StorageChanges,
+    seed: int,
+    min_storage: int = 0,
 ) -> Scenario:
     """Give each node twice its peak storage. A node without `storage_changes` has no limit."""
     storage = {
-        name: 2 * max(accumulate(change for _, change in sorted(changes)))
+        name: max(min_storage, 2 * max(accumulate(change for _, change in sorted(changes))))
         for name, changes in storage_changes.items()
     }
     contacts = [

@@ -1,8 +1,8 @@
 """Feasible plans of 10 to 40 nodes, with unequal and one-way links and mixed priorities.
 
 Any node can be a source, and flows can be periodic. The witness reserves twice the airtime of every
-transmission, and delivers within half of each lifetime. Stores hold twice its peak. Times are in
-seconds.
+transmission, and delivers within half of each lifetime. Stores hold at least twice its peak. Times
+are in seconds.
 """
 
 from itertools import combinations, pairwise
@@ -27,6 +27,8 @@ from verification.feasible.witness import Interval, Witness
 
 SHAPES = ("mesh", "tiers", "ring", "mule", "short-passes")
 MIN_RATE = 1000
+# Of the largest submission. Sources fragment for the smallest store, which would slow the replay.
+MIN_STORAGE_SHARE = 0.02
 
 
 class Demand(NamedTuple):
@@ -127,7 +129,9 @@ def generate_with_witness(seed: int) -> tuple[Scenario, Witness]:
                 options = {"size": size, "priority": priority, "lifetime": 2 * max(latencies)}
                 flows.append(make_flow(source, destination, **timing, **options))
         scheduler.lower_priority()
-    return build_scenario(names, links, flows, scheduler.storage_changes, seed), witness
+    min_storage = round(MIN_STORAGE_SHARE * max((flow["size"] for flow in flows), default=0))
+    scenario = build_scenario(names, links, flows, scheduler.storage_changes, seed, min_storage)
+    return scenario, witness
 
 
 def generate_wide(seed: int) -> Scenario:
