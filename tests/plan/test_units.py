@@ -38,7 +38,7 @@ def test_quantity_is_parsed(parse, text, expected):
             units.parse_duration,
             ["", "-1 s", "1,5 h", "1h30", "1:30", "3 fortnights", "1e99 d", "nan"],
         ),
-        (units.parse_size, ["32 Gb", "32 Gbit", "GB", "1 kB/s"]),
+        (units.parse_size, ["32 Gb", "32 Gbit", "GB", "1 kB/s", "4.2", "0.5 B"]),
         (units.parse_rate, ["2000", "2 MB", "2 MBPS", "2 MBps"]),
     ],
 )

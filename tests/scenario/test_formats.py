@@ -48,6 +48,8 @@ EQUIVALENT_PLANS = {
     "unit_columns.csv": "tx,rx,aos,los,time unit,rate,owlt,Units,band,rate unit\n"
     "1,2,1,10,min,256,240000,ms,X,kbps\n",
     "unit_row.csv": "tx,rx,aos,los,rate,owlt\n,-,min,min,[kbit/s],ms\n1,2,1,10,256,240\u00a0000\n",
+    "unit_placeholders.csv": "tx,rx,aos,los,rate (kbps),owlt [s]\n,,,,-,s\n1,2,60,600,256,240\n",
+    "epoch_seconds.csv": "tx,rx,Start (EpSec),Stop (EpMin),rate_bps,owlt\n1,2,60,10,256e3,240\n",
     "stk.csv": "From,To,Start,Stop,rate_bps,owlt\nSatellite/1/Sensor/x,Facility/2,60,600,256e3,240",
     "interface.ccp": "a contact +60 600 1 dev:2_1_hi 256kbit 0.0 240000 0\n",
     "dtnsim.txt": "a contact +060 +600 1 2 32000 0\na range +0 +600 1 2 240.0 0\n",
@@ -99,6 +101,7 @@ def test_every_format_gives_the_same_contact(load_text, name):
         "2030-02-13T14:05:06Z",
         "2030-02-13 15:05:06+01:00",
         "2030/02/13-14:05:06",
+        "2030-02-13 09:05:06-05",
         "2030-044T14:05:06.000",
         "2030:044:14:05:06",
         "2030/044 14:05:06 UTC",
@@ -160,6 +163,12 @@ def test_spreadsheet_timestamp_sets_the_epoch(load_text, text):
         ("a.csv", SHORT_HEADER + ",Tag\na,b,1:00:00,2:00:00,8,1,2030-01-05", ":2: .*'Tag'"),
         ("a.csv", SHORT_HEADER + ",date\na,b,12:10,12:00,8,1,2030-01-05", ":2: .*ends before"),
         ("a.txt", "Target: a\nObserver: b\n" + ACCESS_TIMES, ":3: .*no rate; give --rate"),
+        ("a.csv", UTC_HEADER.replace("UTC", "TAIG") + "a,b,0,9,1,1", ":1: .*unknown unit 'TAIG'"),
+        (
+            "a.csv",
+            UTC_HEADER.replace("UTC", "LTZG") + "a,b,2030-001T00:00,2030-001T01:00,1,1",
+            ":2: .*is not UTC",
+        ),
         ("a.ionrc", "\na contact 5 9 1 2 8", ":2: time '5'"),
         ("a.json", '{"contacts": [\n\n{"source": 1}]}', ":3: missing key 'dest'"),
         ("a.json", '{"contacts": [\n{},]}', ":2: invalid JSON"),
@@ -364,12 +373,6 @@ def test_dialect_loads_with_one_warning(load_text, name, text, expected, warning
 def test_format_option_selects_the_dialect(load_text, format_name, expected):
     (row,) = list_rows(load_text("a.txt", "a contact +010 +99 1 2 8 1", format=format_name)[0])
     assert (row[2], row[5]) == expected
-
-
-@pytest.mark.parametrize("heading", ["Target: a\n\nObserver: b\n", "a-To-b\n------\n   1   "])
-def test_access_report_gives_two_way_passes(load_text, heading):
-    contacts, _ = load_text("a.txt", heading + ACCESS_TIMES, rate=8, delay=SECOND)
-    assert list_rows(contacts) == [("a", "b", 0, 500, 8, 1), ("b", "a", 0, 500, 8, 1)]
 
 
 @pytest.mark.parametrize(

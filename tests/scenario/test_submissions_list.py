@@ -14,6 +14,8 @@ from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.scenario.mutation import FUZZ_ITERATIONS, mutate_text
 
 HEADER = "time,source,destination,size,priority,lifetime,flow\n"
+PLAN_HEADER = "from,to,start,duration,rate_bps,delay"
+REQUIRED = "time,source,destination,size"
 EQUIVALENT_LISTS = [
     HEADER + "1.5,ipn:1.1,ipn:2.1,1500,bulk,3600,images\n90,a,b,2000000,bulk,7200,images\n",
     HEADER + "0:01:30,a:1,b,2 MB,Bulk,2h,images\n\n1500 ms,a,b,1.5kB,BULK,1:00:00,images\n",
@@ -21,14 +23,20 @@ EQUIVALENT_LISTS = [
     "images;a;b;2030-001T00:00:01,5;1,5;1;bulk\r\nimages;a;b;1 Jan 2030 00:01:30;2 000;2;bulk\r\n",
     f'date,{HEADER}2030-01-01,00:00:01.500,a,b,"1,500",bulk,3600,images\n'
     '2030-01-01,00:01:30,a,b,"2,000,000",bulk,7200,images\n',
+    f"units,{HEADER}kB,1.5,a,b,1.5,bulk,3600,images\nMB,90,a,b,2,bulk,7200,images\n",
+    f"{REQUIRED},lifetime,flow,Einheit\n1.5,a,b,1500 B,1h,images,\n90,a,b,2,2h,images,MB\n",
+    f"date,tz,{HEADER}2030-01-01 00:00:01.5,UTC,00:00:01.5,a,b,1500,bulk,3600,images\n"
+    "2030-01-01 00:01:30,+00:00,00:01:30,a,b,2000000,bulk,7200,images\n",
+    f"doy,{HEADER}1,00:00:01.5,a,b,1500,bulk,3600,images\n1,0:01:30,a,b,2e6,bulk,7200,images\n",
+    f"{HEADER},,,-,,-,\n1.5,a,b,1500,bulk,3600,images\n#5,a,b,9,bulk,60,images\n"
+    f"{HEADER}90,a,b,2000000,bulk,7200,images\n",
 ]
 EXPECTED_ROWS = {"images": [(1.5, 1500, 3600), (90, 2_000_000, 7200)]}
 
 
 @pytest.fixture
 def load_list(tmp_path):
-    def load(text, name="submissions.csv"):
-        plan = "from,to,start,duration,rate_bps,delay\na,b,2030-01-01,600,8000,1\n"
+    def load(text, name="submissions.csv", plan=f"{PLAN_HEADER}\na,b,2030-01-01,600,8000,1\n"):
         (tmp_path / "planned_contacts.csv").write_text(plan)
         if isinstance(text, str):
             (tmp_path / name).write_text(text)
@@ -122,6 +130,84 @@ def test_bad_row_is_one_problem_with_its_line(load_list, row, message):
     with pytest.raises(InputError, match=f"submissions.csv:3: {message}") as error:
         load_list(f"{HEADER}1,a,b,9,bulk,60,x\n{row}\n")
     assert len(error.value.problems) == 1
+
+
+def list_names(scenario):
+    (flow,) = scenario.plan.flows
+    return [flow.get_submission_name(row) for row in range(len(flow.submissions.times))]
+
+
+def test_name_may_start_with_a_comment_mark(load_list):
+    rows = '#1 pan,1,a,b,9\n# checked on 3 May, 2030, by ops\nhk,2,a,b,9\n"# 2",3,a,b,9\n'
+    scenario = load_list(f"name,{REQUIRED}\n{rows}")
+    assert list_names(scenario) == ["#1 pan", "hk", "# 2"]
+    assert "submissions.csv:2: complete rows that start with '#'" in scenario.warnings[0]
+
+
+def test_parquet_has_no_comments(load_list):
+    names = ["#1", "# 2", "#"]
+    frame = pl.DataFrame(
+        {"name": names, "time": [1, 2, 3], "source": "a", "destination": "b", "size": 9}
+    )
+    scenario = load_list(frame, "list.parquet")
+    assert (list_names(scenario), scenario.warnings) == (names, [])
+
+
+def test_flow_name_keeps_its_characters(load_list):
+    rows = "1,a,b,9,m\u00b2\n1,a,b,9,m2\n1,a,b,9,e\u0301\n1,a,b,9,\u00e9\n1,a,b,9,'=x\n"
+    flows = load_list(f"{REQUIRED},flow\n{rows}").plan.flows
+    assert [flow.name for flow in flows] == ["=x", "m2", "m\u00b2", "\u00e9"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (f"name,{REQUIRED}\n# pan,1,a,b,9", ":2: a complete row that starts with '#'"),
+        (f"id,{REQUIRED}\n1,1,a,b,9\n#2,1,a,b,9", ":3: a complete row that starts with '#'"),
+        (f"{REQUIRED}\n1,a,b,9\n#N/A,a,b,9", ":3: time: '#N/A'"),
+        (f"{REQUIRED}\n1,a,b,9\n#####,a,b,9", ":3: time: '#####'"),
+        (f"{REQUIRED} (kB)\n1,a,b,9\n{REQUIRED} (MB)\n2,a,b,9", r":3: .*'size \(MB\)'"),
+        (f"{REQUIRED}\n1,a,b,4.2", ":2: size: '4.2' is not a whole number of bytes"),
+        (f'{REQUIRED},name\n1,a,b,4.125,"x"', ":2: size: '4.125' is not a whole number"),
+        (f"{REQUIRED}\n1,a,b,4.2 B", ":2: size: '4.2 B' is not a whole number"),
+        (f"units,{REQUIRED}\nMbit,1,a,b,9", ":2: size: '9 Mbit' is not a size"),
+        (f"units,{REQUIRED}\nMB,1,a,b,9\n,2,a,b,9", ":3: size: '9' is a bare number"),
+        (f"units,{REQUIRED},lifetime\nh,1,a,b,9,1", ":1: the column 'units' is ambiguous"),
+        (f"{REQUIRED},lifetime (sols)\n1,a,b,9,2", ":1: .*unknown unit 'sols'"),
+        (f"{REQUIRED},lifetime\n1,a,b,9,0.25", ":2: lifetime: .*number of days"),
+        (f"{REQUIRED},deadline\n1,a,b,9,47484.25", ":2: deadline: .*number of days"),
+        (f"date,{REQUIRED},deadline\n2030-01-01,00:01:00,a,b,9,06:00:00", ":2: deadline: .*laten"),
+        (f"{REQUIRED},deadline\n2030-001T00:01,a,b,9,06:00:00", ":2: deadline: .*latency"),
+        (f"{REQUIRED},deadline (UTC)\n60,a,b,9,06:00:00", ":2: deadline .*latency"),
+        (f"{REQUIRED},deadline\n60,a,b,9,T+06:00:00", ":2: deadline: .*latency"),
+        (f"date,{REQUIRED}\n2030-01-02,330,a,b,9", ":2: time: .*beside the column 'date'"),
+        (f"day,{REQUIRED}\n3,00:01:00,a,b,9", ":2: time: .*the days start at 3"),
+        ("date,time (TAI),from,to,size\n2030-01-01,00:01,a,b,9", ":1: .*unknown unit 'TAI'"),
+        ("date,local time,from,to,size\n2030-01-01,00:01,a,b,9", ":1: no time column"),
+        (f"{REQUIRED},time zone\n2030-001T00:01,a,b,9,EST", ":2: time zone: 'EST' is not UTC"),
+        (f"All times in TAI\n{REQUIRED}\n2030-001T00:01,a,b,9", ":1: .*other than UTC"),
+    ],
+)
+def test_ambiguous_list_is_refused_with_the_cause(load_list, text, message):
+    with pytest.raises(InputError, match=f"submissions.csv{message}"):
+        load_list(text)
+
+
+def test_clock_time_needs_a_date_unless_the_epoch_is_midnight(load_list):
+    plan = f"{PLAN_HEADER}\na,b,2030-01-01T02:00,2 d,8000,1"
+    with pytest.raises(InputError, match="a time of day or a duration since the epoch"):
+        load_list(f"{REQUIRED}\n03:30:00,a,b,9", plan=plan)
+    for text, hours in [("time\nT+3:00:00", 3), ("time\n25:00:00", 25), ("doy,time\n2,03:00", 25)]:
+        text = text.replace("\n", ",from,to,size\n") + ",a,b,9"
+        assert load_list(text, plan=plan).plan.flows[0].start == hours * HOUR
+
+
+def test_all_files_count_days_from_the_first_planned_day(load_list, tmp_path):
+    header, rows = f"day,{PLAN_HEADER}\n", [f"{day},a,b,01:00,600,8000,1\n" for day in (5, 6)]
+    (tmp_path / "actual_contacts.csv").write_text(header + rows[1])
+    scenario = load_list(f"day,{REQUIRED}\n6,00:00,a,b,9", plan=header + "".join(rows))
+    assert scenario.plan.flows[0].start == 24 * HOUR
+    assert scenario.actual.start.tolist() == [25 * HOUR]
 
 
 def test_mutated_list_is_valid_or_refused_with_a_location(load_list):

@@ -79,12 +79,19 @@ def parse_duration(text: str) -> int:
     raise InputError(f'{text!r} is not a duration such as "150 ms", "10 min", "6 h" or "1.5 d"')
 
 
+def describe_fractional_size(text: str) -> str:
+    return f"{text!r} is not a whole number of bytes; state its unit, such as kB or MB"
+
+
 def parse_size(text: str) -> int:
     """Parse "64 kB", "1.5 GiB" or "unlimited". A bare number is bytes."""
     if text.strip().lower() == "unlimited":
         return UNLIMITED
     if (match := _TERM.fullmatch(text)) and (unit := _SIZE_UNIT.fullmatch(match[2] or "B")):
-        return _round_quantity(Decimal(match[1]) * _PREFIXES[unit[1].lower()], text)
+        amount = Decimal(match[1])
+        if not unit[1] and amount != amount.to_integral_value():
+            raise InputError(describe_fractional_size(text))
+        return _round_quantity(amount * _PREFIXES[unit[1].lower()], text)
     raise InputError(f'{text!r} is not a size in bytes such as "200 B", "64 kB" or "1.5 GiB"')
 
 

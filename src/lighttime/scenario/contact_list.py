@@ -48,6 +48,7 @@ class ContactList:
     line: IntArray  # line number in `path`
     path: str = "contacts"
     epoch: int | None = None  # Unix time of plan time 0 in nanoseconds, if the file has dates
+    first_day: int | None = None  # the number of the day at plan time 0, if the file numbers days
     warnings: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # the rows that they name are omitted
 

@@ -1,7 +1,9 @@
 """Conversion of a submissions list to flows: one per class, source, destination and priority."""
 
+import unicodedata
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
@@ -14,7 +16,7 @@ from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
 from lighttime.plan.submissions import MAX_SUBMISSION_SIZE, attach_submissions
 from lighttime.plan.units import describe_size, format_duration
 from lighttime.scenario.formats.csv_table import CsvTable
-from lighttime.scenario.formats.csv_times import TimeParser
+from lighttime.scenario.formats.submission_times import parse_submission_times
 from lighttime.scenario.formats.times import MAX_PLAN_TIME, format_timestamp
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.traffic import derive_name_stem
@@ -42,28 +44,14 @@ def _parse_priority(label: str) -> int:
     return PRIORITY_NAMES.index(label.lower())
 
 
-def _convert_dates(table: CsvTable, meaning: str, values: IntArray, plan: Plan) -> IntArray:
-    """Return `values` with their Unix times as plan times."""
-    is_date = values > MAX_PLAN_TIME
-    if not plan.has_epoch:
-        message = "the plan has no dates; give a duration, or set `epoch` in scenario.toml"
-        table.reject_cells(meaning, is_date, lambda _: message)
-    return values - plan.start_unix_time * is_date
-
-
-def _parse_rows(table: CsvTable, plan: Plan) -> SubmissionList:
+def _parse_rows(table: CsvTable, plan: Plan, first_day: int | None) -> SubmissionList:
     """Return the rows in file order, with every optional column filled."""
 
     def require_values(meaning: str, is_valid: np.ndarray, message: str) -> None:
         table.reject_cells(meaning, table.is_valid & ~is_valid, lambda cell: f"{cell!r} {message}")
 
-    parser = TimeParser(table)
-    times = _convert_dates(table, "time", parser.parse_instants("time"), plan)
+    times, lifetimes, deadlines = parse_submission_times(table, plan, first_day)
     sizes = table.parse_column("size", "size")
-    lifetimes = table.parse_column("lifetime", "duration")
-    deadlines = table.parse_column("deadline", "time", parser.parse_cell)
-    is_date, has_deadline = deadlines > MAX_PLAN_TIME, deadlines >= 0
-    deadlines = _convert_dates(table, "deadline", deadlines, plan) - times * is_date
     origin = "plan time 0"
     if plan.has_epoch:
         origin = f"the epoch, {format_timestamp(plan.start_unix_time)}; set an earlier `epoch`"
@@ -79,7 +67,7 @@ def _parse_rows(table: CsvTable, plan: Plan) -> SubmissionList:
         times,
         sizes,
         np.where(lifetimes > 0, lifetimes, plan.end + SECOND).clip(max=MAX_PLAN_TIME + SECOND),
-        np.where(has_deadline, deadlines, stated_lifetimes),
+        np.where(deadlines > 0, deadlines, stated_lifetimes),
     )
 
 
@@ -99,7 +87,7 @@ class _NameTable:
 
 
 def _list_warnings(table: CsvTable, times: IntArray, plan: Plan) -> list[str]:
-    warnings = [
+    warnings = table.list_warnings() + [
         f"{table.path}:{table.header.line}: the column {title!r} is ignored"
         for title in table.header.ignored_cells
         if title
@@ -127,11 +115,16 @@ def _name_shared_classes(flows: list[Flow], plan: Plan) -> list[Flow]:
     return [rename_flow(flow) if counts[flow.name] > 1 else flow for flow in flows]
 
 
-def build_listed_flows(table: CsvTable, plan: Plan, warnings: list[str]) -> list[Flow]:
-    """Return the flows of the valid rows of `table`, which records the problems of the others."""
+def build_listed_flows(
+    table: CsvTable, plan: Plan, first_day: int | None, warnings: list[str]
+) -> list[Flow]:
+    """Return the flows of the valid rows of `table`, which records the problems of the others.
+
+    `first_day` is that of the planned contacts' `ContactList`.
+    """
     resolver = NodeResolver(plan.nodes)
-    rows = _parse_rows(table, plan)
-    classes, class_indexes = _parse_labels(table, "flow", str)
+    rows = _parse_rows(table, plan, first_day)
+    classes, class_indexes = _parse_labels(table, "flow", partial(unicodedata.normalize, "NFC"))
     sources, source_indexes = _parse_labels(table, "source", resolver.find_endpoint)
     destinations, destination_indexes = _parse_labels(table, "destination", resolver.find_endpoint)
     priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)

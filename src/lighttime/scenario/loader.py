@@ -10,7 +10,7 @@ from typing import Any, Final, TypeVar
 
 import msgspec
 
-from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER
+from lighttime.plan.constants import DAY, DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.model import ContactTable, Node, Plan
@@ -103,6 +103,7 @@ class _ScenarioLoader:
         if table is None:
             raise InputError(*group_messages(self.problems))
         self.table = table
+        self.first_day: int | None = None  # of the planned contacts
         self.epoch = self._parse_key("epoch", lambda value: times.parse_timestamp(str(value)))
 
     def _parse_key(self, key: str, parse: Callable[[Any], int]) -> int | None:
@@ -191,6 +192,8 @@ class _ScenarioLoader:
                 )
             else:
                 contacts = times.shift_times(contacts, contacts.epoch - self.epoch)
+        if contacts.first_day is not None and self.first_day is not None:
+            contacts = times.shift_times(contacts, (contacts.first_day - self.first_day) * DAY)
         contacts = remove_invalid_contacts(contacts)
         self.problems += contacts.problems
         self.warnings += contacts.warnings
@@ -276,7 +279,7 @@ class _ScenarioLoader:
         plan = replace(plan, flows=[flow for flow, _ in flows])
         locations = {flow.name: entry.locate_key() for flow, entry in flows}
         if submissions := self._read_file(self.table.files.submissions, read_submission_table):
-            listed_flows = build_listed_flows(submissions, plan, self.warnings)
+            listed_flows = build_listed_flows(submissions, plan, self.first_day, self.warnings)
             plan = replace(plan, flows=plan.flows + listed_flows)
             self.problems += submissions.list_problems()
             locations |= {flow.name: submissions.path for flow in listed_flows}
@@ -302,7 +305,7 @@ class _ScenarioLoader:
             self._read_file(files.actual_contacts, lambda _: pending.result()) if pending else None
         )
         if planned:
-            self.epoch = self.epoch or planned.epoch
+            self.epoch, self.first_day = self.epoch or planned.epoch, planned.first_day
             self.problems += check_not_empty(planned)
         nodes = self._read_nodes(planned or build_contact_list([]))
         planned = planned and self._check_contacts(planned, nodes)

@@ -3,18 +3,29 @@
 import re
 from typing import Final
 
+from lighttime.plan.constants import DAY, MILLISECOND, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.contact_list import Contact, ContactList
-from lighttime.scenario.formats.line_reader import LineReader
+from lighttime.scenario.formats import times
+from lighttime.scenario.formats.csv_header import parse_range
+from lighttime.scenario.formats.line_reader import LineReader, parse_number
 from lighttime.scenario.formats.options import PlanOptions
-from lighttime.scenario.formats.times import parse_timestamp
 
 _STK_CLASS: Final = (
     "(?:Satellite|Facility|Place|Target|Aircraft|Ship|GroundVehicle|LaunchVehicle|Planet)"
 )
 _TIMESTAMP: Final = re.compile(
-    r"\b(?:\d\d? [A-Za-z]{3} \d{4} |\d{4}-\d\d-\d\d[T ])\d\d:\d\d:\d\d(?:\.\d+)?"
+    r"\b(?:\d\d? [A-Za-z]{3} \d{4} +|\d{4}[-/](?:\d\d[-/]\d\d|\d{3})[T ])\d\d?:\d\d:\d\d"
+    r"(?:\.\d+|,\d+(?= ))?(?: ?[A-Z]{1,4}\b)?(?: ?[+-]\d\d?(?::?\d\d)?(?![\d.]))?"
 )
+_CELL: Final = re.compile(rf'{_TIMESTAMP.pattern}|[^\s,;"]+')
+_TITLE_SEPARATOR: Final = re.compile(
+    r'\s{2,}|[\t,;"]|(?<=\)) |(?<=^Observer) |(?<=^Access) | (?=(?:Start|Stop) Time)'
+)
+_TITLE: Final = re.compile(r"(.*?)\s*(?:\((.*)\))?")
+_LOCAL_TIME_UNITS: Final = ("ltzg", "lclg", "local")
+# 1970-01-01 as a modified Julian date. Those of GMAT count from 1941, and STK's from 1858.
+_UNIX_EPOCH_DAYS: Final = {"utc-mjd": 10_587.5, "utcmjd": 10_587.5, "modjdate": 40_587}
 
 
 def remove_stk_path(label: str, separator: str = "/") -> str:
@@ -24,24 +35,102 @@ def remove_stk_path(label: str, separator: str = "/") -> str:
     return match[1] if match else label
 
 
+def _split_titles(line: str) -> dict[str, tuple[int, str]]:
+    """Return the index and the unit of each column, by its lowercase title."""
+    titles = filter(None, map(str.strip, _TITLE_SEPARATOR.split(line)))
+    matches = enumerate(filter(None, map(_TITLE.fullmatch, titles)))
+    return {match[1].lower(): (index, match[2] or "") for index, match in matches}
+
+
+def _parse_time(cell: str, unit: str) -> int:
+    """Return a Unix time, or the offset from the epoch of an STK scenario."""
+    if scale := times.TIME_UNITS.get(unit.lower()):
+        return parse_number("time", cell, scale)
+    if epoch_days := _UNIX_EPOCH_DAYS.get(unit.lower()):
+        unix_time = parse_number("time", cell, DAY) - round(epoch_days * 2) * DAY // 2
+        if unix_time <= times.MAX_PLAN_TIME:
+            raise InputError(f"time {cell!r} is out of range for {unit}")
+        return (unix_time + MILLISECOND // 2) // MILLISECOND * MILLISECOND
+    is_utc = not unit or re.fullmatch(times.UTC_FORMATS, unit, re.IGNORECASE)
+    has_offset = unit.lower() in _LOCAL_TIME_UNITS and re.search(times.UTC_OFFSET, cell)
+    if not is_utc and not has_offset:
+        raise InputError(f"the time system {times.describe_other_time_system(unit)}")
+    return times.parse_timestamp(cell)
+
+
+class _ReportParser:
+    """Reads each pass by the last heading and the last row of titles above it."""
+
+    def __init__(self, reader: LineReader) -> None:
+        self._reader = reader
+        self._names = {"Target": "", "Observer": ""}
+        self._columns: dict[str, tuple[int, str]] = {}
+
+    def parse_line(self, line: str) -> None:
+        if match := re.fullmatch(r"(Target|Observer):\s*(.+)", line):
+            self._names[match[1]] = match[2]
+        elif match := re.match(r"([^\s:,]+)-To-([^\s:,]+)", line):
+            labels = (remove_stk_path(label, "-") for label in match.groups())
+            self._names = dict(zip(self._names, labels, strict=True))
+        elif re.search(r"(?i)start time.*stop time", line):
+            self._columns = _split_titles(line)
+        elif re.match(r"Pass Number\s+Observer", line):
+            raise InputError("the report lists samples, not passes; write a ContactRangeReport")
+        elif self._is_pass(line):
+            self._add_pass(_CELL.findall(line))
+
+    def _is_pass(self, line: str) -> bool:
+        if _TIMESTAMP.fullmatch(line):  # STK starts a report with the time of its creation
+            return False
+        if "observer" in self._columns:
+            return bool(re.match(r"\w.*\d[.:]\d", line))
+        return bool(re.match(r"\d" if self._columns else r"\d.*\d:\d\d.*\d:\d\d", line))
+
+    def _parse_interval(self, cells: list[str], row: dict[str, str]) -> tuple[int, int]:
+        titles = "start time", "stop time"
+        texts = [row[title] for title in titles if title in row]
+        if len(texts) < 2:
+            texts = list(filter(_TIMESTAMP.fullmatch, cells))
+        if len(texts) < 2:
+            raise InputError(
+                "expected one value per title, with times such as 03 Mar 2031 02:10:00.000"
+            )
+        units = [self._columns.get(title, (0, ""))[1] for title in titles]
+        start, end = map(_parse_time, texts, units)
+        if units[0].lower() in _UNIX_EPOCH_DAYS and "duration" in row:
+            scale = times.TIME_UNITS.get(self._columns["duration"][1].lower(), SECOND)
+            if abs(end - start - parse_number("duration", row["duration"], scale)) > SECOND:
+                raise InputError(f"the {units[0]} times have too few digits to match the duration")
+        return start, end
+
+    def _find_delay(self, row: dict[str, str]) -> int:
+        titles = [title for title in ("start range", "stop range") if title in row]
+        if self._reader.options.delay is not None or not titles:
+            return self._reader.get_default_delay("no delay")
+        delays = [parse_range(f"{row[title]} {self._columns[title][1]}") for title in titles]
+        return sum(delays) // len(delays)
+
+    def _add_pass(self, cells: list[str]) -> None:
+        row = {}
+        if len(cells) == len(self._columns):
+            row = {title: cells[index] for title, (index, _) in self._columns.items()}
+        start, end = self._parse_interval(cells, row)
+        target, observer = self._names.values()
+        if "observer" in self._columns:
+            if not row:
+                raise InputError(f"expected {len(self._columns)} values, got {len(cells)}")
+            observer = row["observer"]
+        if not target or not observer:
+            raise InputError("no `Target:` and `Observer:`, or `A-To-B`, precede the pass")
+        rate, delay = self._reader.get_default_rate(), self._find_delay(row)
+        contact = Contact(target, observer, start, end, rate, delay)
+        self._reader.add_contact(contact, is_two_way=True)
+
+
 def parse_access_report(path: str, text: str, options: PlanOptions) -> ContactList:
     reader = LineReader(path, options)
-    names = {"Target": "", "Observer": ""}
+    parser = _ReportParser(reader)
     for line_number, line in enumerate(text.split("\n"), 1):
-        line = line.strip(' \t",')
         with reader.read_line(line_number):
-            if match := re.fullmatch(r"(Target|Observer):\s*(.+)", line):
-                names[match[1]] = match[2]
-            elif match := re.match(r"([^\s:,]+)-To-([^\s:,]+)", line):
-                labels = (remove_stk_path(label, "-") for label in match.groups())
-                names = dict(zip(names, labels, strict=True))
-            elif len(timestamps := _TIMESTAMP.findall(line)) >= 2 and line[0].isdigit():
-                if not all(names.values()):
-                    raise InputError("no `Target:` and `Observer:`, or `A-To-B`, precede the pass")
-                start, end = map(parse_timestamp, timestamps[:2])
-                rate, delay = reader.get_default_rate(), reader.get_default_delay("no delay")
-                contact = Contact(names["Target"], names["Observer"], start, end, rate, delay)
-                reader.add_contact(contact, is_two_way=True)
-            elif re.match(r"\d.*\d:\d\d.*\s\d+:\d\d", line):
-                raise InputError("expected a start and a stop such as 03 Mar 2031 02:10:00.000")
+            parser.parse_line(line.strip(' \t",;'))
     return reader.build_list()

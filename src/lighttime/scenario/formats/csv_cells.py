@@ -4,12 +4,24 @@ import contextlib
 import csv
 import io
 from collections.abc import Collection, Mapping
+from enum import IntEnum
+from typing import Final
 
 import polars as pl
 
 from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
-from lighttime.scenario.formats.csv_header import Column, Header
+from lighttime.scenario.formats.csv_header import QUANTITY_KINDS, Column, Header
+
+_TEXT_MEANINGS: Final = ("name", "flow", "link_type")  # whose values may start with "#"
+_SPREADSHEET_ERROR: Final = r"^#(N/A|NV|[A-Z/0]+[!?]|#+)$"
+
+
+class RowKind(IntEnum):
+    DATA = 0
+    COMMENT = 1
+    HASH_DATA = 2  # a complete row whose first cell is text such as "#1 panorama"
+    AMBIGUOUS = 3  # the same, but more like a row that was commented out
 
 
 def _encloses_row(cell: str, header: Header) -> bool:
@@ -51,14 +63,47 @@ def _select_cells(column: Column) -> pl.Expr:
     cells = pl.col(str(column.position))
     if column.kind in ("label", "text"):
         return cells.str.replace(f"^'({FORMULA_START})", "${1}")
-    if column.unit_position is None or column.kind == "date":
+    if column.unit_position is None or column.kind not in QUANTITY_KINDS:
         return cells
     units = pl.col(str(column.unit_position))
     is_bare = cells.str.contains(r"^[\d.,' ]+([eE][+-]?\d+)?$") & (units != "")
     return pl.when(is_bare).then(cells + " " + units).otherwise(cells)
 
 
+def _classify_rows(text: str, header: Header) -> pl.Expr:
+    """Return the `RowKind` of each row. "#" starts a comment, but also names and cell errors."""
+    if not header.allows_comments or "#" not in text:
+        return pl.lit(RowKind.DATA.value)
+    first_cell = pl.col("0")
+    cells = [(pl.col(str(item.position)), item) for item in header.columns.values()]
+    filled = [cell != "" for cell, item in cells if item.position]
+    numeric = [cell.str.contains(r"^\+?\d") for cell, item in cells if item.kind in QUANTITY_KINDS]
+    is_complete = (pl.sum_horizontal(filled) >= 3) & pl.any_horizontal(False, *numeric)
+    kinds = (
+        pl.when(~first_cell.str.starts_with("#"))
+        .then(RowKind.DATA.value)
+        .when(~is_complete)
+        .then(RowKind.COMMENT.value)
+        .when(first_cell.str.contains(_SPREADSHEET_ERROR))
+        .then(RowKind.DATA.value)
+    )
+    if any(
+        item.position == 0 and key not in _TEXT_MEANINGS for key, item in header.columns.items()
+    ):
+        return kinds.otherwise(RowKind.COMMENT.value)
+    quoted_lines = pl.Series(text.split("\n")).str.contains(r'^\s*"#').arg_true() + 1
+    is_numbered = first_cell.str.contains(r"^#\d+$") & first_cell.str.contains(r"^\d+$").any()
+    return (
+        kinds.when(pl.col("line").is_in(quoted_lines.to_list()))
+        .then(RowKind.DATA.value)
+        .when(first_cell.str.contains(r"^#\s") | is_numbered)
+        .then(RowKind.AMBIGUOUS.value)
+        .otherwise(RowKind.HASH_DATA.value)
+    )
+
+
 def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str]) -> pl.LazyFrame:
+    row_kinds = _classify_rows(text, header)
     names = [str(position) for position in range(len(header.titles) + 1)]
     body_start = 0
     for _ in range(header.line):
@@ -80,19 +125,19 @@ def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str
     for meaning, default in defaults.items():
         columns[meaning] = columns.get(meaning, pl.lit("")).replace("", default)
     is_title = [
-        pl.col(str(column.position)) == column.title
+        pl.col(str(column.position)).is_in([column.title, *([""] * (column.kind != "time"))])
         for column in header.columns.values()
-        if column.kind == "time"
     ]
     labels = [meaning for meaning, column in header.columns.items() if column.kind == "label"]
     return (
         frame.with_columns(pl.col(names).str.strip_chars().fill_null(""), line=line)
+        .with_columns(row_kind=row_kinds)
         .filter(
             pl.any_horizontal(pl.col(names) != ""),
-            ~pl.col("0").str.starts_with("#"),
+            pl.col("row_kind") != RowKind.COMMENT.value,
             ~pl.all_horizontal(is_title),  # a repeated header
         )
-        .select("line", has_excess=pl.col(names[-1]) != "", **columns)
+        .select("line", "row_kind", has_excess=pl.col(names[-1]) != "", **columns)
         .cast(dict.fromkeys(labels, pl.Categorical))
     )
 
@@ -100,7 +145,7 @@ def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str
 def read_cells(
     path: str, text: str, header: Header, defaults: Mapping[str, str], numeric: Collection[str]
 ) -> pl.DataFrame:
-    """Return the trimmed cells of the non-empty rows by meaning, with `line` and `has_excess`.
+    """Return the trimmed cells of the data rows by meaning, `line`, `row_kind` and `has_excess`.
 
     The `numeric` columns are floats if all their cells are plain numbers, and otherwise text.
     """

@@ -29,6 +29,7 @@ class NumberFormat:
             or _has_match(numbers, rf"(0|\d{{4,}})[{mark}]\d+|\d+[{mark}](\d\d?|\d{{4,}})")
         }
         self._grouping_mark = ""
+        self._integer_marks = ".," if separator == ";" else ","
         self._ambiguous_marks = ".," if decimal_marks or separator == ";" else ","
         if len(decimal_marks) == 1:
             # The other mark may be a decimal mark too, in a column from another source.
@@ -42,7 +43,8 @@ class NumberFormat:
 
         With `is_integer`, a bare number has no fraction other than zeros.
         """
-        if is_integer and cells.str.contains(r"^[1-9]\d?\d?[.,]([1-9]..|.[1-9].|..[1-9])$").any():
+        grouped_integer = rf"^[1-9]\d?\d?[{self._integer_marks}]([1-9]..|.[1-9].|..[1-9])$"
+        if is_integer and cells.str.contains(grouped_integer).any():
             is_grouped = cells.str.contains(r"^[1-9]\d?\d?((\.\d{3})+|(,\d{3})+)$")
             cells = cells.str.replace_all("[.,]", "").zip_with(is_grouped, cells)
         if mark := self._grouping_mark:

@@ -113,6 +113,12 @@ def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[s
         for title in header.titles
         if "loss" not in meanings and _ERROR_RATE_TITLE.search(title)
     ]
+    notes += [
+        f"the column {title!r} has no known unit, so {describe_option(meaning)} replaces it"
+        for meaning in ("rate", "delay")
+        for title in header.ignored_cells
+        if meaning not in header.columns and meaning in defaults and meaning in title.lower()
+    ]
     return [f"{path}:{header.line}: {note}" for note in notes]
 
 
@@ -132,10 +138,11 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     table.reject_empty_cells("source", "destination")
     labels, (source, destination) = table.encode_labels("source", "destination")
     link_types, (link_type,) = table.encode_labels("link_type")
+    parser = TimeParser(table)
     if "end" in columns:
-        start, end = TimeParser(table).parse_intervals()
+        start, end = parser.parse_intervals()
     else:
-        start = TimeParser(table).parse_instants("start")
+        start = parser.parse_instants("start")
         end = start + table.parse_column("duration", "duration")
     loss = np.zeros(len(start))
     if "loss" in columns:
@@ -156,7 +163,8 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         link_type,
         table.cells["line"].to_numpy(),
         path,
-        warnings=warnings,
+        warnings=warnings + table.list_warnings(),
+        first_day=parser.first_day,
     )
     if problems := table.list_problems():
         contacts = replace(contacts.select_rows(table.is_valid), problems=problems)

@@ -14,8 +14,14 @@ from numpy.typing import NDArray
 from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.plan.errors import MAX_SIMILAR_MESSAGES, InputError, describe_omitted_messages
 from lighttime.plan.model import FloatArray, IntArray
-from lighttime.plan.units import parse_duration, parse_probability, parse_rate, parse_size
-from lighttime.scenario.formats.csv_cells import read_cells
+from lighttime.plan.units import (
+    describe_fractional_size,
+    parse_duration,
+    parse_probability,
+    parse_rate,
+    parse_size,
+)
+from lighttime.scenario.formats.csv_cells import RowKind, read_cells
 from lighttime.scenario.formats.csv_header import Header, Kind, get_scale, parse_range
 from lighttime.scenario.formats.csv_numbers import GROUP_SPACE, NumberFormat
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
@@ -75,11 +81,27 @@ class CsvTable:
         self.is_valid = np.ones(len(self.cells), dtype=np.bool_)
         message = "more cells than the header has columns; quote values that contain the separator"
         self.reject_rows(self.cells["has_excess"], lambda _: message)
+        self.reject_rows(
+            self.cells["row_kind"] == RowKind.AMBIGUOUS.value,
+            lambda _: (
+                "a complete row that starts with '#' is ambiguous: delete it if it is a comment, "
+                "or put its first cell in quotation marks"
+            ),
+        )
         if is_localized:
             self._normalize_numbers(numeric)
 
     def list_problems(self) -> list[str]:
         return [f"{self.path}:{line}: {message}" for line, message in sorted(self._problems)]
+
+    def list_warnings(self) -> list[str]:
+        lines = self.cells["line"].filter(self.cells["row_kind"] == RowKind.HASH_DATA.value)
+        if len(lines) in (0, len(self.cells)):
+            return []
+        return [
+            f"{self.path}:{lines[0]}: complete rows that start with '#' are read as data, not as "
+            f"comments ({len(lines):,} of {len(self.cells):,})"
+        ]
 
     def reject_rows(
         self, mask: pl.Series | NDArray[np.bool_], describe: Callable[[int], str]
@@ -122,7 +144,8 @@ class CsvTable:
 
     def _reject_bare_numbers(self, meaning: str, numbers: pl.Series) -> None:
         column = self.header.columns[meaning]
-        expected = "a date and time" if column.kind == "time" else "a unit, here or in the header"
+        is_date = column.kind == "time" and column.unit
+        expected = "a date and time" if is_date else "a unit, here or in the header"
         if column.kind == "rate":
             expected += ", such as bit/s, kbit/s or kB/s"
             if column.unit:
@@ -161,7 +184,11 @@ class CsvTable:
         in_range = np.abs(numbers) <= MAX_UNIX_SECONDS * SECOND / scales
         is_text = np.isnan(numbers)
         self.reject_cells(meaning, ~in_range & ~is_text, lambda cell: f"{cell!r} is out of range")
-        values = _scale_numbers(np.where(in_range, numbers, 0.0), scales)
+        numbers = np.where(in_range, numbers, 0.0)
+        if kind == "size":
+            is_fractional = (scales == 1) & (numbers % 1 != 0) & self.is_valid
+            self.reject_cells(meaning, is_fractional, describe_fractional_size)
+        values = _scale_numbers(numbers, scales)
         if meaning == "end":
             values[numbers == -1] = NEVER
         if is_text.any():

@@ -14,10 +14,12 @@ from lighttime.scenario.formats import times
 from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
 
 _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
+_UTC_ZONE: Final = r"(?i)^((etc/)?(utc|gmt|z|zulu))?([+-]?0+([:.]0+)?)?$"
+_UTC_TIME_SUFFIX: Final = r"[T ]\d\d?:\d\d[\d:.]* ?([AP]M|Z|UTC|\+00:?00)?$"
 _ANY_DATE: Final = "2030-01-01"
 _MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
 # Spreadsheet dates from 2000 to 2080, which include the Modified Julian Dates up to 2039.
-_DAY_NUMBERS: Final = range(36_526 * SECOND, 66_000 * SECOND)
+DAY_NUMBERS: Final = range(36_526 * SECOND, 66_000 * SECOND)
 
 
 def _infer_day_first(table: CsvTable) -> bool | None:
@@ -47,14 +49,36 @@ def _parse_time_of_day(cell: str) -> int:
 class TimeParser:
     """Parses time columns into offsets or Unix times, in nanoseconds."""
 
-    def __init__(self, table: CsvTable) -> None:
+    def __init__(self, table: CsvTable, epoch: int | None = None) -> None:
+        """`epoch` is the Unix time of plan time 0, if another file has fixed it."""
         self._table = table
+        self._epoch = epoch
+        self.first_day: int | None = None  # the lowest day number, from which the offsets count
         self._day_first = _infer_day_first(table)
         columns = table.header.columns
         self._date_meaning = next(filter(columns.__contains__, ("date", "day_of_year", "day")), "")
-        if self._date_meaning == "day_of_year" and "year" in columns:
-            date = pl.concat_str("year", pl.col("day_of_year").str.zfill(3), separator="-")
-            table.cells = table.cells.with_columns(day_of_year=date)
+        if self._date_meaning == "day_of_year" and ("year" in columns or epoch):
+            year = pl.col("year")
+            if epoch and "year" not in columns:
+                year = pl.lit(times.convert_to_datetime(epoch).year)
+            days = pl.col("day_of_year")
+            date = pl.concat_str(year, days.str.zfill(3), separator="-")
+            is_number = days.str.contains(r"^\d{1,3}$")
+            table.cells = table.cells.with_columns(
+                day_of_year=pl.when(is_number).then(date).otherwise(days)
+            )
+        self._reject_other_time_zones()
+
+    def _reject_other_time_zones(self) -> None:
+        table = self._table
+        for meaning, column in table.header.columns.items():
+            if meaning == "time_zone":
+                is_utc = table.cells[meaning].str.contains(_UTC_ZONE)
+            elif column.unit.lower() == "ltzg":
+                is_utc = table.cells[meaning].cast(pl.String).str.contains(times.UTC_OFFSET)
+            else:
+                continue
+            table.reject_cells(meaning, ~is_utc, times.describe_other_time_system)
 
     def parse_cell(self, cell: str) -> int:
         if times.is_timestamp(cell):
@@ -69,12 +93,15 @@ class TimeParser:
             return int(cell) * DAY
         if re.fullmatch(r"[0-9]{5}", cell):
             raise InputError(f"{cell!r} is a spreadsheet's serial date; save it as YYYY-MM-DD")
-        return times.parse_timestamp(cell, self._day_first) // DAY * DAY
+        if (midnight := times.parse_timestamp(cell, self._day_first)) % DAY:
+            raise InputError(f"{cell!r} is not a UTC date such as 2030-01-31")
+        return midnight
 
     def _parse_dates(self, meaning: str, mask: NDArray[np.bool_]) -> IntArray:
         """Return midnight of each date in `mask`. Numbered days count from the lowest."""
         table = self._table
-        dates = table.parse_text(meaning, mask, self._parse_date)
+        cells = table.cells[meaning].filter(mask).str.replace(_UTC_TIME_SUFFIX, "")
+        dates = table.map_cells(meaning, mask, cells, self._parse_date)
         if dates.max() > times.MAX_PLAN_TIME:
             return dates
         if re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE) or (
@@ -82,7 +109,9 @@ class TimeParser:
         ):
             message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
             table.reject_cells(meaning, mask, lambda _: message)
-        return np.asarray(dates - dates.min())
+        if self.first_day is None:
+            self.first_day = int(dates.min()) // DAY
+        return np.asarray(dates - self.first_day * DAY)
 
     def _find_times_of_day(self, meaning: str) -> NDArray[np.bool_]:
         cells = self._table.cells[meaning]
@@ -101,9 +130,16 @@ class TimeParser:
         table = self._table
         table.reject_cells(meaning, table.is_valid, lambda cell: f"{cell!r} {message}")
 
+    def _is_epoch_date(self, cell: str) -> bool:
+        """Return whether an offset is the same from the date `cell` as from plan time 0."""
+        try:
+            return self._epoch in (None, self._parse_date(cell))
+        except InputError:
+            return False
+
     def _reject_ignored_dates(self, meaning: str, start: IntArray) -> None:
         table = self._table
-        if self._find_times_of_day(meaning).any():
+        if (is_time_of_day := self._find_times_of_day(meaning)).any():
             for title, cell in () if self._date_meaning else table.header.ignored_cells.items():
                 if times.is_valid_timestamp(cell) or re.match(r"(?i)(sol|date|weekday)\b", title):
                     self._reject_column(
@@ -111,13 +147,19 @@ class TimeParser:
                         f"is ambiguous beside the column {title!r}: if that holds the UTC date "
                         "of this time of day, title it 'date'; otherwise remove it",
                     )
-        elif self._date_meaning and table.cells[self._date_meaning].n_unique() > 1:
+        offsets = start[~is_time_of_day]
+        if self._date_meaning and len(offsets) and offsets.max() < DAY:
             title = table.header.columns[self._date_meaning].title
-            if start.max() < DAY:
-                self._reject_column(
+            dates = set(table.cells[self._date_meaning].unique()) - {""}
+            if len(dates) > 1 or not all(map(self._is_epoch_date, dates)):
+                table.reject_cells(
                     meaning,
-                    f"is ambiguous beside the column {title!r}: write a time of day as 14:05:06, "
-                    "or remove that column if this is an offset from the plan's start",
+                    table.is_valid & ~is_time_of_day,
+                    lambda cell: (
+                        f"{cell!r} is ambiguous beside the column {title!r}: write a time of day "
+                        "as 14:05:06, or remove that column if this is an offset from the plan's "
+                        "start"
+                    ),
                 )
 
     def _reject_day_numbers(self, meaning: str, start: IntArray, end: IntArray | None) -> None:
@@ -128,7 +170,7 @@ class TimeParser:
         values = start if end is None else np.append(start, end[end != NEVER])
         durations = [] if end is None else (end - start)[(start < end) & (end != NEVER)]
         max_spread = 400 if (values[:1000] % SECOND).any() else 0 if end is None else 32
-        is_narrow = int(values.min()) in _DAY_NUMBERS and np.ptp(values) < max_spread * SECOND
+        is_narrow = int(values.min()) in DAY_NUMBERS and np.ptp(values) < max_spread * SECOND
         is_brief = len(durations) > 0 and np.median(durations) < SECOND // 2
         cells = table.cells[meaning]
         if (is_narrow or is_brief) and not cells.cast(pl.Float64, strict=False).has_nulls():

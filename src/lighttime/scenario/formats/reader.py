@@ -43,7 +43,7 @@ _CONTENT_PATTERNS: Final = _JSON_PATTERNS | {
     "ccp": r"^[ \t]*a[ \t]+(fixed|contact([ \t]+[^\s#]+){8})",
     "ion": r"^[ \t]*a[ \t]+o?(contact|range)[ \t]",
     "asabr": r"^[ \t]*contact([ \t]+[\d.]+){4}",
-    "access": r'^[ \t]*Observer:|^[ \t"]*[\w-]+-To-[\w-]+[ \t",]*$',
+    "access": r'^[ \t]*(Pass Number +)?Observer(:|\s.*Time \()|^[ \t"]*[\w-]+-To-[\w-]+[ \t",]*$',
 }
 
 
@@ -65,7 +65,7 @@ def _match_content(text: str, patterns: dict[str, str], default: str) -> str:
 
 def read_contacts(path: Path, options: PlanOptions) -> ContactList:
     """Read the plan at `path` in the format of `options`, of its extension or of its content."""
-    text = read_text(path)
+    text = read_text(path).replace("\N{NO-BREAK SPACE}", " ")
     format_name = get_format_name(path)
     if options.format is not None:
         format_name = _check_format_name(options.format)

@@ -1,5 +1,7 @@
 """Lists of single submissions, as CSV or Parquet."""
 
+import re
+from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
@@ -24,7 +26,7 @@ _FIELDS: Final = {
     "priority": Field(r"priority|prio", "label"),
     "lifetime": Field(r"lifetime|ttl|timetolive", "duration"),
     "deadline": Field(r"deadline", "time"),
-    "flow": Field(r"(flow|class)(name)?", "label"),
+    "flow": Field(r"(flow|class)(name)?", "text"),
     "name": Field(r"(product|file)?name", "text"),
     **DATE_FIELDS,
 }
@@ -52,7 +54,8 @@ def read_submission_table(path: Path) -> CsvTable:
     if header is None:
         raise InputError(f"{path}:1: no header row such as {','.join(SUBMISSION_TITLES)}")
     columns = header.columns
-    if "time" not in columns and "date" in columns:
+    has_clock = any(re.match(r"\d\d?:\d\d", cell) for cell in header.ignored_cells.values())
+    if "time" not in columns and "date" in columns and not has_clock:
         columns["time"] = columns.pop("date")._replace(kind="time")
     if problems := [
         f"{path}:{header.line}: no {meaning} column with a known title and unit"
@@ -60,4 +63,4 @@ def read_submission_table(path: Path) -> CsvTable:
         if meaning not in columns
     ]:
         raise InputError(*problems)
-    return CsvTable(str(path), text, header, _DEFAULTS)
+    return CsvTable(str(path), text, replace(header, allows_comments=not is_parquet), _DEFAULTS)

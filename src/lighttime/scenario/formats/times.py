@@ -13,21 +13,25 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import DAY, DTN_EPOCH, NEVER, SECOND
+from lighttime.plan.constants import DAY, DTN_EPOCH, HOUR, MINUTE, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
-from lighttime.plan.units import format_duration, parse_duration
+from lighttime.plan.units import DURATION_UNITS, format_duration, parse_duration
 from lighttime.scenario.contact_list import ContactList
 
 DEFAULT_PLAN_END: Final = 30 * DAY
 MAX_PLAN_TIME: Final = 3650 * DAY
 MAX_UNIX_SECONDS: Final = 9_000_000_000  # the year 2255; nanoseconds still fit 64 bits
+# In titles: the names that GMAT and STK give to UTC dates, and STK's units of time since an epoch.
+UTC_FORMATS: Final = "utc(?:g|gregorian)?|gmt|zulu|doy|iso(?:-?ym?d|-?8601)?"
+TIME_UNITS: Final = DURATION_UNITS | {"epsec": SECOND, "epmin": MINUTE, "ephr": HOUR, "epday": DAY}
+UTC_OFFSET: Final = r":\d\d(?:\.\d+)? ?(?:Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)$"
 _UNIX_EPOCH: Final = datetime(1970, 1, 1, tzinfo=UTC)
 
 _TIMESTAMP: Final = re.compile(
     r"(?P<date>.+?)"
     r"(?:[-T_/:,\s]+(?P<hour>\d\d?):(?P<minute>\d\d)(?::(?P<second>\d\d(?:[.,]\d+)?))?"
-    r"\s*(?P<meridiem>[AP]M)?\s*(?:Z|UTC|GMT)?\s*(?P<offset>[+-]\d\d:?\d\d)?)?",
+    r"\s*(?P<meridiem>[AP]M)?\s*(?:Z|UTC|GMT)?\s*(?P<offset>[+-]\d\d(?::?\d\d)?)?)?",
     re.IGNORECASE,
 )
 # Each run of separators in a date is first replaced by one space.
@@ -61,6 +65,13 @@ def describe_plan_time(plan: Plan, time: int) -> str:
     """Return `time` in UTC if `plan` has an epoch, and otherwise as a duration."""
     return (
         format_timestamp(plan.start_unix_time + time) if plan.has_epoch else format_duration(time)
+    )
+
+
+def describe_other_time_system(text: str) -> str:
+    return (
+        f"{text!r} is not UTC; convert the times to UTC, or give each its offset, as in "
+        "2030-01-31T07:00:00-05:00"
     )
 
 
