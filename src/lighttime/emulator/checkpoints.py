@@ -19,6 +19,11 @@ PERIOD_PER_NODE_SECONDS: Final = 0.025
 PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
 
 
+def compute_period(node_count: int) -> float:
+    default_period = MIN_PERIOD_SECONDS + node_count * PERIOD_PER_NODE_SECONDS
+    return float(os.environ.get(PERIOD_VARIABLE, default_period))
+
+
 def _list_descriptors() -> set[int]:
     names = os.listdir("/proc/self/fd")
     return {int(name) for name in names if os.path.lexists(f"/proc/self/fd/{name}")}
@@ -30,8 +35,7 @@ class Checkpoints:
     def __init__(self, status: memoryview, node_count: int, is_enabled: bool) -> None:
         self._status = status
         self._inherited_descriptors = _list_descriptors()
-        default_period = MIN_PERIOD_SECONDS + node_count * PERIOD_PER_NODE_SECONDS
-        self._period = float(os.environ.get(PERIOD_VARIABLE, default_period))
+        self._period = compute_period(node_count)
         self._due_time = self._period if is_enabled else float("inf")
         self._pipe = -1  # the checkpoint exits when it reads a byte, and takes over at its end
 
