@@ -1,6 +1,8 @@
 """Users' names stay text in settings keys, commands and CSV files."""
 
 import csv
+import io
+import sys
 
 import pytest
 
@@ -11,7 +13,7 @@ from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.conversion import format_plan, load_plan_file
 from lighttime.scenario.loader import load_scenario
 from lighttime.tuner.search.keys import FixedKeys, format_assignments
-from tests.support.commands import capture_command
+from tests.support.commands import capture_command, run_main
 
 FORMULAS = ["=A+B", "+x", "-x", "@x"]
 NAMES = [*FORMULAS, "APID=hk", '"raw"', "dish'", "a.b.lifetime", "[x]?", "a,b", "x\x1b\ny", "<b>"]
@@ -52,6 +54,20 @@ def test_report_replays_any_name_and_writes_no_formula(scenario_directory, tmp_p
     with table_path.open(newline="") as file:
         cells = {(row["flow"], row["name"]) for row in csv.DictReader(file)}
     assert cells == {(f"'{name}" if name in FORMULAS else name,) * 2 for name in NAMES}
+
+
+def test_name_outside_the_locale_is_printed_escaped(tmp_path, monkeypatch):
+    (tmp_path / "plan.csv").write_text("from,to,start,end,rate_bps,delay\n\u0436,b,0,9,8,1")
+    monkeypatch.setattr(sys, "stdout", io.TextIOWrapper(io.BytesIO(), "latin-1"))
+    assert run_main("convert", tmp_path / "plan.csv", tmp_path / "plan.json") == 0
+    assert b"\\u0436=" in sys.stdout.buffer.getvalue()
+
+
+def test_exported_flows_have_no_formula(scenario_directory, tmp_path):
+    run_main("tune", scenario_directory, "--plan-only", "--target", "ion", "--out", tmp_path)
+    with next(tmp_path.rglob("flows.csv")).open(newline="") as file:
+        names = {row["flow"] for row in csv.DictReader(file)}
+    assert names == {f"'{name}" if name in FORMULAS else name for name in NAMES}
 
 
 def test_converted_plan_has_no_formula_and_keeps_its_link_type(scenario_directory, tmp_path):

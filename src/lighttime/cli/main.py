@@ -1,6 +1,7 @@
 """The `lighttime` command. Only the module of the invoked subcommand is imported."""
 
 import importlib
+import io
 import os
 import sys
 from collections.abc import Sequence
@@ -62,6 +63,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
     """Run the subcommand in `arguments` (default: the process's arguments)."""
     # No command uses BLAS; its idle thread pool costs start-up time and prevents a safe fork.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # the locale may lack a character of a name
+        sys.stdout.reconfigure(errors="backslashreplace")
     name, *rest = (sys.argv[1:] if arguments is None else arguments) or ["--help"]
     if name == "help" and rest:
         name, rest = rest[0], ["--help"]
