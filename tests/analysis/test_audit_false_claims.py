@@ -12,9 +12,10 @@ from tests.support.audit_cases import (
     list_failed_checks,
     make_full_run_config,
     make_relay_run_config,
+    run_and_audit,
 )
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from verification.simulated_clients import store_submission
 
 
@@ -55,3 +56,35 @@ def test_only_a_route_through_transit_nodes_refutes_a_hold(non_transit, expected
     hold_expedited_bundle(-1)(editor)
     editor.run_config = make_run_config(contacts, flows, non_transit=non_transit)
     assert list_failed_checks(editor.audit_ledgers()) & {"priority.withheld"} == expected
+
+
+@pytest.mark.parametrize(
+    ("update_time", "informed_nodes", "expected"),
+    [(5, ["relay", "earth"], set()), (5, [], {"priority.withheld"}), (200, [], set())],
+)
+def test_only_a_route_that_the_node_knew_refutes_a_hold(update_time, informed_nodes, expected):
+    """A plan update adds the downlink. The bulk bundle leaves at 10 s, during the hold."""
+    uplink = both_ways("rover", "relay", 10, 900)
+    contacts = [*uplink, *both_ways("relay", "earth", 300, 900)]
+    flows = [
+        make_flow("rover", "relay", size=100_000, priority=BULK),
+        make_flow("rover", "earth", start=600, priority=EXPEDITED),
+    ]
+    editor = LedgerEditor(make_run_config(contacts, flows))
+    hold_expedited_bundle(-1)(editor)
+    plan_updates = [(update_time, contacts, *informed_nodes)]
+    editor.run_config = make_run_config(uplink, flows, plan_updates=plan_updates)
+    assert list_failed_checks(editor.audit_ledgers()) == expected
+
+
+def test_rate_above_the_planned_one_refutes_no_hold():
+    """The bundle fits the downlink only at its actual rate, which the rover cannot know."""
+    flows = [
+        make_flow("rover", "relay", size=100_000, start=700, priority=BULK),
+        make_flow("rover", "earth", size=100, priority=EXPEDITED),
+        make_flow("rover", "earth", size=100_000, start=600, priority=EXPEDITED),
+    ]
+    contacts = [*both_ways("rover", "relay", 0, 2000), *both_ways("relay", "earth", 0, 2000, 100)]
+    faults = [make_fault("relay", "earth", rate=1_000_000)]
+    summary = run_and_audit(make_run_config(contacts, flows, faults=faults))
+    assert (summary.violations, summary.bundles.held) == ([], 1)

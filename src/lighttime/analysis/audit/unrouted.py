@@ -1,6 +1,7 @@
 """Checks a node's claim that an expedited bundle has no next hop, by searching the plan itself.
 
-The search is conservative, so that it finds only routes which no router may overlook.
+The search is conservative, so that it finds only routes which no router may overlook: those that
+were in the plan that the node knew at the time, and that the transmitters could then use.
 """
 
 from typing import Final
@@ -11,7 +12,8 @@ from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.tables import Table, join_table
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, NEVER, SECOND
-from lighttime.plan.model import IntArray
+from lighttime.plan.model import ContactTable, IntArray
+from lighttime.scenario.intervals import clip_to_windows, select_rows
 from lighttime.scenario.run_config import RunConfig
 
 _MAX_SEARCH_COUNT: Final = 8  # per shard; the longest waits are searched
@@ -19,20 +21,37 @@ _HOP_MARGIN: Final = MINUTE
 _CAPACITY_FACTOR: Final = 2
 
 
+def _list_contacts(radio: ContactTable, known: ContactTable, start: int, end: int) -> Table:
+    """Return the time in `start:end` that both tables have, with the worse rate and delay."""
+    radio = select_rows(radio, ((radio.end > start) & (radio.start < end)).nonzero()[0])
+    common, rows = clip_to_windows(radio, known.offsets, known.start, known.end)
+    return Table(
+        link=common.link,
+        start=common.start,
+        end=common.end,
+        rate=np.minimum(common.rate, known.rate.take(rows)),
+        delay=np.maximum(common.delay, known.delay.take(rows)),
+    )
+
+
 def _has_route(
-    run_config: RunConfig, bursts: Table, destination: int, end: int, volume: int
+    run_config: RunConfig,
+    known: ContactTable,
+    bursts: Table,
+    destination: int,
+    end: int,
+    volume: int,
 ) -> bool:
     """Return whether `volume` bytes, sent instead of one of `bursts`, can arrive before `end`."""
-    plan, radio = run_config.plan, run_config.radio
+    plan = run_config.plan
     node = plan.link_source[bursts.link[0]]
     can_store = np.array([item.storage_bytes >= volume for item in plan.nodes])
     can_send = np.array([item.transit for item in plan.nodes])
     can_store[node], can_send[node] = False, True
     can_send[[policy.node for policy in plan.policies]] = False
     is_usable = can_send.take(plan.link_source) & can_store.take(plan.link_destination)
-    contacts = Table(
-        link=radio.link, start=radio.start, end=radio.end, rate=radio.rate, delay=radio.delay
-    )[is_usable.take(radio.link) & (radio.end > bursts.start.min()) & (radio.start < end)]
+    contacts = _list_contacts(run_config.radio, known, int(bursts.start.min()), end)
+    contacts = contacts[is_usable.take(contacts.link)]
     airtime = (volume * 8.0 * SECOND / contacts.rate.clip(1)).clip(0, NEVER).astype(np.int64)
     latency = contacts.delay + run_config.settings.processing_delay
     first_departures = np.full(len(plan.link_source), NEVER)
@@ -60,16 +79,25 @@ def _is_withheld(shard: Shard, waits: Table, row: int, bulk: Table) -> bool:
     node, start, end = (int(column[row]) for column in (waits.node, waits.time, waits.end))
     destination = int(shard.flows.find_endpoints(waits.stream[row : row + 1])[1][0])
     peers = shard.run_config.plan.link_destination.take(bulk.link)
-    is_passing = (bulk.incarnation == waits.incarnation[row]) & (bulk.last_start > start)
-    is_passing &= (bulk.start < end) & np.isin(peers, _list_next_hops(shard, node, destination))
-    bursts = bulk[is_passing]
-    bursts.set_columns(start=bursts.start.clip(start))
+    is_candidate = bulk.incarnation == waits.incarnation[row]
+    is_candidate &= np.isin(peers, _list_next_hops(shard, node, destination))
     # Any expedited bundle of this node may have booked the route's contacts.
     charges = waits.count * (waits.length + BUNDLE_STORAGE_OVERHEAD)
     is_competing = (waits.node == node) & (waits.time < end)
     is_competing &= (waits.kind == schema.QUEUE) | (waits.end > waits.time)
     volume = _CAPACITY_FACTOR * int(charges.sum(where=is_competing))
-    return len(bursts) > 0 and _has_route(shard.run_config, bursts, destination, end, volume)
+    revisions = shard.run_config.list_revisions(node)
+    expiry_times = [*(revision.time for revision in revisions[1:]), end]
+    for revision, expiry_time in zip(revisions, expiry_times, strict=True):
+        known_start, known_end = max(start, revision.time), min(end, expiry_time)
+        if known_start < known_end:
+            bursts = bulk[is_candidate & (bulk.last_start > known_start) & (bulk.start < known_end)]
+            bursts.set_columns(start=bursts.start.clip(known_start))
+            if len(bursts) and _has_route(
+                shard.run_config, revision.contacts, bursts, destination, end, volume
+            ):
+                return True
+    return False
 
 
 def check_unrouted_waits(shard: Shard, waits: Table, bulk: Table) -> None:
