@@ -107,6 +107,7 @@ EDITS = [
     ("delivery.incomplete", "fragment", remove_records(EARTH, schema.STORE, 1)),
     ("delivery.incomplete", "relay", add_to_fields(EARTH, schema.DELIVER, missing_size=1)),
     ("delivery.corrupt", "relay", add_to_fields(EARTH, schema.DELIVER, kind=2)),
+    ("delivery.regenerated", "relay", methodcaller("append_record", RELAY, schema.REGENERATE, 1)),
     ("delivery.early_expiry", "expiry", add_to_fields(ROVER, schema.ACCEPT, lifetime=60 * SECOND)),
     ("delivery.overdue", "expiry", keep_expired_copy),
     ("delivery.report_lost", "expiry", remove_records(ROVER, schema.REPORT, 0)),

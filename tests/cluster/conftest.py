@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from lighttime.cluster.launch.launcher import Launcher
@@ -13,6 +15,17 @@ from tests.support.scenarios import both_ways, make_flow, make_scenario
 def testbed(tmp_path):
     with Testbed(tmp_path) as testbed:
         yield testbed
+
+
+@pytest.fixture
+def customize_python(tmp_path, monkeypatch):
+    """Return a function that makes all later Python processes run `source` at their start."""
+
+    def write_customization(source):
+        (tmp_path / "sitecustomize.py").write_text(source)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+    return write_customization
 
 
 def write_scenario(directory, end):

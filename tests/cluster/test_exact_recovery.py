@@ -1,6 +1,5 @@
 """No failure changes the result of an unpaced run. `verification.exact_recovery` runs many more."""
 
-import os
 import shutil
 import signal
 from contextlib import closing
@@ -84,10 +83,9 @@ def test_faults_leave_the_summary_unchanged(
 
 
 def test_checkpoint_takes_over_with_queued_commits_and_without_optional_system_calls(
-    testbed, ring, expected, monkeypatch
+    testbed, ring, expected, monkeypatch, customize_python
 ):
-    (testbed.directory / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
-    monkeypatch.setenv("PYTHONPATH", str(testbed.directory), prepend=os.pathsep)
+    customize_python(SITE_CUSTOMIZATION)
     monkeypatch.setenv(PERIOD_VARIABLE, "0.2")
     run = FaultyRun(testbed, ring, 1, Random(1))
     faults = ["kill_after_checkpoint"] * 2

@@ -8,9 +8,10 @@ from random import Random
 
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
 from lighttime.emulator.frame import PayloadPieces
-from lighttime.emulator.generated_payloads import InboundBytes
+from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
 from lighttime.emulator.pattern import generate_payloads
 from lighttime.emulator.payload_mover import PayloadMover
+from lighttime.ledger.schema import LOST_DAMAGED
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed
@@ -30,7 +31,7 @@ def transfer_bundles():
         sender.write_bundles(HEADER, 0, 3, 0)
         sender.wait_until_idle()
         os.pwrite(fds[0], b"damage", SIZE + 9)
-        inbound = InboundBytes()
+        inbound = InboundBytes(0)
         for sequence in range(3):
             position = sequence * SIZE
             for ranges in ([0, 100, 200, SIZE], [100, 200]):
@@ -39,17 +40,18 @@ def transfer_bundles():
                 sender.send_frame(
                     1, pieces, [(position + start, end - start) for start, end in bounds]
                 )
-                assert not sequence or receiver.receive_frame(pieces, position, inbound)
+                if sequence:
+                    receiver.receive_frame(pieces, position, inbound)
             if sequence:
                 receiver.verify_bundles(HEADER, sequence, 1, position, (), inbound)
         receiver.create_barrier().result()
-        return receiver.repaired_sizes, inbound.is_incomplete, os.pread(fds[1], 2 * SIZE, SIZE)
+        return list(receiver.regenerations), inbound.loss_cause, os.pread(fds[1], 2 * SIZE, SIZE)
 
 
 def test_receiver_gets_and_verifies_the_bytes_of_the_senders_file():
     with ProcessPoolExecutor(1, get_context("fork")) as executor:  # the threads end with it
-        repaired_sizes, is_incomplete, content = executor.submit(transfer_bundles).result()
-    assert (repaired_sizes, is_incomplete) == ([SIZE], False)
+        regenerations, loss_cause, content = executor.submit(transfer_bundles).result()
+    assert (regenerations, loss_cause) == ([(SIZE, 0, LOST_DAMAGED)], NO_LOSS)
     assert content == b"".join(generate_payloads(HEADER, 1, 2))
 
 

@@ -126,8 +126,19 @@ def test_in_a_paced_run_only_a_custody_signal_waits_for_the_commit_of_an_accepta
         assert send_frame(40, BULK) == 20
 
 
-def test_in_an_unpaced_run_released_bytes_stay_until_the_neighbors_have_synced():
+@pytest.mark.parametrize(
+    ("array_name", "index", "unconfirmed_time_s"),
+    [("unsynced_times", 1, 49), ("logged_times", 1, 49), ("logged_times", 0, 50)],
+)
+def test_in_an_unpaced_run_released_bytes_stay_until_no_restart_can_undo_the_release(
+    array_name, index, unconfirmed_time_s
+):
     with start_line() as host:
+        host.table.unsynced_times[1] = host.table.logged_times[:] = 60 * SECOND
+        times = getattr(host.table, array_name)
+        times[index] = 0
+        host.syncs[1].node.now = 70 * SECOND
+        DeferredCommits(host.contexts[1], host.syncs[1]).note_emission()
         node = host.syncs[0].node
         store = node.committer.store
         commits = DeferredCommits(host.contexts[0], host.syncs[0])
@@ -137,8 +148,8 @@ def test_in_an_unpaced_run_released_bytes_stay_until_the_neighbors_have_synced()
         node.payloads.index.retired_extents.append((position, size))
         node.now = 50 * SECOND
         node.committer.add_commit_point(node.agent)
-        for neighbor_time_s, is_reused in [(49, False), (50, True)]:
-            host.table.unsynced_times[1] = neighbor_time_s * SECOND
+        for time_s, is_reused in [(unconfirmed_time_s, False), (unconfirmed_time_s + 1, True)]:
+            times[index] = time_s * SECOND
             commits.write_commit(True)
             assert (store.allocate_extent(size) == position) == is_reused
 
@@ -165,7 +176,7 @@ def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_writte
 
     prefix = LedgerPrefix()
     prefix.read_stored_rows(map(encode_rows, ["aRbc", "de"]))
-    for computed, expected in [("ab", ""), ("cdeRf", "fR"), ("Rg", "Rg")]:
+    for computed, expected in [("ab", ""), ("cdeRf", "Rf"), ("Rg", "Rg")]:
         assert prefix.remove_stored_rows(encode_rows(computed)) == encode_rows(expected)
     prefix.read_stored_rows([encode_rows("aRbcdefRRgh")])
     with pytest.raises(LedgerMismatchError):

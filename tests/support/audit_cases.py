@@ -135,5 +135,11 @@ class LedgerEditor:
         row = self.find_rows(node, kind)[index]
         self.rows[node] = np.insert(self.rows[node], row, self.rows[node][row], axis=0)
 
+    def append_record(self, node, kind, *fields):
+        """Add a record after END, which only `schema.HOST_KINDS` may follow."""
+        row = np.zeros(schema.ROW_WIDTH, np.int64)
+        row[: 2 + len(fields)] = self.rows[node][-1, 0], kind, *fields
+        self.rows[node] = np.vstack([self.rows[node], row])
+
     def audit_ledgers(self):
         return audit_ledgers(self.run_config, [rows.tobytes() for rows in self.rows])

@@ -113,6 +113,8 @@ class Undelivered(msgspec.Struct):
     example: str  # one of the submissions, as FLOW:SEQUENCE
 
 
+_PAYLOAD_CHECKS: Final = ("delivery.corrupt", "delivery.regenerated")
+
 CAUSE_DESCRIPTIONS: Final = {
     "no_route": "waiting for a route",
     "queued": "queued for a contact",
@@ -244,6 +246,10 @@ def _format_result(summary: Summary) -> str:
         return f"{verdict} The counts cover only the readable records."
     if not bundles.offered:
         return f"{verdict} No traffic was offered."
+    if any(item.check in _PAYLOAD_CHECKS for item in summary.violations):
+        verdict += " Payload bytes were wrong or missing."
+        if summary.is_fully_delivered:
+            return verdict
     if summary.is_fully_delivered:
         return (
             f"{verdict} Every {'bundle' if summary.green_missing_bytes else 'byte'} was delivered."

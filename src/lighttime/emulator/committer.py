@@ -11,12 +11,14 @@ from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Clock, Record, SnapshotItem
+from lighttime.protocol.custody.records import Clock, Record, SnapshotItem, Value
 from lighttime.store.interface import Store
 
 # Commit points that no output waits for are written once this much has accumulated.
 MAX_BUFFERED_ROWS: Final = 8192
 MAX_RETIRED_SIZE: Final = 64_000_000
+# The stored `Value` that makes a recovery generate the payloads of all its copies again.
+UNWRITTEN_PAYLOADS: Final = "unwritten_payloads"
 
 _encode: Final = msgspec.msgpack.Encoder().encode
 
@@ -52,12 +54,35 @@ class Committer:
         # The next hops have synced their copies of all bundles released up to this plan time.
         self._confirmed_time = NEVER
         self._snapshot_time = -1
+        self._has_unwritten_payloads = False
+        self.protected_size = 0  # of the payload file, as an earlier process left it
+        self.protected_time = 0
         self._released_extents: deque[tuple[int, list[tuple[int, int]]]] = deque()
 
     def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
         """Make the first commit of a recomputed node supersede its store's records."""
         self.ledger_prefix = ledger_prefix
         self._is_snapshot = True
+
+    def protect_stored_payloads(self, size: int, time: int) -> None:
+        """Reuse none of the first `size` bytes of the payload file up to plan time `time`."""
+        self.protected_size = size
+        self.protected_time = time
+        self.store.protect_payloads(size)
+
+    def release_protected_payloads(self, synced_time: int) -> None:
+        """This node and its neighbors have synced all their copies before `synced_time`."""
+        if synced_time > self.protected_time or self.store.describe_full_disk(0):
+            self.protect_stored_payloads(0, 0)
+
+    def mark_unwritten_payloads(self) -> None:
+        """Note that a recomputed node has written no payloads for its uncommitted releases.
+
+        A crash before the next commit point reverts those releases.
+        """
+        if self._journal.records:
+            self._has_unwritten_payloads = True
+            self._records.append(Value(UNWRITTEN_PAYLOADS, (1,)))
 
     def free_released_space(self, confirmed_time: int) -> None:
         """Let the store reuse the extents and log segments released up to `confirmed_time`."""
@@ -78,6 +103,9 @@ class Committer:
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
         self._records += self._journal.take_records()
+        if self._has_unwritten_payloads:
+            self._has_unwritten_payloads = False
+            self._records.append(Value(UNWRITTEN_PAYLOADS, ()))
         if self.needs_snapshot:
             self._records = agent.build_snapshot() + self._index.build_snapshot()
             self.needs_snapshot = False

@@ -1,7 +1,8 @@
 """Store commits of an unpaced run, for which no frame waits.
 
 A custody signal may therefore precede the sync of its sender's copy. Its receiver keeps the
-released bytes and custody records on its disk until all neighbors have synced past the release.
+released bytes on its disk until all neighbors have synced past the release,
+and have logged the frames from which a restart would compute their copies again.
 """
 
 from collections import deque
@@ -23,6 +24,13 @@ class DeferredCommits:
         self._sync = sync
         self._routes = context.routes
         self._neighbors = np.array(context.run_config.plan.get_neighbors(context.node), np.int64)
+        is_local = np.array(context.routes)[self._neighbors] == self._neighbors
+        self._local_neighbors = self._neighbors[is_local]
+        self._remote_neighbors = self._neighbors[~is_local]
+        self._table = context.table
+        self._emitted_times: memoryview = context.table.emitted_times.data
+        self._logged_times: memoryview = context.table.logged_times.data
+        self._step_time = 0
         self._unsynced_times = context.table.unsynced_times
         self._unwritten_time = 0  # of the earliest event since the last store commit
         self._unsynced: deque[tuple[int, int]] = deque()  # (ticket, time of its earliest event)
@@ -34,9 +42,20 @@ class DeferredCommits:
 
     def begin_step(self, time: int) -> None:
         """Note that events from plan time `time` on are about to run."""
+        self._step_time = time
         if self._unwritten_time == NEVER:
             self._unwritten_time = time
             self._publish_unsynced_time()
+
+    def note_emission(self) -> None:
+        """Call this before the frames of a step are sent."""
+        node = self._sync.node
+        emitted_time: int = self._emitted_times[node.index]
+        logged_time: int = self._logged_times[node.index]
+        if emitted_time <= logged_time:
+            self._table.unlogged_times[node.index] = self._step_time
+        if node.now >= emitted_time:
+            self._emitted_times[node.index] = node.now + 1
 
     def write_commit(self, wait: bool) -> None:
         node = self._sync.node
@@ -57,7 +76,11 @@ class DeferredCommits:
             while self._unsynced and self._unsynced[0][0] <= durable_ticket:
                 self._unsynced.popleft()
         self._publish_unsynced_time()
-        committer.free_released_space(self._get_neighbor_time())
+        confirmed_time = self._get_confirmed_time()
+        committer.free_released_space(confirmed_time)
+        if committer.protected_size:
+            own_time = min(self._sync.clock.safe_time, self._get_unsynced_time())
+            committer.release_protected_payloads(min(confirmed_time, own_time))
         return not self._unsynced
 
     def request_neighbor_syncs(self) -> None:
@@ -70,6 +93,19 @@ class DeferredCommits:
     def _get_neighbor_time(self) -> int:
         return int(self._unsynced_times[self._neighbors].min(initial=NEVER))
 
+    def _get_confirmed_time(self) -> int:
+        """Return the time up to which no restart here or at a neighbor can undo a release."""
+        table = self._table
+        # The order matters: a restarted neighbor begins a step before it logs that step.
+        replay_time = min(
+            int(table.logged_times[self._sync.node.index]) - 1,
+            table.get_replay_time(self._local_neighbors),
+            int(table.remote_replay_times[self._remote_neighbors].min(initial=NEVER)),
+        )
+        return min(replay_time, self._get_neighbor_time())
+
+    def _get_unsynced_time(self) -> int:
+        return self._unsynced[0][1] if self._unsynced else self._unwritten_time
+
     def _publish_unsynced_time(self) -> None:
-        time = self._unsynced[0][1] if self._unsynced else self._unwritten_time
-        self._unsynced_times[self._sync.node.index] = time
+        self._unsynced_times[self._sync.node.index] = self._get_unsynced_time()

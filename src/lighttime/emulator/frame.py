@@ -2,6 +2,7 @@
 
 import msgspec
 
+from lighttime.ledger.schema import LOST_UNSENT
 from lighttime.plan.constants import CONTROL
 from lighttime.protocol.ltp.messages import Batch
 
@@ -14,6 +15,7 @@ class PayloadPieces(msgspec.Struct, array_like=True, gc=False):
     is_mirrored: bool  # the block has client payloads, which cannot be recomputed
     is_damaged: bool = False  # the sender could not repair a payload of the block
     stream: tuple[int, int] | None = None  # the identifier and offset, if the bytes travel apart
+    loss_cause: int = LOST_UNSENT  # applies if the frame arrives with neither bytes nor `stream`
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):

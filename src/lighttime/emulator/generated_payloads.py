@@ -5,30 +5,41 @@ from typing import Final
 
 from lighttime.emulator.pattern import generate_payloads, get_pad, locate_payloads
 from lighttime.emulator.payload_index import allocate_buffer
+from lighttime.ledger.schema import LOST_DAMAGED
 from lighttime.protocol.bp.header import Header
 from lighttime.store.interface import Buffer
 
 # Payloads are read in parts that stay in the processor's cache until they are compared.
 _READ_SIZE: Final = 256 << 10
+NO_LOSS: Final = -1
 
 
 class InboundBytes:
-    def __init__(self) -> None:
-        self.is_incomplete = False  # the bytes of some frame were lost in a process failure
+    """The bytes of a block from `peer`, or with -1, bytes that are already stored."""
+
+    def __init__(self, peer: int) -> None:
+        self.peer = peer
+        self.loss_cause = NO_LOSS  # the greatest LOST_* value of the frames that lacked their bytes
+
+    def mark_lost(self, cause: int) -> None:
+        self.loss_cause = max(self.loss_cause, cause)
 
 
 class GeneratedPayloads:
-    """Each `position` is where payloads lie back to back in the payload file."""
+    """Each `position` is where payloads lie back to back in the payload file.
+
+    `on_regeneration` takes the fields of a REGENERATE record.
+    """
 
     def __init__(
         self,
         write_range: Callable[[int, Buffer], None],
         read_into: Callable[[int, memoryview], None],
-        on_repair: Callable[[int], None],
+        on_regeneration: Callable[[int, int, int], None],
     ) -> None:
         self._write_range = write_range
         self._read_into = read_into
-        self._on_repair = on_repair
+        self._on_regeneration = on_regeneration
         self._buffer = memoryview(b"")
         self._pad = get_pad()
         self._pad_view = memoryview(self._pad)
@@ -48,14 +59,16 @@ class GeneratedPayloads:
         inbound: InboundBytes,
     ) -> None:
         """Compare payloads outside `gaps`, and write them again if they differ or are missing."""
-        if not inbound.is_incomplete:
+        cause = inbound.loss_cause
+        if cause == NO_LOSS:
             if gaps:
                 is_intact = self._match_with_gaps(header, first, count, position, gaps)
             else:
                 is_intact = self._match_pad(locate_payloads(header, first, count), position)
             if is_intact:
                 return
-            self._on_repair(count * header.length)
+            cause = LOST_DAMAGED
+        self._on_regeneration(count * header.length, inbound.peer, cause)
         self.write_bundles(header, first, count, position)
 
     def _match_pad(self, pad_ranges: list[tuple[int, int]], position: int) -> bool:

@@ -4,8 +4,7 @@ from collections.abc import Iterable
 
 from xxhash import xxh3_64
 
-from lighttime.ledger.columns import view_rows
-from lighttime.ledger.schema import REPAIR
+from lighttime.ledger.columns import split_host_rows, view_rows
 
 
 class OutdatedStoreError(Exception):
@@ -16,13 +15,10 @@ class LedgerMismatchError(Exception):
     """The stored rows are not a prefix of the recomputed ones, so the store must be discarded."""
 
 
-def _split_repair_rows(rows: bytes) -> tuple[bytes, bytes]:
-    """Return the deterministic `rows`, and the REPAIR rows, which depend on the host."""
-    matrix = view_rows(rows)
-    is_repair = matrix[:, 1] == REPAIR
-    if not is_repair.any():
-        return rows, b""
-    return matrix[~is_repair].tobytes(), matrix[is_repair].tobytes()
+def _split_host_rows(rows: bytes) -> tuple[bytes, bytes]:
+    """Return the deterministic `rows`, and those that depend on the host."""
+    deterministic_rows, host_rows = split_host_rows(view_rows(rows))
+    return deterministic_rows.tobytes() if len(host_rows) else rows, host_rows.tobytes()
 
 
 class LedgerPrefix:
@@ -37,7 +33,7 @@ class LedgerPrefix:
         stored_hash = xxh3_64()
         self._stored_size = 0
         for chunk in chunks:
-            rows = _split_repair_rows(chunk)[0]
+            rows = _split_host_rows(chunk)[0]
             stored_hash.update(rows)
             self._stored_size += len(rows)
         self._stored_digest = stored_hash.intdigest()
@@ -52,7 +48,7 @@ class LedgerPrefix:
     def remove_stored_rows(self, rows: bytes) -> bytes:
         """Return those of the next computed `rows` that the store does not have yet."""
         all_rows = rows
-        rows, repair_rows = _split_repair_rows(all_rows)
+        rows, host_rows = _split_host_rows(all_rows)
         size = min(len(rows), self._stored_size - self._computed_size)
         if size > 0:
             self._add_rows(rows[:size])
@@ -60,7 +56,7 @@ class LedgerPrefix:
             if self._computed_size == self._stored_size:
                 self._compare_digests()
         self._add_rows(rows)
-        return rows + repair_rows if size > 0 else all_rows
+        return host_rows + rows if size > 0 else all_rows
 
     def check_complete(self) -> None:
         if self._computed_size < self._stored_size:

@@ -6,11 +6,12 @@ from functools import partial
 from typing import Final
 
 from lighttime.emulator.channel import Channel, ChannelOutput
-from lighttime.emulator.committer import Committer
+from lighttime.emulator.committer import UNWRITTEN_PAYLOADS, Committer
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
+from lighttime.ledger.schema import FAILED_STORE, LOST_IN_TRANSIT
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Plan
@@ -82,13 +83,16 @@ class EmulatedNode(ChannelOutput):
             self._restart_time = min(crash.time + crash.downtime, run_config.plan.end)
         self._start_time = max(self.now, self._journal.get_counter("down_until"))
 
+        is_real = run_config.payload_mode == "real"
         self.payloads = Payloads(
-            store, self._journal, run_config.payload_mode == "real", run_config.plan.flows
+            store, self._journal, is_real, run_config.plan.flows, self._record_regeneration
         )
         backlog = BacklogTable(state, run_config.plan, index, self._start_time)
         self._backlog: BacklogTable | None = backlog  # until the start
         self.payloads.index.recover_locations(state.locations, backlog)
         if recovery.restored:
+            self.record_failure(-1, FAILED_STORE)
+        if recovery.restored or UNWRITTEN_PAYLOADS in state.values:
             self.payloads.regenerate_payloads(backlog.other_holds)
         self.committer = Committer(
             store, self._journal, self._ledger, self.payloads.index, self.now
@@ -140,6 +144,10 @@ class EmulatedNode(ChannelOutput):
         else:
             holds = [record for record in self.agent.build_snapshot() if isinstance(record, Hold)]
         self.payloads.finish_recomputing(holds)
+        self.committer.mark_unwritten_payloads()
+
+    def record_failure(self, peer: int, cause: int) -> None:
+        self._ledger.record_failure(self.now, peer, cause)
 
     def receive_frame(self, peer: int, frame: Frame, data: memoryview | None) -> None:
         time: int = frame.time
@@ -219,11 +227,17 @@ class EmulatedNode(ChannelOutput):
     def emit_frame(self, peer: int, frame: Frame) -> None:
         if self.lag:
             frame.sender_lag = self.lag
-        self.outbox.append((peer, frame, self.payloads.load_frame(peer, frame)))
+        data = self.payloads.load_frame(peer, frame)
+        if data is not None and frame.pieces is not None:
+            frame.pieces.loss_cause = LOST_IN_TRANSIT
+        self.outbox.append((peer, frame, data))
 
     def record_burst(self, link: int, burst: Burst) -> None:
         if self.burst_observer is not None:
             self.burst_observer(link, burst)
+
+    def _record_regeneration(self, size: int, peer: int, cause: int) -> None:
+        self._ledger.record_regeneration(self.now, size, peer, cause)
 
     def _create_channels(self, links: list[int]) -> list[Radio]:
         trackers: dict[int, OvertakingTracker] = {}
@@ -265,7 +279,7 @@ class EmulatedNode(ChannelOutput):
         self.has_started = self.has_run = True
         self.now = self._start_time
         is_scripted = "down_until" in journal.values
-        for name in ("down_until", "closed"):
+        for name in ("down_until", "closed", UNWRITTEN_PAYLOADS):
             if name in journal.values:
                 journal.set_value(name, ())
         if journal.increment_counter("incarnation"):

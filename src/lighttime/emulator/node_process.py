@@ -44,6 +44,7 @@ from lighttime.emulator.sync import scheduler, wakeup
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService
 from lighttime.emulator.unpaced_loop import UnpacedLoop
+from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.custody import record_index
 from lighttime.protocol.custody.recovery import DurableState
@@ -159,6 +160,12 @@ def _run_incarnations(
         loop.run_until_stop()
 
 
+def _record_reconnections(context: NodeContext, node: EmulatedNode) -> None:
+    for peer in context.run_config.plan.get_neighbors(context.node):
+        if context.table.connection_counts[peer] > 1:
+            node.record_failure(peer, FAILED_CONNECTION)
+
+
 def _can_use_movers(context: NodeContext) -> bool:
     """Return whether all nodes of the run leave their payload I/O to threads."""
     run_config = context.run_config
@@ -195,6 +202,7 @@ def _run_unpaced(
         if not loop.has_taken_over:
             break
         resume_checkpoint(context, sync)
+    _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:
         loop.close()
         return True
@@ -202,6 +210,7 @@ def _run_unpaced(
     committer.free_released_space(NEVER)
     committer.paced_time = run_config.fast_forward
     committer.write_commit(sync.node.now, True)
+    committer.release_protected_payloads(NEVER)
     return False
 
 
@@ -212,6 +221,7 @@ def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -
         sync.join_host()
         loop.limit_transmissions()
     _run_incarnations(context, sync, loop)
+    _record_reconnections(context, sync.node)
     loop.close()
     if tcpcl is not None:
         tcpcl.close()
@@ -226,7 +236,10 @@ def run_node(context: NodeContext) -> None:
         retain_freed_memory()
     can_checkpoint = context.run_config.speed is None and not list_captured_links(context)
     checkpoints = Checkpoints(context.status, len(context.routes), can_checkpoint)
+    was_started = context.table.reached_times[context.node] > 0
     sync = _create_synchronizer(context)
+    if was_started or sync.node.has_run or context.table.logged_times[context.node]:
+        sync.node.record_failure(-1, FAILED_PROCESS)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)
     capture_node(lambda: sync.node, context.run_config, context.capture_directory)

@@ -18,6 +18,7 @@ from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import GeneratedPayloads, InboundBytes
 from lighttime.emulator.payload_index import allocate_buffer
 from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
+from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.store.interface import PayloadRange
@@ -50,9 +51,9 @@ class PayloadMover(GeneratedPayloads):
     """The only user of the payload file `fd`. The sockets of all nodes are in `directory`."""
 
     def __init__(self, fd: int, directory: Path, node: int) -> None:
-        self.repaired_sizes: list[int] = []  # for the node to record
+        self.regenerations: deque[tuple[int, int, int]] = deque()  # for the node to record
         self._file = PayloadBuffer(fd)
-        arguments = (self._file.write_range, self._file.read_into, self.repaired_sizes.append)
+        arguments = (self._file.write_range, self._file.read_into, self._queue_regeneration)
         super().__init__(*arguments)
         self._worker = GeneratedPayloads(*arguments)
         self._fd = fd
@@ -97,6 +98,7 @@ class PayloadMover(GeneratedPayloads):
             try:
                 stream = self._outbound[peer] = OutboundStream(self._directory, peer)
             except (FileNotFoundError, ConnectionError):
+                pieces.loss_cause = LOST_AT_RECEIVER
                 return []
         parts = [PayloadRange(self._fd, position, size) for position, size in file_ranges]
         pieces.stream = (stream.identifier, stream.offset)
@@ -105,14 +107,16 @@ class PayloadMover(GeneratedPayloads):
         self._submit_batch(None)
         return parts
 
-    def receive_frame(self, pieces: PayloadPieces, position: int, inbound: InboundBytes) -> bool:
-        """Write a frame's bytes to its block at `position`. Return False if they are lost."""
+    def receive_frame(self, pieces: PayloadPieces, position: int, inbound: InboundBytes) -> None:
+        """Write a frame's bytes to its block at `position`, or mark them as lost."""
         if pieces.stream is None:
-            return False
+            inbound.mark_lost(pieces.loss_cause)
+            return
         identifier, offset = pieces.stream
         stream = self._listener.find_stream(identifier)
         if stream is None or offset < stream.offset:
-            return False
+            inbound.mark_lost(LOST_AT_RECEIVER)
+            return
         if offset > stream.offset:  # the frames in between were duplicates
             self._add_operation(partial(self._skip_bytes, stream, offset - stream.offset), 0)
         size = measure_ranges(pieces.ranges)
@@ -120,7 +124,6 @@ class PayloadMover(GeneratedPayloads):
         receive = partial(self._receive_ranges, stream, pieces.ranges, position, inbound)
         self._add_operation(receive, size)
         self._submit_batch(None)
-        return True
 
     def create_barrier(self) -> Future[None] | None:
         """Return the completion of all operations, or None if there is no new one."""
@@ -207,6 +210,9 @@ class PayloadMover(GeneratedPayloads):
         else:
             self._worker.verify_bundles(header, first, count, position, (), operation.inbound)
 
+    def _queue_regeneration(self, size: int, peer: int, cause: int) -> None:
+        self.regenerations.append((size, peer, cause))
+
     def _send_ranges(self, stream: OutboundStream, parts: list[PayloadRange]) -> None:
         self._file.flush_writes()
         for part in parts:
@@ -228,7 +234,7 @@ class PayloadMover(GeneratedPayloads):
                     data = self._receive_buffer[:remaining_size]
                     remaining_size -= len(data)
                     if not stream.receive_into(data):
-                        inbound.is_incomplete = True
+                        inbound.mark_lost(LOST_IN_TRANSIT)
                         return
                 size = min(end - start, len(data))
                 self._file.write_range(position + start, data[:size])

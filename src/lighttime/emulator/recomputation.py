@@ -3,6 +3,7 @@
 import logging
 import shutil
 from time import monotonic_ns
+from typing import Final
 
 from lighttime.emulator.capture.recorder import get_capture_name
 from lighttime.emulator.context import (
@@ -16,10 +17,15 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.synchronizer import Synchronizer
+from lighttime.ledger.schema import FAILED_PROCESS
+from lighttime.plan.constants import HOUR
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Recovery, Store
 from lighttime.store.ledger_archive import read_ledger_chunks
+
+# An earlier process's payload bytes stay for this much plan time beyond its last event.
+_PROTECTION_MARGIN: Final = HOUR
 
 _logger = logging.getLogger(__name__)
 
@@ -81,7 +87,9 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
         raise OutdatedStoreError(
             f"the store ends at plan time {sync.node.now}; expected the crash at {crashed.now}"
         )
-    sync.node.committer.ledger_prefix = crashed.committer.ledger_prefix
+    committer, previous = sync.node.committer, crashed.committer
+    committer.ledger_prefix = previous.ledger_prefix
+    committer.protect_stored_payloads(previous.protected_size, previous.protected_time)
 
 
 def resume_checkpoint(context: NodeContext, sync: Synchronizer) -> None:
@@ -98,6 +106,7 @@ def resume_checkpoint(context: NodeContext, sync: Synchronizer) -> None:
         raise OutdatedStoreError(str(error)) from error
     assert committer.ledger_prefix is not None
     committer.ledger_prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
+    sync.node.record_failure(-1, FAILED_PROCESS)
     replay_frame_log(context, sync, start_time)
 
 
@@ -114,6 +123,7 @@ def replay_frame_log(context: NodeContext, sync: Synchronizer, start_time: int) 
     log = sync.inbox.log
     if log is None or not log.end_time:
         return
+    _protect_stored_payloads(context, sync.node, log)
     sync.node.payloads.is_recomputing = not list_captured_links(context)
     for chunk in log.read_chunks():
         if chunk.end_time < start_time:
@@ -126,6 +136,14 @@ def replay_frame_log(context: NodeContext, sync: Synchronizer, start_time: int) 
         context.status[STATUS_PROGRESS_TIME] = monotonic_ns()
     sync.clock.safe_time = log.end_time
     sync.node.finish_recomputing()
+
+
+def _protect_stored_payloads(context: NodeContext, node: EmulatedNode, log: FrameLog) -> None:
+    """Keep the stored bytes, which may include the last synced copies of released bundles."""
+    table = context.table
+    time = max(log.end_time, table.reached_times[node.index], table.emitted_times[node.index])
+    end_time = min(int(time) + _PROTECTION_MARGIN, context.run_config.plan.end)
+    node.committer.protect_stored_payloads(node.committer.store.get_payload_size(), end_time)
 
 
 def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:

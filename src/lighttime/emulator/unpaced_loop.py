@@ -71,6 +71,7 @@ class UnpacedLoop:
                 self._begin_generation()
             event_time = self._run_events()
             if sync.has_messages():
+                self._commits.note_emission()
                 sync.send_numbered_messages()
             can_run = self._report_times(event_time)
             if self._log.buffered_size > _MAX_UNLOGGED_SIZE:
@@ -143,6 +144,7 @@ class UnpacedLoop:
         node = self._sync.node
         self._is_halted = clock.generation == clock.header[HALTED_GENERATION]
         if self._is_halted:
+            node.payloads.finish_moving()  # while the senders still run
             self._write_log()
         reached_times = self._table.reached_times
         reached_times[node.index] = max(int(reached_times[node.index]), node.now + 1)

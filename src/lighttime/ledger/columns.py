@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.ledger.schema import ROW_BYTES, ROW_WIDTH
+from lighttime.ledger.schema import HOST_KINDS, ROW_BYTES, ROW_WIDTH
 from lighttime.plan.model import IntArray
 
 COLUMN_NAMES: Final = ("row", "time", "kind", *(f"f{index}" for index in range(ROW_WIDTH - 2)))
@@ -26,6 +26,12 @@ def view_rows(data: bytes) -> IntArray:
     if len(data) % ROW_BYTES:
         raise LedgerError(f"{len(data)} bytes are not a multiple of the record size {ROW_BYTES}")
     return np.frombuffer(data, "<i8").reshape(-1, ROW_WIDTH)
+
+
+def split_host_rows(rows: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the deterministic `rows`, and those of `schema.HOST_KINDS`."""
+    is_host = np.isin(rows[:, 1].copy(), HOST_KINDS, kind="sort")  # compares with each kind
+    return rows[~is_host] if is_host.any() else rows, rows[is_host]
 
 
 def batch_rows(chunks: Iterable[IntArray], row_count: int) -> Iterator[IntArray]:

@@ -88,7 +88,7 @@ LOST_DAMAGED: Final = 3  # the stored bytes failed verification
 
 FAILED_PROCESS: Final = 0  # the node's process was restarted
 FAILED_STORE: Final = 1  # its store lacked payload bytes, as after a rebuild from the mirror
-FAILED_CONNECTION: Final = 2  # its host had to connect to the host of a neighbor again
+FAILED_CONNECTION: Final = 2  # its host had to connect to the host of `peer` again
 
 REFUSED_STORAGE: Final = 0
 REFUSED_DOWN: Final = 1
@@ -189,5 +189,5 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     END: ("peak_storage",),
     REPAIR: ("size",),
     REGENERATE: ("size", "peer", "cause"),
-    FAILURE: ("cause",),
+    FAILURE: ("peer", "cause"),
 }

@@ -248,5 +248,5 @@ class LedgerWriter:
     def record_regeneration(self, time: int, size: int, peer: int, cause: int) -> None:
         self.append(time, REGENERATE, size, peer, cause)
 
-    def record_failure(self, time: int, cause: int) -> None:
-        self.append(time, FAILURE, cause)
+    def record_failure(self, time: int, peer: int, cause: int) -> None:
+        self.append(time, FAILURE, peer, cause)

@@ -77,6 +77,16 @@ class Store(Protocol):
     def free_extent(self, position: int, size: int) -> None:
         """Free an extent, or adjacent ones, for reuse once all commits so far are durable."""
 
+    def get_payload_size(self) -> int:
+        """Return the size of the payload file."""
+
+    def protect_payloads(self, size: int) -> None:
+        """Neither allocate nor discard the first `size` bytes of the payload file.
+
+        A positive `size` must be set when `claim_extent` is allowed. A `size` of 0 ends the
+        protection, and so does an allocation that finds the disk full.
+        """
+
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         """Write inside an extent. `mirrored` data cannot be recomputed."""
 

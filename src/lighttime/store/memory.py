@@ -107,6 +107,12 @@ class MemoryStore:
     def free_extent(self, position: int, size: int) -> None:
         self._allocator.free_extent(position, size, self._get_issued_ticket())
 
+    def get_payload_size(self) -> int:
+        return len(self._payload)
+
+    def protect_payloads(self, size: int) -> None:
+        self._allocator.protect_prefix(size)
+
     def write_payload(self, position: int, data: Buffer, *, mirrored: bool) -> None:
         memoryview(self._payload)[position : position + len(data)] = data
 

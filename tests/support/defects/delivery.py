@@ -29,6 +29,16 @@ def zero_received_payloads(patcher):
     patcher.wrap_function(Payloads, "spool_frame", spool_zeros)
 
 
+@register_defect(audit_cases.make_relay_run_config, "delivery.regenerated")
+def send_frames_without_bytes(patcher):
+    patcher.replace_attribute(Payloads, "read_outbound", lambda *_: None)
+
+
+@register_defect(audit_cases.make_relay_run_config, "delivery.regenerated")
+def export_blocks_without_payloads(patcher):
+    patcher.replace_attribute(Payloads, "open_export", lambda *_: None)
+
+
 @register_defect(audit_cases.make_expiry_run_config, "delivery.report_lost", "custody.undelivered")
 def discard_arriving_reports(patcher):
     def release_report(delivery, run, _):

@@ -1,7 +1,7 @@
 """What the local stage of the audit passes to the cross-node stages, and its partitions."""
 
 from collections.abc import Sequence
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,17 +24,30 @@ _SEQUENCE_SEGMENT_BITS: Final = 11
 _PLAN_SEGMENT_COUNT: Final = 128
 
 
+class TransitLoss(NamedTuple):
+    """The REGENERATE records of `node`, from `time` on, for bytes lost on their way from `peer`."""
+
+    node: int
+    peer: int
+    time: int
+    record_count: int
+
+
 class StageResult(msgspec.Struct):
     tally: Tally = msgspec.field(default_factory=Tally)
     digests: dict[int, str] = {}  # by node
     repair_counts: dict[int, int] = {}  # by node
     record_count: int = 0
+    restarted_nodes: list[int] = []
+    transit_losses: list[TransitLoss] = []
 
     def merge_result(self, other: "StageResult") -> None:
         self.tally.merge_tally(other.tally)
         self.digests |= other.digests
         self.repair_counts |= other.repair_counts
         self.record_count += other.record_count
+        self.restarted_nodes += other.restarted_nodes
+        self.transit_losses += other.transit_losses
 
 
 def partition_bundles(table: Table) -> tuple[Table, IntArray]:

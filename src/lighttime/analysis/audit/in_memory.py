@@ -26,8 +26,9 @@ def audit_ledgers(run_config: RunConfig, ledgers: Sequence[bytes]) -> Summary:
     tables = merge_evidence(parts)
     parts.clear()
     findings = Findings(run_config.plan)
-    for node in result.repair_counts:
-        findings.reject_node("delivery.corrupt", node, "a payload in memory needed a repair")
+    if "delivery.corrupt" not in result.tally.violations:
+        for node in result.repair_counts:
+            findings.reject_node("delivery.corrupt", node, "a payload in memory needed a repair")
     tables |= audit_bundles(flows, tables, findings)
     tables |= audit_bursts(tables, findings)
     result.tally.merge_tally(findings.tally)

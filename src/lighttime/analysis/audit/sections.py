@@ -7,8 +7,9 @@ import numpy as np
 from xxhash import xxh3_128
 
 from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.host_records import HostRecords
 from lighttime.ledger import schema
-from lighttime.ledger.columns import LedgerError
+from lighttime.ledger.columns import LedgerError, split_host_rows
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import IntArray
 
@@ -30,11 +31,15 @@ class Section(NamedTuple):
 
 
 class SectionReader:
-    def __init__(self, node: int, read_rows: RowReader, findings: Findings) -> None:
+    """Passes the records of `schema.HOST_KINDS` to `host_records`, and into no section."""
+
+    def __init__(
+        self, node: int, read_rows: RowReader, host_records: HostRecords, findings: Findings
+    ) -> None:
         self.row_count = 0
-        self.repair_count = 0  # REPAIR records describe the host, so they are only counted
-        self.digest = xxh3_128()  # of all other records except RECEIVE
+        self.digest = xxh3_128()  # of the sections' records except RECEIVE
         self._node = node
+        self._host_records = host_records
         self._findings = findings
         self._chunks = self._read_chunks(read_rows)
         self._remainder: IntArray = np.empty((0, schema.ROW_WIDTH), np.int64)
@@ -62,9 +67,8 @@ class SectionReader:
         last_row = np.zeros(schema.ROW_WIDTH, np.int64)
         try:
             for batch in read_rows(self._node):
-                if (is_repair := batch[:, 1] == schema.REPAIR).any():
-                    self.repair_count += int(is_repair.sum())
-                    batch = batch[~is_repair]
+                batch, host_rows = split_host_rows(batch)
+                self._host_records.add_rows(host_rows)
                 for start in range(0, len(batch), _CHUNK_ROW_COUNT):
                     rows = batch[start : start + _CHUNK_ROW_COUNT]
                     self._add_rows(last_row, rows)

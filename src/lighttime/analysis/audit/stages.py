@@ -9,6 +9,7 @@ from lighttime.analysis.audit.custody import check_transfers, collect_transfers
 from lighttime.analysis.audit.disposal import check_disposals, check_unforwarded_claims
 from lighttime.analysis.audit.evidence import Evidence, StageResult
 from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.host_records import HostRecords
 from lighttime.analysis.audit.link import check_links, match_receptions
 from lighttime.analysis.audit.outcomes import OutcomeAudit
 from lighttime.analysis.audit.priority import check_client_labels, check_priority
@@ -58,7 +59,8 @@ def audit_nodes(
 
     whole_ledgers: list[Section] = []
     for node in nodes:
-        reader = SectionReader(node, read_rows, findings)
+        host_records = HostRecords(node, len(run_config.plan.nodes), findings)
+        reader = SectionReader(node, read_rows, host_records, findings)
         section = reader.read_section(SECTION_ROW_COUNT)
         if section.is_last:
             row_count = sum(len(item.rows) for item in (*whole_ledgers, section))
@@ -74,8 +76,7 @@ def audit_nodes(
                 carry = check_sections([section], carry)
         result.digests[node] = reader.digest.hexdigest()
         result.record_count += reader.row_count
-        if reader.repair_count:
-            result.repair_counts[node] = reader.repair_count
+        host_records.check_records(result)
     if whole_ledgers:
         check_sections(whole_ledgers, {})
     return result

@@ -23,7 +23,7 @@ from lighttime.analysis.audit.evidence_file import (
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.stages import audit_bundles, audit_bursts, audit_nodes
 from lighttime.analysis.audit.streams import FlowTable
-from lighttime.ledger.columns import view_rows
+from lighttime.ledger.columns import split_host_rows, view_rows
 from lighttime.ledger.export import export_ledger
 from lighttime.ledger.row_reader import read_rows
 from lighttime.ledger.schema import END
@@ -79,10 +79,12 @@ def open_stage(evidence_directory: Path, stage: str) -> StageOutput:
 
 def _read_closed_ledger(store_directory: Path) -> Iterator[bytes]:
     """An old copy of a closed store, or one with a truncated log, is valid but lacks END."""
-    chunk = b""
+    has_ended = False
     for chunk in read_ledger_chunks(store_directory):
+        if len(rows := split_host_rows(view_rows(chunk))[0]):
+            has_ended = rows[-1, 1] == END
         yield chunk
-    if END not in view_rows(chunk)[-1:, 1]:
+    if not has_ended:
         raise CorruptStoreError(f"the ledger in {store_directory} has no END record")
 
 

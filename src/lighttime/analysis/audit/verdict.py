@@ -6,6 +6,8 @@ import numpy as np
 from xxhash import xxh3_128_hexdigest
 
 from lighttime.analysis.audit.evidence import Evidence, StageResult
+from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.host_records import check_transit_losses
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.metrics.airtime import summarize_links
 from lighttime.analysis.metrics.flows import summarize_flows
@@ -41,6 +43,9 @@ def _summarize_nodes(plan: Plan, result: StageResult, tables: Evidence) -> list[
 def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) -> Summary:
     """`result` is that of all stages, and `tables` holds their small tables and metrics."""
     plan, tally = run_config.plan, result.tally
+    findings = Findings(plan)
+    check_transit_losses(result, findings)
+    tally.merge_tally(findings.tally)
     outcomes = tables["outcomes"]
     end_times = sort_table(tables["nodes"], "node").end_time
     end_time = int(end_times.max())

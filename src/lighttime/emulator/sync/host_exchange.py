@@ -46,6 +46,7 @@ class Hello(msgspec.Struct, array_like=True, tag=1):
     start_times: bytes  # of the sender's nodes
     promised_times: bytes  # of the recipient's nodes
     is_closing: bool  # the sender's nodes need no more frames
+    connection_count: int  # of the earlier connections between the two hosts
 
 
 class LoggedFrames(msgspec.Struct, array_like=True, tag=2):
@@ -163,6 +164,7 @@ class HostExchange(MeshHandler):
             start_times=table.start_times[nodes].tobytes(),
             promised_times=promised_times[self._host_nodes[peer]].tobytes(),
             is_closing=bool(table.header[IS_CLOSING]),
+            connection_count=int(table.connection_counts[self._host_nodes[peer][0]]),
         )
         self._send_record(peer, hello)
 
@@ -179,6 +181,7 @@ class HostExchange(MeshHandler):
         record = _decode_record(data[HEADER_SIZE:end])
         if isinstance(record, Round):
             self._table.unsynced_times[self._host_nodes[peer]] = record.unsynced_time
+            self._table.remote_replay_times[self._host_nodes[peer]] = record.replay_time
             self._rounds.receive_round(peer, record)
         elif isinstance(record, LoggedFrames):
             for descriptor in decode_chunk(record.chunk):
@@ -191,6 +194,8 @@ class HostExchange(MeshHandler):
         if is_unpaced and self._has_started_after_halt and not hello.is_closing:
             raise LostFramesError(f"host {host} needs the frames of nodes that have closed")
         table, nodes, link = self._table, self._schedule.nodes, self._links[host]
+        counts = table.connection_counts[self._host_nodes[host]]
+        table.connection_counts[self._host_nodes[host]] = counts.clip(hello.connection_count) + 1
         table.start_times[self._host_nodes[host]] = np.frombuffer(hello.start_times, np.int64)
         promised_times = np.frombuffer(hello.promised_times, np.int64)
         table.promised_times[nodes] = np.maximum(table.promised_times[nodes], promised_times)
@@ -215,7 +220,8 @@ class HostExchange(MeshHandler):
     def _start_round(self) -> bytes:
         table, nodes = self._table, self._schedule.nodes
         self._receiver.receive_messages()
-        message = self._rounds.start_round(int(table.unsynced_times[nodes].min()))
+        replay_time = table.get_replay_time(nodes)
+        message = self._rounds.start_round(int(table.unsynced_times[nodes].min()), replay_time)
         if message is None:
             return b""
         if message.event_times and self._context.run_config.speed is not None:

@@ -49,7 +49,8 @@ class Inbox:
         if len(message) > header.descriptor_size:
             descriptor = message[: header.descriptor_size]
             # The sender's next incarnation may have overwritten the pages behind the payload.
-            if len(message) >= MIN_ZERO_COPY_SIZE and connection.is_peer_closed():
+            may_be_zero_copy = len(message) >= MIN_ZERO_COPY_SIZE and not self._is_paced
+            if may_be_zero_copy and connection.is_peer_closed():
                 message = descriptor
         if self.accept_message(header, message):
             self.log.append_descriptor(descriptor.tobytes(), header.latest_time)

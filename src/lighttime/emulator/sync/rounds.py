@@ -26,6 +26,7 @@ class Round(msgspec.Struct, array_like=True, tag=0):
 
     number: int
     unsynced_time: int = 0  # the least of the host's `SyncTable.unsynced_times`
+    replay_time: int = 0  # `SyncTable.get_replay_time` of the host's nodes
     event_times: bytes = b""  # of the host's nodes, in ascending order of node
     receivers: bytes = b""
     frame_times: bytes = b""
@@ -96,12 +97,11 @@ class Rounds:
         nodes, bounds = self.remote_nodes, self._schedule.reported_bounds
         bounds[nodes] = np.maximum(bounds[nodes], self._graph.bounds[nodes])
 
-    def start_round(self, unsynced_time: int) -> Round | None:
+    def start_round(self, unsynced_time: int, replay_time: int) -> Round | None:
         """Return the next message, which must follow all posted frames, or None if none is due."""
         schedule = self._schedule
-        message = Round(
-            max(self.sent.number + 1, min(self._latest_numbers.values())), unsynced_time
-        )
+        number = max(self.sent.number + 1, min(self._latest_numbers.values()))
+        message = Round(number, unsynced_time, replay_time)
         receivers = self.remote_nodes[schedule.posted_times[self.remote_nodes] < NEVER]
         if message.number > self._last_blank_number:
             frame_times = np.minimum(schedule.posted_times, schedule.granted_times)

@@ -14,6 +14,9 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import IntArray
+
 WORD_SIZE: Final = 8
 
 # The first cache line of a row, which other processes write.
@@ -48,7 +51,7 @@ IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
 SLOWEST_NODE: Final = 8
 _HEADER_WIDTH: Final = 16
-_ARRAY_COUNT: Final = 7
+_ARRAY_COUNT: Final = 11
 
 
 class SyncTable:
@@ -74,6 +77,17 @@ class SyncTable:
         self.logged_times = arrays[4]  # all earlier frames for the node are in a frame log
         self.unsynced_times = arrays[5]  # the node's earliest commit point that is not synced
         self.progress_times = arrays[6]  # the node has no earlier event left; for `status` only
+        self.connection_counts = arrays[7]  # of a remote node: connections to its host so far
+        self.emitted_times = arrays[8]  # exceeds the events in which any incarnation sent frames
+        self.unlogged_times = arrays[9]  # its earlier frames follow from the node's frame log
+        self.remote_replay_times = arrays[10]  # of a remote node: its host's `get_replay_time`
+
+    def get_replay_time(self, nodes: IntArray) -> int:
+        """Return a time before which the frame logs of local `nodes` reproduce all their output."""
+        logged_times = self.logged_times[nodes]
+        is_ahead = self.emitted_times[nodes] > logged_times
+        times = np.maximum(logged_times, self.unlogged_times[nodes])
+        return int(times.min(where=is_ahead, initial=NEVER))
 
     def open_wake_socket(self, row: int) -> socket.socket:
         """Return the socket that wakes the process of `row`, and with which it wakes others."""

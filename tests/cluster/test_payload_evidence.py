@@ -1,0 +1,85 @@
+"""Node processes really move and sync their payloads, and the audit fails if they move none."""
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.emulator.pattern import get_pad
+from lighttime.ledger import schema
+from lighttime.ledger.columns import view_rows
+from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.store.ledger_archive import read_ledger_chunks
+from tests.support.cluster import TIMEOUT_S, read_summary
+from tests.support.live_run import LiveRun, make_chain_scenario
+from tests.support.scenarios import make_flow
+
+SIZE = 20_000
+NODE_NAMES = ("rover", "relay", "earth")
+MOVER_IMPORT = "from lighttime.emulator.payload_mover import PayloadMover\n"
+SEND_NOTHING = "PayloadMover.send_frame = lambda *_: []"
+STORE_ZEROS = """
+receive_ranges = PayloadMover._receive_ranges
+def store_zeros(mover, stream, ranges, position, inbound):
+    receive_ranges(mover, stream, ranges, position, inbound)
+    mover._file.write_range(position + ranges[0], bytes(ranges[1] - ranges[0]))
+PayloadMover._receive_ranges = store_zeros
+"""
+# Keeps in synced/NODE/current what a power loss would leave of each store.
+COPY_SYNCED_FILES = """
+import os, pathlib
+fdatasync = os.fdatasync
+def copy_synced_file(descriptor):
+    path = pathlib.Path(f"/proc/self/fd/{descriptor}").readlink()
+    content = path.read_bytes()
+    fdatasync(descriptor)
+    if path.parents[2].name == "nodes":
+        directory = pathlib.Path(__file__).parent / "synced" / path.parents[1].name / "current"
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "partial").write_bytes(content)
+        (directory / "partial").replace(directory / path.name)
+os.fdatasync = copy_synced_file
+"""
+
+
+def run_chain(testbed, expected_status):
+    scenario = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth", size=SIZE)])
+    write_files(testbed.directory / "scenario", format_scenario(scenario))
+    return testbed.run_command("run", "scenario", "--out", "run", expected_status=expected_status)
+
+
+def assert_synced(testbed, node_name, payload, kind):
+    """Check that a power loss would leave `payload` and a record of `kind` at the node."""
+    directory = testbed.directory / "synced" / node_name
+    assert payload in (directory / "current/payload").read_bytes()
+    assert kind in view_rows(b"".join(read_ledger_chunks(directory)))[:, 1]
+
+
+@pytest.mark.parametrize(
+    ("mutation", "check"),
+    [(SEND_NOTHING, "delivery.regenerated"), (STORE_ZEROS, "delivery.corrupt")],
+    ids=["send nothing", "store zeros"],
+)
+def test_run_whose_payloads_do_not_move_fails(testbed, customize_python, mutation, check):
+    customize_python(MOVER_IMPORT + mutation)
+    output = run_chain(testbed, 1)
+    assert "Payload bytes were wrong or missing" in output
+    assert "Every byte was delivered" not in output
+    violations = read_summary(testbed.directory / "run")["violations"]
+    assert [(violation["check"], violation["count"]) for violation in violations] == [(check, 2)]
+
+
+def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):
+    customize_python(COPY_SYNCED_FILES)
+    run_chain(testbed, 0)
+    for node_name in NODE_NAMES:
+        assert_synced(testbed, node_name, get_pad()[:SIZE], schema.END)
+
+
+def test_client_bundle_is_synced_before_its_receipt_and_its_delivery(testbed, customize_python):
+    customize_python(COPY_SYNCED_FILES)
+    run = LiveRun(testbed, make_chain_scenario(), 1000, [])
+    payload = get_pad()[:SIZE]
+    with Client(run.directory) as client, client.open_receiver("earth") as receiver:
+        client.submit("rover", "earth", payload)
+        assert_synced(testbed, "rover", payload, schema.ACCEPT)
+        receiver.receive(TIMEOUT_S)
+        assert_synced(testbed, "earth", payload, schema.DELIVER)
