@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -79,11 +80,15 @@ class Result(NamedTuple):
         )
 
 
-def list_workloads(options: argparse.Namespace) -> list[Workload]:
+def list_workloads(
+    options: argparse.Namespace, extra_families: Iterable[tuple[str, int, int]] = ()
+) -> list[Workload]:
+    """Each of `extra_families` is a name with its least and greatest node count."""
     listing = subprocess.check_output([sys.executable, options.generator, "--list"], text=True)
     node_counts = [int(count) for count in options.nodes.split(",")]
+    families = re.findall(r"(\S+) .*\((\d+) to (\d+)\)", listing)
     workloads = []
-    for family, low, high in re.findall(r"(\S+) .*\((\d+) to (\d+)\)", listing):
+    for family, low, high in [*families, *extra_families]:
         if not options.families or family in options.families.split(","):
             for seed in range(options.first_seed, options.first_seed + options.count):
                 node_count = min(max(node_counts[seed % len(node_counts)], int(low)), int(high))
@@ -100,16 +105,22 @@ def generate_workload(options: argparse.Namespace, workload: Workload) -> Path:
     return directory
 
 
-def measure_baseline_latency(executable: str, directory: Path) -> float:
+def load_baseline_summary(executable: str, directory: Path, load: float = 1) -> dict:
+    """Return the `summary.json` of another version's run, which `directory` then keeps."""
     summary_path = directory / "baseline_summary.json"
     if not summary_path.exists():
         with tempfile.TemporaryDirectory() as temporary_directory:
             output = Path(temporary_directory, "run")
             command = [executable, "run", str(directory), f"--out={output}", "--in-process"]
             environment = os.environ | {"PYTHONPATH": ""}
-            subprocess.run([*command, "--payload=virtual"], capture_output=True, env=environment)
+            command += ["--payload=virtual", f"--load={load}"]
+            subprocess.run(command, capture_output=True, env=environment)
             summary_path.write_bytes((output / "summary.json").read_bytes())
-    latencies = json.loads(summary_path.read_bytes())["latency"].values()
+    return json.loads(summary_path.read_bytes())
+
+
+def measure_baseline_latency(executable: str, directory: Path) -> float:
+    latencies = load_baseline_summary(executable, directory)["latency"].values()
     return float(max(latency["p99"] for latency in latencies))
 
 
@@ -159,8 +170,8 @@ def report_results(options: argparse.Namespace) -> bool:
     return not any(row.list_failures() for rows in families.values() for row in rows)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def build_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("generator", type=Path)
     parser.add_argument("--families", help="default: all")
     parser.add_argument("--nodes", default="12,40,60,100")
@@ -171,11 +182,17 @@ def main() -> None:
     parser.add_argument("--baseline")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--cache", type=Path, help="keeps the scenarios and baseline summaries")
+    return parser
+
+
+def run_benchmark(
+    parser: argparse.ArgumentParser, report: Callable[[argparse.Namespace], bool]
+) -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         options.cache = options.cache or Path(temporary_directory)
-        sys.exit(not report_results(options))
+        sys.exit(not report(options))
 
 
 if __name__ == "__main__":
-    main()
+    run_benchmark(build_parser(__doc__), report_results)
