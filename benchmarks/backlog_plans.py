@@ -85,11 +85,11 @@ def write_overbooked_link(directory: Path, random: Random, scale: int) -> None:
 
 
 def write_silent_outage(directory: Path, random: Random, scale: int) -> None:
-    """`scale` days of 5,000 submissions at 30% of capacity, during a silent outage."""
-    end = (2 * scale + 2) * DAY
+    """`scale` days of 5,000 submissions at 30% load, during a silent outage of 10 days."""
+    end = 16 * DAY
     contacts = list_contacts(("rover", "earth"), range(1800, end, 2 * HOUR), 600, 2_000_000, 0.01)
     submissions = draw_submissions(random, 5000 * scale, scale * DAY, range(80_000, 140_000))
-    window = {"start": 2 * HOUR, "end": scale * DAY}
+    window = {"start": 2 * HOUR, "end": 10 * DAY}
     outage = format_table("[[faults]]", kind="outage", link="rover<->earth", **window)
     write_scenario(directory, end, contacts, submissions, [outage])
 
@@ -136,7 +136,7 @@ def write_full_relay(directory: Path, random: Random, scale: int) -> None:
     end = 3 * DAY
     contacts = list_contacts(("rover", "relay"), range(1800, end, 2 * HOUR), 600, 8_000_000, 0.01)
     contacts += list_contacts(("relay", "earth"), range(0, end, 8 * HOUR), 6 * HOUR, 200_000, 600)
-    submissions = draw_submissions(random, 500 * scale, DAY, range(300_000, 1_100_000))
+    submissions = draw_submissions(random, 500 * scale, DAY, range(300_000, 1_700_000))
     storage = format_table("[settings.nodes.relay]", storage=200_000_000)
     write_scenario(directory, end, contacts, submissions, [storage])
 

@@ -1,12 +1,13 @@
 """Replay each workload with twice the load, with half the storage, and without its busiest relay.
 
-python benchmarks/congested_suite.py GENERATOR [--max-cpu-time 300] [the options of suite.py]
+python benchmarks/congested_suite.py GENERATOR [--max-cpu-time 300] [--baseline-timeout 600]
+    [the options of suite.py]
 
 The families are those of GENERATOR, `halcyon` and `stress`. The relay is the one that `sabr` uses
 most; it is silently down for a day, from a quarter of the traffic period on. The columns give the
 CPU time per stored copy, set-up included, as a multiple of the uncongested run's and of `sabr`'s,
 and the delivered bytes as a multiple of the baseline's. The exit code is 1 if a variant misses one
-of the limits below.
+of the limits below. A ratio is `nan` if its reference run is unfinished.
 """
 
 import argparse
@@ -115,6 +116,16 @@ def compute_cost_ratio(cost: ReplayCost, reference: ReplayCost) -> float:
     return cost.copy_time / reference.copy_time if reference.copy_count else math.nan
 
 
+def measure_baseline_bytes(options: argparse.Namespace, directory: Path, load: float) -> float:
+    if not options.baseline:
+        return math.nan
+    try:
+        summary = load_baseline_summary(options.baseline, directory, load, options.baseline_timeout)
+    except subprocess.TimeoutExpired:
+        return math.nan
+    return summary["bytes"]["delivered"]
+
+
 def measure_variants(options: argparse.Namespace, workload: Workload) -> list[Result]:
     directory = generate_scenario(options, workload)
     measure = partial(measure_replay, max_cpu_time=options.max_cpu_time)
@@ -126,10 +137,9 @@ def measure_variants(options: argparse.Namespace, workload: Workload) -> list[Re
             variant_directory = write_variant(directory, variant)
             cost = measure(variant_directory, options.set, load=variant.load)
             sabr_cost = measure(variant_directory, SABR, load=variant.load)
-        byte_ratio = math.nan
-        if options.baseline and cost.copy_count:
-            summary = load_baseline_summary(options.baseline, variant_directory, variant.load)
-            byte_ratio = cost.delivered_bytes / summary["bytes"]["delivered"]
+        byte_ratio = cost.delivered_bytes / measure_baseline_bytes(
+            options, variant_directory, variant.load
+        )
         ratios = compute_cost_ratio(cost, uncongested), compute_cost_ratio(cost, sabr_cost)
         results.append(Result(variant.name, cost, *ratios, byte_ratio))
     return results
@@ -154,6 +164,7 @@ def report_results(options: argparse.Namespace) -> bool:
 def main() -> None:
     parser = build_parser(__doc__)
     parser.add_argument("--max-cpu-time", type=float, default=300, help="seconds per replay")
+    parser.add_argument("--baseline-timeout", type=float, default=600, help="seconds per run")
     parser.set_defaults(count=3, days=2)
     run_benchmark(parser, report_results)
 

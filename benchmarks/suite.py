@@ -105,7 +105,9 @@ def generate_workload(options: argparse.Namespace, workload: Workload) -> Path:
     return directory
 
 
-def load_baseline_summary(executable: str, directory: Path, load: float = 1) -> dict:
+def load_baseline_summary(
+    executable: str, directory: Path, load: float = 1, timeout: float | None = None
+) -> dict:
     """Return the `summary.json` of another version's run, which `directory` then keeps."""
     summary_path = directory / "baseline_summary.json"
     if not summary_path.exists():
@@ -114,7 +116,7 @@ def load_baseline_summary(executable: str, directory: Path, load: float = 1) -> 
             command = [executable, "run", str(directory), f"--out={output}", "--in-process"]
             environment = os.environ | {"PYTHONPATH": ""}
             command += ["--payload=virtual", f"--load={load}"]
-            subprocess.run(command, capture_output=True, env=environment)
+            subprocess.run(command, capture_output=True, env=environment, timeout=timeout)
             summary_path.write_bytes((output / "summary.json").read_bytes())
     return json.loads(summary_path.read_bytes())
 
