@@ -83,8 +83,7 @@ class FixedKeys:
             for prefixes in (("hops.",), ("timers.", "ltp."))
         )
 
-    def is_fixed(self, assignment: str) -> bool:
-        key = split_assignment(assignment)[0]
+    def is_fixed(self, key: str) -> bool:
         other_fields = self._global_fields if key.startswith("hops.") else self._hop_fields
         if key in self._keys or key.rpartition(".")[2] in other_fields:
             return True
@@ -94,7 +93,9 @@ class FixedKeys:
         """Remove the assignments to fixed keys, and the changes of which nothing remains."""
         permitted = []
         for change in changes:
-            assignments = tuple(item for item in change.assignments if not self.is_fixed(item))
+            assignments = tuple(
+                item for item in change.assignments if not self.is_fixed(split_assignment(item)[0])
+            )
             if assignments or change.affects_plan:
                 permitted.append(msgspec.structs.replace(change, assignments=assignments))
         return permitted
