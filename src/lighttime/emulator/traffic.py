@@ -74,6 +74,16 @@ def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions
     return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity)
 
 
+def _needs_submission_order(agent: Agent, flow: Flow) -> bool:
+    """Return whether `flow` shares first-in, first-out queues, which a deferral would reorder."""
+    plan = agent.context.plan
+    indexes = get_flow_table(plan).list_source_flows(flow.source.node)
+    return agent.context.settings.routing.algorithm != "balanced" and any(
+        other is not flow and other.priority == flow.priority
+        for other in map(plan.flows.__getitem__, indexes)
+    )
+
+
 class RouteOutlook:
     """What the latest decision for a destination and priority permits the flows that share them."""
 
@@ -97,7 +107,9 @@ class FlowSource(Timer):
         self._submissions = _create_submissions(agent, index, flow)
         self._is_listed = flow.submissions is not None
         self._is_deferrable: bool = (
-            flow.priority < EXPEDITED and flow.destination.node != flow.source.node
+            flow.priority < EXPEDITED
+            and flow.destination.node != flow.source.node
+            and not _needs_submission_order(agent, flow)
         )
         self._max_deferral: int = flow.min_lifetime // MIN_SLACK_PERIODS
         self._total_count: int = flow.count_submissions(agent.context.plan.end)
