@@ -1,5 +1,6 @@
 """The constraints that ION 4.2.0 and HDTN put on their files; see docs/exports.md."""
 
+import csv
 import json
 import re
 from dataclasses import replace
@@ -25,13 +26,17 @@ FLOWS = [
 SETTINGS = ["ltp.max_sessions=10", "nodes.*.storage=3.56MB"]
 
 
-def export_files(export, *assignments, contacts=CONTACTS, has_epoch=False):
-    plan = replace(make_scenario(contacts, FLOWS).plan, has_epoch=has_epoch)
+def export_files(export, *assignments, contacts=CONTACTS, flows=FLOWS, has_epoch=False):
+    plan = replace(make_scenario(contacts, flows).plan, has_epoch=has_epoch)
     return export(ExportModel(plan, load_settings(None, [*SETTINGS, *assignments]))).files
 
 
 def read_ion_config(files, number):
     return dict(line.split() for line in files[f"node{number}/node{number}.ionconfig"].splitlines())
+
+
+def read_flows(files):
+    return list(csv.DictReader(files["flows.csv"].splitlines()))
 
 
 def read_ducts(files, number, kind):
@@ -73,10 +78,8 @@ def test_hdtn_ducts_of_one_hop_match():
     assert outduct["remotePort"] == induct["boundPort"]
     assert outduct["ltpSenderBoundPort"] == induct["ltpRemoteUdpPort"]
     assert (outduct["oneWayLightTimeMs"], outduct["oneWayMarginTimeMs"]) == (10_000, 12_000)
-    assert outduct["maxNumberOfBundlesInPipeline"] == 40
+    assert outduct["maxNumberOfBundlesInPipeline"] == 20
     assert outduct["ltpSenderPingSecondsOrZeroToDisable"] > 0
-    storage = json.loads(files["node2.json"])["storageConfig"]
-    assert storage["totalStorageCapacityBytes"] == 10_000 * 4096
 
 
 def test_hdtn_does_not_ping_a_neighbor_that_cannot_answer():
@@ -87,22 +90,62 @@ def test_hdtn_does_not_ping_a_neighbor_that_cannot_answer():
 def test_hdtn_nodes_and_applications_can_share_a_machine():
     files = export_files(export_hdtn)
     ports = re.findall(r'"\w*[Bb]ound\w*Port\w*": (\d+)', "".join(files.values()))
-    assert len(ports) == len(set(ports)) == 18
+    assert len(ports) == len(set(ports)) == 20
     (sender,) = json.loads(files["send1.json"])["outductVector"]
-    (receiver,) = json.loads(files["receive3.json"])["inductVector"]
     assert sender["remotePort"] == read_ducts(files, 1, "induct")[-1]["boundPort"]
-    outduct = read_ducts(files, 3, "outduct")[-1]
-    assert (outduct["nextHopNodeId"], outduct["remotePort"]) == (1003, receiver["boundPort"])
+
+
+def test_each_hdtn_service_has_its_own_receiver():
+    files = export_files(export_hdtn, flows=[make_flow("a", "b"), make_flow("a", "b")])
+    ports = {duct["nextHopNodeId"]: duct["remotePort"] for duct in read_ducts(files, 3, "outduct")}
     contacts = json.loads(files["contacts.json"])["contacts"]
-    assert (3, 1003) in [(contact["source"], contact["dest"]) for contact in contacts]
-    assert "flow0,ipn:1001.1,ipn:1003.1,bulk,600,1000000\n" in files["flows.csv"]
+    rows = read_flows(files)
+    assert [row["destination"] for row in rows] == ["ipn:1003.1", "ipn:2003.2"]
+    assert [row["receive_config"] for row in rows] == ["receive3.json", "receive3-2.json"]
+    for number, row in zip((1003, 2003), rows, strict=True):
+        (receiver,) = json.loads(files[row["receive_config"]])["inductVector"]
+        assert receiver["boundPort"] == ports[number]
+        assert (3, number) in [(contact["source"], contact["dest"]) for contact in contacts]
+
+
+def test_hdtn_sender_accepts_its_pipeline_with_small_bundles():
+    files = export_files(export_hdtn, "max_bundle_size=20kB")
+    (sender,) = json.loads(files["send1.json"])["outductVector"]
+    assert sender["maxSumOfBundleBytesInPipeline"] >= 2 * 10**7
+
+
+def test_only_hdtn_flows_share_the_longest_lifetime():
+    for export, expected in (export_ion, ["600", "971"]), (export_hdtn, ["971", "971"]):
+        assert [row["lifetime_s"] for row in read_flows(export_files(export))] == expected
+
+
+def test_flows_have_the_bundle_size_that_fits_their_passes():
+    contacts = both_ways("a", "b", 0, 8, 800_000)
+    flows = [make_flow("a", "b", size=900_000), make_flow("a", "b", size=1000)]
+    rows = read_flows(export_files(export_ion, contacts=contacts, flows=flows))
+    assert [row["max_bundle_size"] for row in rows] == ["100000", "1000000"]
+
+
+def test_stores_hold_the_smallest_bundles_that_fit_the_budget():
+    readings = make_flow("a", "b", size=100, count=10_000, interval=0.01)
+    images = make_flow("a", "b", size=900_000, count=400)
+    for flows in [readings], [readings, images]:
+        storage = json.loads(export_files(export_hdtn, flows=flows)["node2.json"])["storageConfig"]
+        assert storage["totalStorageCapacityBytes"] == 10_000 * 4096  # each is charged 356 B
+        heap_words = read_ion_config(export_files(export_ion, flows=flows), 2)["heapWords"]
+        assert 8 * int(heap_words) * 0.4 > 10_000 * 1560
 
 
 def test_tuner_writes_the_files_that_the_manual_names(tmp_path):
-    for target, pattern in (("ion", r"node\d|\w+\.ionrc"), ("hdtn", r"\w+\.json")):
+    for target, plan_name in ("ion", "contacts.ionrc"), ("hdtn", "contacts.json"):
         options = TuningOptions(target=target, is_plan_only=True)
         tune_scenario(make_scenario(CONTACTS, FLOWS), tmp_path / target, options)
-        names = set(re.findall(pattern, "".join(read_manual_commands(target))))
-        assert len(names) == 3
-        assert all((tmp_path / target / target / name).exists() for name in names)
+        directory = tmp_path / target / target
+        node_script, *flow_scripts = read_manual_commands(target)
+        row = read_flows({"flows.csv": (directory / "flows.csv").read_text()})[0]
+        variables = set(re.findall(r"\${?([a-z_]+)", "".join(flow_scripts)))
+        assert len(variables - row.keys()) == 1  # the path of the data to send
+        assert plan_name in node_script
+        names = [value for key, value in row.items() if key.endswith(("_config", "_directory"))]
+        assert [(directory / name).exists() for name in (plan_name, *names)] == [True] * 3
         assert "- Lifetimes" in (tmp_path / target / "report.txt").read_text()

@@ -10,30 +10,15 @@ from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.changes import change_scenario, change_settings
 from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner import session, tuning
-from lighttime.tuner.confirmation import Confirmation
+from lighttime.tuner import session
 from lighttime.tuner.output.tables import tabulate_comparison
 from lighttime.tuner.output.text import list_verdicts
-from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search.limits import Limit
 from lighttime.tuner.search.stages import SettingsSearch
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
-from tests.support.tuning import InlineExecutor, make_relay_scenario, replay_scenario
+from tests.support.tuning import make_relay_scenario, replay_scenario
 
 STORM_SETTINGS = ["timers.policy=fixed", "timers.round_trip=1s"]
-
-
-@pytest.fixture
-def tune(tmp_path, monkeypatch):
-    def confirm_in_process(scenario, directory, observer, deadline, settings):
-        return Confirmation("run", replay_scenario(scenario, settings))
-
-    def tune_scenario(scenario, **options):
-        options = TuningOptions(6000, executor=InlineExecutor(), job_count=1, **options)
-        return tuning.tune_scenario(scenario, tmp_path, options)
-
-    monkeypatch.setattr(tuning, "run_confirmation", confirm_in_process)
-    return tune_scenario
 
 
 def make_products(numbers, **options):

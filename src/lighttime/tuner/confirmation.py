@@ -16,6 +16,7 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.ranking import MAX_CLASS_SLOWDOWN
+from lighttime.tuner.search.targets import Target, apply_link_timing
 from lighttime.tuner.trials.log import find_unused_path
 from lighttime.tuner.trials.runner import Observer
 
@@ -68,9 +69,15 @@ class Confirmer:
 
 
 def run_confirmation(
-    scenario: Scenario, directory: Path, observer: Observer, deadline: float, settings: Settings
+    scenario: Scenario,
+    target: Target,
+    directory: Path,
+    observer: Observer,
+    deadline: float,
+    settings: Settings,
 ) -> Confirmation | None:
     """Run the scenario itself on node processes. Return None if `deadline` stops the run."""
+    scenario = apply_link_timing(scenario, settings, target)
     run_directory = find_unused_path(directory / "confirmation")
     observer.show_progress("Confirming on node processes", 0, 1)
     launcher = Launcher(run_directory, on_warning=observer.show_message)

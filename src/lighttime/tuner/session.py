@@ -25,6 +25,7 @@ from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
 from lighttime.tuner.search.stages import MeasuredChange, Outcomes, SettingsSearch, sort_worst_first
+from lighttime.tuner.search.targets import TARGET_MODELS
 from lighttime.tuner.search.validation import MIN_SAMPLE_COUNT, VALIDATION_SAMPLE_COUNT, Validator
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample, Sampler
@@ -188,6 +189,8 @@ class TuningSession:
 
     def _derive_limits(self, outcomes: Outcomes) -> list[Limit]:
         plan, settings, summary = self._runner.model.corrected_plan, self._result.settings, None
+        if self._options.target in TARGET_MODELS:
+            return []  # an export keeps the stated lifetimes, and its trials have no budgets
         if not outcomes or not all(outcome.is_on_time for outcome in outcomes.values()):
             return []
         if self._result.period_count > 1:

@@ -6,14 +6,17 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
-from lighttime.scenario.changes import Change, change_scenario
+from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.confirmation import Confirmer, run_confirmation
+from lighttime.tuner.export.restrictions import restrict_scenario
+from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
@@ -57,30 +60,44 @@ def _build_model(
         learned_model, findings = learn_from_runs(scenario, [run])
         # Every sample repeats the pilot run's outages anyway.
         model = SampleModel(scenario, learned_model.contacts)
-    if (rate_share := TARGET_MODELS[options.target].rate_share) == 1:
-        return model, findings
-    links = tuple(range(len(scenario.plan.link_source)))
-    change = Change("", links=links, rate_increase=rate_share - 1)
-    corrected = change_scenario(replace(scenario, plan=model.corrected_plan), change).plan.contacts
-    return replace(model, scenario=change_scenario(scenario, change), contacts=corrected), findings
+    return replace(model, target=options.target), findings
 
 
 def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
     """Make the changes that need no replay."""
-    plan, settings = model.corrected_plan, result.settings
+    plan, settings, target = model.corrected_plan, result.settings, options.target
     fixed_keys = FixedKeys(plan, options.fixed_keys)
-    changes = list_target_changes(plan, settings, options.target)
-    if options.is_plan_only and not changes:
+    changes: list[Change] = []
+    if target in TARGET_MODELS:
+        changes = list_target_changes(plan, settings, target)
+        if any(map(fixed_keys.is_fixed, TARGET_MODELS[target].fixed_keys)):
+            result.notes.append(f"--fix pins keys that the model of {target.upper()} sets.")
+    elif options.is_plan_only:
         changes += map(HopClasses(plan, settings).derive_change, ("round_trip", "custody_timeout"))
-    permitted = fixed_keys.filter_changes(changes)
-    if any(map(fixed_keys.is_fixed, TARGET_MODELS[options.target].assignments)):
-        result.notes.append(f"--fix pins keys that the model of {options.target.upper()} sets.")
-    result.set_changes([MeasuredChange(change) for change in permitted])
+    result.set_changes([MeasuredChange(change) for change in fixed_keys.filter_changes(changes)])
     if options.is_plan_only:
-        limits = forecast_limits(plan, result.settings)
+        limits = [] if target in TARGET_MODELS else forecast_limits(plan, result.settings)
         limits = [limit for limit in limits if not fixed_keys.is_fixed(limit.key)]
         result.set_changes(result.changes, limits)
         result.notes.append("These settings come from the plan alone; no replay checked them.")
+
+
+def _size_target_stores(
+    stated: Scenario,
+    restricted: Scenario,
+    options: TuningOptions,
+    result: TuningResult,
+    deadline: float,
+) -> None:
+    """Restore the budgets of `stated` in `result`, check them, and add the missing ones."""
+    plan = resolve_plan(stated.plan, stated.settings)
+    has_budgets = plan.storage_budgets[-1] < UNLIMITED
+    peaks = estimate_peaks(restricted, result, has_budgets * (deadline - time.monotonic()))
+    result.overflows = describe_overflows(plan, peaks, options.target.upper())
+    change = derive_budgets(plan, result, peaks, options.margin)
+    changes = FixedKeys(plan, options.fixed_keys).filter_changes([change])
+    result.starting_settings = stated.settings
+    result.set_changes([*result.changes, *map(MeasuredChange, changes)])
 
 
 def tune_scenario(
@@ -97,8 +114,11 @@ def tune_scenario(
     options, observer = options or TuningOptions(), observer or Observer()
     directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
-    scenario = prepare_scenario(scenario, options.duration, "tune")
-    patterns = [*options.fixed_keys, *TARGET_MODELS[options.target].fixed_keys]
+    stated = scenario = prepare_scenario(scenario, options.duration, "tune")
+    patterns = list(options.fixed_keys)
+    if target_model := TARGET_MODELS.get(options.target):
+        scenario = restrict_scenario(stated, target_model.has_priorities)
+        patterns += target_model.fixed_keys
     fixed_keys = FixedKeys(scenario.plan, patterns)
     model, findings = _build_model(scenario, options, observer)
     result = TuningResult(scenario.settings, scenario.settings, findings)
@@ -106,13 +126,15 @@ def tune_scenario(
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
             confirmer = Confirmer(
-                partial(run_confirmation, scenario, directory, observer, deadline)
+                partial(run_confirmation, scenario, options.target, directory, observer, deadline)
             )
             with open_runner(
                 model, directory, observer, options.job_count, options.hosts_path, options.executor
             ) as runner:
                 TuningSession(runner, options, fixed_keys, result, confirmer, deadline).run_stages()
             result.replay_count = runner.replay_count
+        if target_model:
+            _size_target_stores(stated, scenario, options, result, deadline)
         result.wall_time_s = time.monotonic() - start_time
-        write_outputs(directory, scenario, options.target, result)
+        write_outputs(directory, stated, options.target, result)
     return result

@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.plan.model import Node
+from lighttime.plan.model import IntArray, Node
 from lighttime.plan.units import describe_duration, format_duration
 from lighttime.scenario.contact_checks import find_overlaps
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
@@ -29,23 +29,31 @@ def _round_windows(contacts: ContactList, losses: list[str]) -> ContactList:
     return replace(contacts, start=start, end=end).select_rows(start < end)
 
 
+def _merge_link_types(contacts: ContactList) -> ContactList:
+    return replace(contacts, link_types=[DEFAULT_LINK_TYPE], link_type=0 * contacts.link_type)
+
+
+def find_dominant_rows(contacts: ContactList) -> IntArray:
+    """Return the rows that remain if, of two overlapping ones of a hop, the larger is kept."""
+    contacts, rows = _merge_link_types(contacts), np.arange(len(contacts.start))
+    volume = (contacts.end - contacts.start) * contacts.rate.astype(np.float64)
+    while overlaps := find_overlaps(contacts.select_rows(rows)):
+        keep = np.ones(len(rows), dtype=np.bool_)
+        for row, earlier_row in overlaps:
+            if keep[row] and keep[earlier_row]:
+                keep[row if volume[rows[row]] <= volume[rows[earlier_row]] else earlier_row] = False
+        rows = rows[keep]
+    return rows
+
+
 def _remove_link_types(contacts: ContactList, losses: list[str]) -> ContactList:
-    """Merge parallel links. Of two contacts that then overlap, keep the one with more volume."""
     if contacts.link_types == [DEFAULT_LINK_TYPE]:
         return contacts
     losses.append(f"link types: {', '.join(contacts.link_types)}")
-    row_count = len(contacts.start)
-    contacts = replace(contacts, link_types=[DEFAULT_LINK_TYPE], link_type=0 * contacts.link_type)
-    while overlaps := find_overlaps(contacts):
-        volume = (contacts.end - contacts.start) * contacts.rate.astype(np.float64)
-        keep = np.ones(len(volume), dtype=np.bool_)
-        for row, earlier_row in overlaps:
-            if keep[row] and keep[earlier_row]:
-                keep[row if volume[row] <= volume[earlier_row] else earlier_row] = False
-        contacts = contacts.select_rows(keep)
-    if count := row_count - len(contacts.start):
+    rows = find_dominant_rows(contacts)
+    if count := len(contacts.start) - len(rows):
         losses.append(f"{count} contacts that overlap a larger one on a parallel link")
-    return contacts
+    return _merge_link_types(contacts.select_rows(rows))
 
 
 def reduce_contacts(contacts: ContactList, delay_step: int, losses: list[str]) -> ContactList:

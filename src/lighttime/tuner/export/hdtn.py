@@ -4,12 +4,14 @@ import json
 import math
 from collections import defaultdict
 from itertools import count, cycle
-from typing import Final
+from typing import Final, NamedTuple
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MILLISECOND, SECOND
+from lighttime.plan.model import Endpoint, Flow
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.hdtn import format_hdtn
+from lighttime.tuner.export.link_timing import HDTN_PING_INTERVAL
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
     HOST,
@@ -21,8 +23,6 @@ from lighttime.tuner.export.model import (
 
 _PORTS: Final = range(11_113, 32_768)  # below Linux's ephemeral ports
 _RECEIVE_BUFFER_COUNT: Final = 1000
-# A cancelled session marks its link as down, and only an answered ping marks it as up again.
-_PING_SECONDS: Final = 5
 # With `enforceBundlePriority`, all bundles pass through storage, which gets half of the pipeline.
 _PIPELINE_FACTOR: Final = 2
 _STORAGE_SEGMENT_SIZE: Final = 4096
@@ -30,19 +30,28 @@ _STORAGE_SEGMENT_DATA_SIZE: Final = 4064
 _BUNDLE_HEADER_ALLOWANCE: Final = 4096
 _APPLICATION_NUMBER_OFFSET: Final = 1000
 _APPLICATION_PIPELINE_LENGTH: Final = 50
+_MIN_APPLICATION_SIZE: Final = 10**7  # of half a pipeline; `bpsendfile` rejects a smaller one
 _APPLICATION_RATE: Final = 10**9
 
 _LOSSES: Final = [
-    "Storage: a full HDTN node drops the bundles that it receives. The capacity is the budget, "
-    "scaled for HDTN's 4 KiB allocation unit at the mean bundle size.",
+    "Priority: HDTN gives all version 7 bundles one priority, as the trials did.",
+    "Lifetimes: flows.csv gives every flow the longest one. HDTN sends stored bundles in order of "
+    "expiry, so a flow with a shorter lifetime would delay the others.",
     "Light time: a duct has one value, the maximum over the plan.",
-    "After a cancelled session, HDTN sends nothing on that hop until a ping is answered, which "
-    "can cost the first round trip of the next contact.",
+    "A link is down until a ping is answered. The trials omitted the start of every pass for that.",
 ]
 
-# A port by its use and the indexes of its node and, for a hop, of the receiver.
+# A port by its use and the indexes of its node and, for a hop or endpoint, its receiver or service.
 Ports = dict[tuple[str, int] | tuple[str, int, int], int]
 JsonObject = dict[str, object]
+
+
+class _Application(NamedTuple):
+    """The node that stands for one endpoint: an HDTN node delivers nothing itself."""
+
+    number: int
+    service: int
+    receive_config: str
 
 
 def _build_duct(node: ExportedNode, span: ExportedSpan, direction: str) -> JsonObject:
@@ -64,10 +73,13 @@ def _build_duct(node: ExportedNode, span: ExportedSpan, direction: str) -> JsonO
     }
 
 
-def _build_pipeline(model: ExportModel, bundle_count: int) -> JsonObject:
-    length = _PIPELINE_FACTOR * bundle_count
-    size = length * (model.settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE)
-    return {"maxNumberOfBundlesInPipeline": length, "maxSumOfBundleBytesInPipeline": size}
+def _build_pipeline(model: ExportModel, bundle_count: int, payload_size: int) -> JsonObject:
+    size = payload_size + bundle_count * BUNDLE_STORAGE_OVERHEAD
+    size = max(size, model.settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE)
+    return {
+        "maxNumberOfBundlesInPipeline": _PIPELINE_FACTOR * bundle_count,
+        "maxSumOfBundleBytesInPipeline": _PIPELINE_FACTOR * size,
+    }
 
 
 def _build_application_induct(port: int) -> JsonObject:
@@ -81,7 +93,8 @@ def _build_application_induct(port: int) -> JsonObject:
 
 
 def _build_application_outduct(model: ExportModel, next_hop: int, port: int) -> JsonObject:
-    return _build_pipeline(model, _APPLICATION_PIPELINE_LENGTH) | {
+    size = max(_APPLICATION_PIPELINE_LENGTH * model.settings.max_bundle_size, _MIN_APPLICATION_SIZE)
+    return _build_pipeline(model, _APPLICATION_PIPELINE_LENGTH, size) | {
         "name": "application",
         "convergenceLayer": "stcp",
         "nextHopNodeId": next_hop,
@@ -92,15 +105,16 @@ def _build_application_outduct(model: ExportModel, next_hop: int, port: int) -> 
 
 
 def _compute_storage_capacity(model: ExportModel, node: ExportedNode) -> int:
-    charge = model.mean_bundle_size + BUNDLE_STORAGE_OVERHEAD
-    segments_per_bundle = math.ceil(charge / _STORAGE_SEGMENT_DATA_SIZE)
-    return math.ceil(node.storage / charge) * segments_per_bundle * _STORAGE_SEGMENT_SIZE
+    """Return the disk space for any of the plan's bundles that together fit the node's budget."""
+    charges = model.bundles.sizes + BUNDLE_STORAGE_OVERHEAD
+    segment_counts = -(-charges // _STORAGE_SEGMENT_DATA_SIZE)
+    return model.bundles.compute_max_cost(segment_counts, node.storage) * _STORAGE_SEGMENT_SIZE
 
 
 def _build_node(
-    model: ExportModel, node: ExportedNode, application_number: int, ports: Ports
+    model: ExportModel, node: ExportedNode, applications: list[_Application], ports: Ports
 ) -> JsonObject:
-    settings = model.settings
+    settings, ping_seconds = model.settings, HDTN_PING_INTERVAL // SECOND
     inducts = [
         _build_duct(node, span, "from")
         | {
@@ -110,7 +124,7 @@ def _build_node(
             "ltpReportSegmentMtu": settings.ltp.segment_size,
             "ltpMaxExpectedSimultaneousSessions": span.import_sessions,
             "ltpRxDataSegmentSessionNumberRecreationPreventerHistorySize": span.import_sessions,
-            "preallocatedRedDataBytes": model.mean_bundle_size,
+            "preallocatedRedDataBytes": int(model.bundles.sizes.min()),
             "delaySendingOfReportSegmentsTimeMsOrZeroToDisable": 0,
         }
         for span in node.spans
@@ -118,7 +132,7 @@ def _build_node(
     ]
     outducts = [
         _build_duct(node, span, "to")
-        | _build_pipeline(model, span.export_sessions)
+        | _build_pipeline(model, span.export_sessions, span.window_size)
         | {
             "nextHopNodeId": span.peer_number,
             "remoteHostname": HOST,
@@ -126,16 +140,18 @@ def _build_node(
             "ltpSenderBoundPort": ports["reports", node.index, span.peer_index],
             "ltpDataSegmentMtu": settings.ltp.segment_size,
             "ltpCheckpointEveryNthDataSegment": span.checkpoint_interval,
-            "ltpSenderPingSecondsOrZeroToDisable": _PING_SECONDS if span.inbound_rate else 0,
+            "ltpSenderPingSecondsOrZeroToDisable": ping_seconds if span.inbound_rate else 0,
             "delaySendingOfDataSegmentsTimeMsOrZeroToDisable": 0,
         }
         for span in node.spans
         if span.outbound_rate
     ]
-    if node.services:
+    if applications:
         inducts.append(_build_application_induct(ports["send", node.index]))
-        port = ports["receive", node.index]
-        outducts.append(_build_application_outduct(model, application_number, port))
+    outducts += [
+        _build_application_outduct(model, item.number, ports["receive", node.index, item.service])
+        for item in applications
+    ]
     name = f"node{node.number}"
     return {
         "hdtnConfigName": name,
@@ -173,25 +189,50 @@ def _build_node(
     }
 
 
-def _assign_application_numbers(model: ExportModel) -> list[int]:
-    """Return an unused node number for each node's applications: HDTN has no local delivery."""
+def _assign_applications(model: ExportModel) -> list[list[_Application]]:
+    """Return each node's applications. A receiver accepts one service, on a port of its own."""
     used = {node.number for node in model.nodes}
-    numbers = []
-    for node in model.nodes:
-        candidates = count(node.number + _APPLICATION_NUMBER_OFFSET)
-        numbers.append(next(number for number in candidates if number not in used))
-        used.add(numbers[-1])
-    return numbers
+    destinations = {(flow.destination.node, flow.destination.service) for flow in model.plan.flows}
+    applications: list[list[_Application]] = [[] for _ in model.nodes]
+    for node, items in zip(model.nodes, applications, strict=True):
+        candidates = count(node.number + _APPLICATION_NUMBER_OFFSET, _APPLICATION_NUMBER_OFFSET)
+        for service in sorted(node.services, key=lambda key: (node.index, key) not in destinations):
+            number = next(number for number in candidates if number not in used)
+            used.add(number)
+            name = f"receive{node.number}-{service}" if items else f"receive{node.number}"
+            items.append(_Application(number, service, f"{name}.json"))
+    return applications
+
+
+def _format_flows(model: ExportModel, applications: list[list[_Application]]) -> str:
+    by_endpoint = {
+        Endpoint(node, item.service): item
+        for node, items in enumerate(applications)
+        for item in items
+    }
+    lifetime = max(flow.lifetime for flow in model.plan.flows)
+
+    def get_flow_columns(flow: Flow) -> dict[str, object]:
+        source, destination = by_endpoint[flow.source], by_endpoint[flow.destination]
+        return {
+            "source": f"ipn:{source.number}.{source.service}",
+            "destination": f"ipn:{destination.number}.{destination.service}",
+            "lifetime_s": math.ceil(lifetime / SECOND),
+            "send_config": f"send{model.nodes[flow.source.node].number}.json",
+            "receive_config": destination.receive_config,
+        }
+
+    return model.format_flows(get_flow_columns)
 
 
 def _build_contact_plans(
-    model: ExportModel, application_numbers: list[int]
+    model: ExportModel, applications: list[list[_Application]]
 ) -> tuple[dict[str, JsonObject], list[str]]:
     """Return the contact plans by file name, and what they lose."""
     plan = model.plan
     text, losses = format_hdtn(list_table_contacts(plan, plan.contacts), plan.nodes)
     contacts = json.loads(text)["contacts"]
-    hops = [(node.number, application_numbers[node.index]) for node in model.nodes if node.services]
+    hops = [(node.number, item.number) for node in model.nodes for item in applications[node.index]]
     contacts += [
         {
             "contact": index,
@@ -216,24 +257,32 @@ def _build_contact_plans(
     return plans, losses
 
 
+def _describe_capacities(model: ExportModel) -> str:
+    ratio, node = max(
+        (_compute_storage_capacity(model, node) / node.storage, node.index) for node in model.nodes
+    )
+    return (
+        "Storage: HDTN allocates units of 4 KiB, so a store's file is larger than its budget: "
+        f"{ratio:.2f} times at most, at {model.plan.nodes[node].name}."
+    )
+
+
 def export_hdtn(model: ExportModel) -> Export:
-    application_numbers = _assign_application_numbers(model)
-    documents, plan_losses = _build_contact_plans(model, application_numbers)
+    applications = _assign_applications(model)
+    documents, plan_losses = _build_contact_plans(model, applications)
     ports: Ports = defaultdict(cycle(_PORTS).__next__)
-    for node, application_number in zip(model.nodes, application_numbers, strict=True):
+    for node, items in zip(model.nodes, applications, strict=True):
         name = f"node{node.number}"
-        documents[f"{name}.json"] = _build_node(model, node, application_number, ports)
-        if node.services:
+        documents[f"{name}.json"] = _build_node(model, node, items, ports)
+        if items:
             outduct = _build_application_outduct(model, node.number, ports["send", node.index])
-            induct = _build_application_induct(ports["receive", node.index])
             documents[f"send{node.number}.json"] = {
                 "outductConfigName": name,
                 "outductVector": [outduct],
             }
-            documents[f"receive{node.number}.json"] = {
-                "inductConfigName": name,
-                "inductVector": [induct],
-            }
+        for item in items:
+            induct = _build_application_induct(ports["receive", node.index, item.service])
+            documents[item.receive_config] = {"inductConfigName": name, "inductVector": [induct]}
     files = {name: json.dumps(document, indent=2) + "\n" for name, document in documents.items()}
-    files["flows.csv"] = model.format_flows(application_numbers)
-    return Export(files, [*COMMON_LOSSES, *_LOSSES], plan_losses)
+    files["flows.csv"] = _format_flows(model, applications)
+    return Export(files, [*COMMON_LOSSES, *_LOSSES, _describe_capacities(model)], plan_losses)

@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import Final
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Flow
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.ion import format_ion
 from lighttime.tuner.export.model import COMMON_LOSSES, HOST, Export, ExportedNode, ExportModel
@@ -30,12 +31,17 @@ _FIRST_PORT: Final = 11_113
 
 _LOSSES: Final = [
     "Storage: ION limits inbound and outbound data in files separately, in whole megabytes; each "
-    "limit is set to the whole budget. Payloads that an application puts in the heap have their "
-    "own limit, a fifth of heapWords.",
-    "Sessions: all priorities share one limit per span, so bulk blocks can delay expedited ones.",
-    "Routing: ION adds 6.25% to each bundle's volume. It does not refund bookings or avoid full "
-    "and silent neighbors, as the trials did.",
+    "limit is set to the whole budget, and a relay can exceed them. Payloads that an application "
+    "puts in the heap have their own limit, a fifth of heapWords.",
+    "Priority: an urgent bundle waits for aggregation, and for the bundle in transmission. The "
+    "trials added the longest such wait to every hop.",
+    "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
 ]
+
+
+def _count_priorities(model: ExportModel) -> int:
+    """Return the factor for `max_sessions`, which is per priority; a span has one limit."""
+    return len({flow.priority for flow in model.plan.flows})
 
 
 def _format_memory(model: ExportModel, node: ExportedNode) -> str:
@@ -52,10 +58,11 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
     segment_count = min(node.storage, _ROUND_TRIPS_PER_BLOCK * bytes_in_flight) // segment_size
     plan_size = _BYTES_PER_CONTACT * len(model.plan.contacts.start)
     heap_size = _HEAP_BYTES_PER_SEGMENT * segment_count
-    heap_size += _HEAP_BYTES_PER_BUNDLE * node.storage // model.mean_bundle_size
+    heap_size += _HEAP_BYTES_PER_BUNDLE * model.bundles.count_max_bundles(node.storage)
     heap_size = math.ceil(_HEAP_FACTOR * heap_size) + plan_size
     working_memory = _MIN_WORKING_MEMORY + plan_size + heap_size * 12 // 100
     session_count = sum(span.export_sessions + span.import_sessions for span in node.spans)
+    session_count *= _count_priorities(model)
     sdr_memory = _MIN_SDR_WORKING_MEMORY
     sdr_memory += _SDR_BYTES_PER_SEGMENT * (max_block_size // segment_size + session_count)
     values = {
@@ -63,7 +70,7 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
         "sdrWmKey": _FIRST_MEMORY_KEY + 2 * node.index + 1,
         "sdrName": f"node{node.number}",
         "configFlags": 15,
-        "pathName": ".",
+        "pathName": f"../node{node.number}",  # also valid in a receiver's own directory
         "heapWords": max(_MIN_HEAP_WORDS, heap_size // _WORD_SIZE),
         "wmSize": working_memory - working_memory % _MEMORY_ALIGNMENT,
         "sdrWmSize": sdr_memory - sdr_memory % _MEMORY_ALIGNMENT,
@@ -78,7 +85,8 @@ def _format_commands(model: ExportModel, node: ExportedNode) -> str:
     aggregation_seconds = max(1, math.ceil(settings.ltp.aggregation_time / SECOND))
     ion = [f"1 {node.number} node{node.number}.ionconfig", "m horizon +0"]
     ion += [f"m inbound -1 {megabytes}", f"m outbound -1 {megabytes}", "s"]
-    ltp = [f"1 {max(1, sum(span.export_sessions for span in node.spans))}"]
+    factor = _count_priorities(model)
+    ltp = [f"1 {max(1, factor * sum(span.export_sessions for span in node.spans))}"]
     ltp += [f"m ownqtime {own_queue_seconds}", f"m maxseglossrate {_MAX_SEGMENT_LOSS_RATE}"]
     # Custody stays off: ION 4.2.0 gives its custody signals a lifetime of 3.6 s.
     bundle = ["1", "a scheme ipn 'ipnfw' 'ipnadminep'"]
@@ -88,7 +96,7 @@ def _format_commands(model: ExportModel, node: ExportedNode) -> str:
         peer = span.peer_number
         queue_seconds = math.ceil(2 * (settings.processing_delay + span.margin) / SECOND)
         ltp += [
-            f"a span {peer} {span.export_sessions} {span.import_sessions} "
+            f"a span {peer} {factor * span.export_sessions} {factor * span.import_sessions} "
             f"{settings.ltp.segment_size} {span.block_size} {aggregation_seconds} "
             f"'udplso {HOST}:{_FIRST_PORT + span.peer_index}' "
             f"{max(1, queue_seconds - own_queue_seconds)}",
@@ -109,9 +117,17 @@ def export_ion(model: ExportModel) -> Export:
     epoch = plan.start_unix_time if plan.has_epoch else None
     contacts = replace(list_table_contacts(plan, plan.contacts), epoch=epoch)
     text, plan_losses = format_ion(contacts, plan.nodes)
+
+    def get_flow_columns(flow: Flow) -> dict[str, object]:
+        return {
+            "source_directory": f"node{plan.nodes[flow.source.node].number}",
+            "destination_directory": f"node{plan.nodes[flow.destination.node].number}",
+            "class_of_service": f"0.{flow.priority}",  # no custody
+        }
+
     files = {
         "contacts.ionrc": text if plan.has_epoch else f"@ +0\n{text}",
-        "flows.csv": model.format_flows([node.number for node in model.nodes]),
+        "flows.csv": model.format_flows(get_flow_columns),
     }
     for node in model.nodes:
         name = f"node{node.number}"

@@ -2,24 +2,29 @@
 
 import csv
 import io
-from collections.abc import Sequence
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND
 from lighttime.plan.csv_text import escape_formula
-from lighttime.plan.model import Plan
+from lighttime.plan.cursor import compute_volume
+from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.solvers.derived import compute_mean_bundle_size
+from lighttime.solvers.derived_hops import count_attempts
 from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
+from lighttime.tuner.export.bundles import BundleMix, build_bundle_mix
+from lighttime.tuner.export.restrictions import remove_storage_limits
 
 HOST: Final = "127.0.0.1"
 COMMON_LOSSES: Final = [
     "Lifetimes and the maximum bundle size: the sending application must apply those of flows.csv.",
     "Custody: a node releases a bundle when LTP has delivered it to the next hop.",
-    "Link policies, transit = false and plan updates are not exported.",
+    "Link policies, transit = false and green parts are neither exported nor in the trials.",
+    "Plan updates: every node knows the final schedule from the start.",
     "Hops without a return contact: their LTP sessions never complete.",
     f"Addresses: a plan has none, so every link is UDP on {HOST}.",
 ]
@@ -48,6 +53,7 @@ class ExportedSpan:
     max_retries: int
     export_sessions: int
     import_sessions: int
+    window_size: int  # outbound
 
 
 @dataclass(frozen=True)
@@ -59,14 +65,23 @@ class ExportedNode:
     spans: list[ExportedSpan]
 
 
+def compute_window_size(plan: Plan, settings: Settings, hop: HopProfile, bundles: BundleMix) -> int:
+    """Return the unacknowledged bytes that keep `hop` busy, with one bundle per LTP session."""
+    max_size = int(bundles.sizes.max())
+    segment_count = math.ceil(max_size / settings.ltp.segment_size)
+    round_count = count_attempts(hop.loss, 0.5 / segment_count)
+    timeout = HopParameters(plan, settings, hop.source, hop.destination).fixed_timeout
+    airtime = hop.unanswered_airtime + round_count * timeout
+    return compute_volume(airtime, hop.max_rate) + 2 * max_size
+
+
 class ExportModel:
     """`settings` must have a session limit for every hop and a budget for every node."""
 
     def __init__(self, plan: Plan, settings: Settings) -> None:
         self.plan = resolve_plan(plan, settings)
         self.settings = settings
-        self.mean_bundle_size = compute_mean_bundle_size(plan, settings.max_bundle_size)
-        self._priority_count = max(1, len({flow.priority for flow in plan.flows}))
+        self.bundles = build_bundle_mix(remove_storage_limits(self.plan), settings)
         hops = {(hop.source, hop.destination): hop for hop in build_hop_profiles(plan)}
         self.nodes = [
             ExportedNode(index, node.number, node.storage_bytes, [], [])
@@ -83,21 +98,27 @@ class ExportModel:
             span = self._build_span(node, peer, hops.get((node, peer)), hops.get((peer, node)))
             self.nodes[node].spans.append(span)
 
-    def format_flows(self, application_numbers: Sequence[int]) -> str:
-        """Return the values that applications must apply, as CSV. The numbers are by node index."""
+    def format_flows(self, get_columns: Callable[[Flow], dict[str, object]]) -> str:
+        """Return what applications must apply, as CSV. `get_columns` adds or replaces columns."""
+        nodes = self.plan.nodes
+        rows = [
+            {
+                "flow": escape_formula(flow.name),
+                "source": f"ipn:{nodes[flow.source.node].number}.{flow.source.service}",
+                "destination": (
+                    f"ipn:{nodes[flow.destination.node].number}.{flow.destination.service}"
+                ),
+                "priority": PRIORITY_NAMES[flow.priority],
+                "lifetime_s": math.ceil(flow.lifetime / SECOND),
+                "max_bundle_size": max_size,
+            }
+            | get_columns(flow)
+            for flow, max_size in zip(self.plan.flows, self.bundles.max_sizes, strict=True)
+        ]
         text = io.StringIO()
-        writer = csv.writer(text, lineterminator="\n")
-        writer.writerow(
-            ["flow", "source", "destination", "priority", "lifetime_s", "max_bundle_size"]
-        )
-        for flow in self.plan.flows:
-            endpoints = (
-                f"ipn:{application_numbers[endpoint.node]}.{endpoint.service}"
-                for endpoint in (flow.source, flow.destination)
-            )
-            limits = -(-flow.lifetime // SECOND), self.settings.max_bundle_size
-            name = escape_formula(flow.name)
-            writer.writerow([name, *endpoints, PRIORITY_NAMES[flow.priority], *limits])
+        writer = csv.DictWriter(text, rows[0], lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
         return text.getvalue()
 
     def _build_span(
@@ -106,8 +127,6 @@ class ExportModel:
         parameters = HopParameters(self.plan, self.settings, node, peer)
         peer_parameters = HopParameters(self.plan, self.settings, peer, node)
         hops = [hop for hop in (outbound, inbound) if hop]
-        # `max_sessions` applies to each priority; ION and HDTN have one limit for all of them.
-        factor = self._priority_count
         return ExportedSpan(
             peer_index=peer,
             peer_number=self.plan.nodes[peer].number,
@@ -122,6 +141,7 @@ class ExportModel:
             ),
             checkpoint_interval=parameters.checkpoint_interval,
             max_retries=parameters.max_retries,
-            export_sessions=factor * parameters.max_sessions if outbound else 1,
-            import_sessions=factor * peer_parameters.max_sessions if inbound else 1,
+            export_sessions=parameters.max_sessions if outbound else 1,
+            import_sessions=peer_parameters.max_sessions if inbound else 1,
+            window_size=compute_window_size(self.plan, self.settings, hops[0], self.bundles),
         )

@@ -1,14 +1,17 @@
-"""The settings that model other DTN software."""
+"""The models of other DTN software."""
 
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from typing import Final, Literal
 
-from lighttime.plan.constants import UNLIMITED
-from lighttime.plan.model import Plan
+from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.scenario.resolve import resolve_plan
-from lighttime.solvers.derived import compute_max_storage
+from lighttime.scenario.model import Scenario
+from lighttime.solvers.derived_hops import MIN_SESSIONS, round_up_significant
+from lighttime.tuner.export.bundles import build_bundle_mix
+from lighttime.tuner.export.link_timing import model_hdtn_links, model_ion_links
+from lighttime.tuner.export.model import compute_window_size
 from lighttime.tuner.search.keys import format_assignments
 from lighttime.tuner.search.proposals import HopClasses
 
@@ -17,13 +20,32 @@ Target = Literal["lighttime", "ion", "hdtn"]
 
 @dataclass(frozen=True)
 class TargetModel:
-    assignments: tuple[str, ...] = ()  # which the search must not change
-    hop_scales: dict[str, float] = field(default_factory=dict)  # of derived values, by field
-    rate_share: float = 1  # of each contact's rate, that the software can use
+    assignments: tuple[str, ...]
+    hop_scales: dict[str, float]  # of derived values, by field
+    derive_sessions: Callable[[HopClasses, Settings], Change]
+    model_links: Callable[[Plan, Settings, ContactTable], ContactTable]
+    has_priorities: bool
 
     @property
     def fixed_keys(self) -> list[str]:
-        return [assignment.partition("=")[0] for assignment in self.assignments]
+        """The keys that the search must not change."""
+        keys = [assignment.partition("=")[0] for assignment in self.assignments]
+        return [*keys, "ltp.block_size", "ltp.max_sessions"]
+
+
+def _derive_block_sessions(hops: HopClasses, _: Settings) -> Change:
+    return hops.derive_change("max_sessions")
+
+
+def _derive_bundle_sessions(hops: HopClasses, settings: Settings) -> Change:
+    plan, values = hops.plan, dict[str, int]()
+    bundles = build_bundle_mix(plan, settings)
+    for group in hops.groups:
+        size = max(compute_window_size(plan, settings, hop, bundles) for hop in group)
+        count = round_up_significant(MIN_SESSIONS + bundles.count_max_bundles(size))
+        values |= {hop.name: count for hop in group}
+    reason = "The most bundles that can be unacknowledged, if the smallest ones come together"
+    return Change(reason, format_assignments(plan, "hops", "max_sessions", values))
 
 
 # Both programs run without custody: they release a copy when its LTP session completes.
@@ -33,11 +55,18 @@ _NO_CUSTODY: Final = (
     "custody.selective_resend=false",
 )
 TARGET_MODELS: Final[dict[Target, TargetModel]] = {
-    "lighttime": TargetModel(),
     "ion": TargetModel(
-        ("routing.algorithm=sabr", "timers.policy=plan", "ltp.checkpoint_interval=0", *_NO_CUSTODY),
-        {"block_size": 1, "max_retries": 1, "max_sessions": 1},
-        0.95,  # ION adds 6.25% to a bundle's volume, and the emulated headers about 1%
+        (
+            "routing.algorithm=sabr",
+            "timers.policy=plan",
+            "ltp.checkpoint_interval=0",
+            "ltp.aggregation_time=1 s",  # the minimum; bundles of every priority wait this long
+            *_NO_CUSTODY,
+        ),
+        {"block_size": 1 / 8, "max_retries": 1},  # ION fills a block at the link's rate
+        _derive_block_sessions,
+        model_ion_links,
+        has_priorities=True,
     ),
     "hdtn": TargetModel(
         (
@@ -48,16 +77,29 @@ TARGET_MODELS: Final[dict[Target, TargetModel]] = {
             *_NO_CUSTODY,
         ),
         # HDTN never resends on a custody timer, so that one must not expire.
-        {"round_trip": 1, "custody_timeout": 4, "max_retries": 1, "max_sessions": 1},
+        {"round_trip": 1, "custody_timeout": 4, "max_retries": 1},
+        _derive_bundle_sessions,
+        model_hdtn_links,
+        has_priorities=False,
     ),
 }
 
 
+def apply_link_timing(scenario: Scenario, settings: Settings, target: Target) -> Scenario:
+    """Return `scenario` with the contacts that `target` can use under `settings`."""
+    if target not in TARGET_MODELS:
+        return scenario
+    plan, model_links = scenario.plan, TARGET_MODELS[target].model_links
+    return replace(
+        scenario,
+        plan=replace(plan, contacts=model_links(plan, settings, plan.contacts)),
+        actual=scenario.actual and model_links(plan, settings, scenario.actual),
+    )
+
+
 def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[Change]:
-    """Return the changes after which `target` can run `settings`."""
+    """Return the changes after which the program `target` can run `settings`."""
     model = TARGET_MODELS[target]
-    if not model.assignments:
-        return []
     assignments = list(model.assignments)
     for assignment in model.assignments:
         key, _, value = assignment.removeprefix("ltp.").partition("=")
@@ -66,10 +108,5 @@ def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[
     changes = [Change(f"The closest model of {target.upper()}", tuple(assignments))]
     hops = HopClasses(plan, change_settings(settings, changes))
     changes += [hops.derive_change(*item) for item in model.hop_scales.items()]
-    nodes = resolve_plan(plan, settings).nodes
-    budgets = dict.fromkeys(
-        (node.name for node in nodes if node.storage_bytes >= UNLIMITED),
-        compute_max_storage(plan, settings.max_bundle_size),
-    )
-    reason = f"{target.upper()} needs a finite store; this one holds all traffic"
-    return [*changes, Change(reason, format_assignments(plan, "nodes", "storage", budgets))]
+    settings = change_settings(settings, changes)
+    return [*changes, model.derive_sessions(HopClasses(plan, settings), settings)]

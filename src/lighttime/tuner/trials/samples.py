@@ -10,6 +10,7 @@ from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.damage import sample_actual_contacts
 from lighttime.scenario.intervals import overlay_contacts, remove_windows, select_rows
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
+from lighttime.tuner.search.targets import Target
 
 Outages = tuple[IntArray, IntArray, IntArray]  # `offsets`, `start` and `end` of `remove_windows`
 
@@ -50,6 +51,7 @@ class SampleModel:
     # For some classes of links: their indexes, and what replaces the scenario's error model.
     error_models: list[tuple[list[int], ErrorModel]] = field(default_factory=list)
     measured_outages: list[Outages] = field(default_factory=list)
+    target: Target = "lighttime"  # the software whose link timing the trials have
 
     @property
     def corrected_plan(self) -> Plan:

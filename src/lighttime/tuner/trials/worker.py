@@ -20,6 +20,7 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
+from lighttime.tuner.search.targets import apply_link_timing
 from lighttime.tuner.trials.samples import Sample, SampleModel
 
 MIN_COLLECTED_SECONDS: Final = 0.5  # a shorter trial leaves its garbage to automatic collection
@@ -55,6 +56,7 @@ def initialize_worker() -> None:
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
     scenario = reduce(change_scenario, trial.plan_changes, model.build_scenario(trial.sample))
+    scenario = apply_link_timing(scenario, trial.settings, model.target)
     run_config = build_run_config(scenario, trial.settings, payload_mode="virtual")
     if trial.sample.period is None:
         return run_config

@@ -1,0 +1,85 @@
+"""The link rate and time that ION and HDTN cannot use, as changes to a scenario's contacts.
+
+Each is an upper bound, so that the real program is no slower than a trial.
+"""
+
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.ltp.parameters import HopParameters
+from lighttime.scenario.intervals import clip_to_windows, find_passes
+
+# ION adds 6.25% to a bundle's volume, and the emulated headers about 1%.
+_ION_RATE_SHARE: Final = 0.95
+# Exported contacts have whole seconds, and the programs' daemons run once per second.
+_CLOCK_PERIOD: Final = SECOND
+HDTN_PING_INTERVAL: Final = 5 * SECOND
+
+
+def _clip_passes(
+    table: ContactTable, passes: ContactTable, start: IntArray, end: IntArray
+) -> ContactTable:
+    end = np.maximum(passes.start, end)
+    return clip_to_windows(table, passes.offsets, np.minimum(start, end), end)[0]
+
+
+def _compute_blocking_sizes(plan: Plan, max_bundle_size: int) -> IntArray:
+    """Return each link's largest bundle that can be in transmission when a more urgent one comes.
+
+    A flow may use any link that neither leaves its destination nor enters its source.
+    """
+    sizes = np.zeros((len(PRIORITY_NAMES), len(plan.link_source)), dtype=np.int64)
+    for flow in plan.flows:
+        is_usable = plan.link_source != flow.destination.node
+        is_usable &= plan.link_destination != flow.source.node
+        size = min(flow.max_size, max_bundle_size)
+        sizes[flow.priority] = np.maximum(sizes[flow.priority], size * is_usable)
+    max_higher_sizes = np.maximum.accumulate(sizes[::-1])[::-1][1:]
+    blocking_sizes: IntArray = (sizes[:-1] * (max_higher_sizes > 0)).max(axis=0)
+    return blocking_sizes
+
+
+def model_ion_links(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
+    """ION paces and aggregates bundles once per second, and never interrupts one."""
+    sizes = _compute_blocking_sizes(plan, settings.max_bundle_size)
+
+    def compute_wait(contacts: ContactTable) -> IntArray:
+        airtime = np.ceil(sizes[contacts.link] * 8.0 * SECOND / contacts.rate).astype(np.int64)
+        return airtime + _CLOCK_PERIOD + settings.ltp.aggregation_time
+
+    table = replace(table, rate=np.ceil(table.rate * _ION_RATE_SHARE).astype(np.int64))
+    passes = find_passes(table)
+    start, end = passes.start + _CLOCK_PERIOD, passes.end - compute_wait(passes)
+    return _clip_passes(replace(table, delay=table.delay + compute_wait(table)), passes, start, end)
+
+
+def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, link: int) -> IntArray:
+    """Return the time by which a ping is answered in each pass of `link`, or NEVER."""
+    node, peer = int(plan.link_source[link]), int(plan.link_destination[link])
+    # An unanswered ping is repeated after the LTP timeout; after the last retry, a new one starts.
+    interval = HopParameters(plan, settings, node, peer).fixed_timeout
+    interval = max(interval, HDTN_PING_INTERVAL) + _CLOCK_PERIOD
+    rows = slice(*passes.offsets[link : link + 2])
+    first_arrival = passes.start[rows] + passes.delay[rows]
+    replies = np.full_like(first_arrival, NEVER)
+    for return_link in plan.find_links(peer, node):
+        return_rows = np.arange(*passes.offsets[return_link : return_link + 2])
+        return_rows = return_rows[(passes.end - passes.start)[return_rows] > interval]
+        index = passes.end[return_rows].searchsorted(first_arrival + interval)
+        start = np.append(passes.start[return_rows], NEVER)[index]
+        delay = np.append(passes.delay[return_rows], 0)[index]
+        replies = np.minimum(replies, np.maximum(first_arrival, start) + interval + delay)
+    return replies
+
+
+def model_hdtn_links(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
+    """HDTN may send no data in a pass until a ping or a repeated checkpoint is answered."""
+    passes = find_passes(table)
+    links = range(len(plan.link_source))
+    start = np.concatenate([_find_ping_replies(plan, settings, passes, link) for link in links])
+    return _clip_passes(table, passes, start, passes.end // SECOND * SECOND)

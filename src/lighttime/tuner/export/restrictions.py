@@ -1,0 +1,47 @@
+"""A scenario without the features that ION and HDTN lack."""
+
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.constants import NORMAL, UNLIMITED
+from lighttime.plan.model import ContactTable, Plan
+from lighttime.scenario.contact_list import list_table_contacts
+from lighttime.scenario.formats.export import find_dominant_rows
+from lighttime.scenario.intervals import select_rows
+from lighttime.scenario.model import Scenario
+
+
+def remove_storage_limits(plan: Plan) -> Plan:
+    nodes = [structs.replace(node, storage_bytes=UNLIMITED) for node in plan.nodes]
+    return replace(plan, nodes=nodes)
+
+
+def _remove_parallel_contacts(plan: Plan) -> ContactTable:
+    table = plan.contacts
+    table_rows = np.argsort(table.start, kind="stable")  # the order of `list_table_contacts`
+    kept_rows = table_rows[find_dominant_rows(list_table_contacts(plan, table))]
+    return select_rows(table, np.sort(kept_rows))
+
+
+def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
+    """Return the network that an export of `scenario` configures.
+
+    Its stores are unlimited, because neither program holds bundles back for a full neighbor.
+    """
+    plan = remove_storage_limits(scenario.plan)
+    plan = replace(
+        plan,
+        nodes=[structs.replace(node, transit=True) for node in plan.nodes],
+        contacts=_remove_parallel_contacts(plan),
+        flows=[
+            structs.replace(
+                flow, green_size=0, priority=flow.priority if has_priorities else NORMAL
+            )
+            for flow in plan.flows
+        ],
+        policies=[],
+    )
+    settings = structs.replace(scenario.settings, nodes={})
+    return replace(scenario, plan=plan, settings=settings, revisions=[])
