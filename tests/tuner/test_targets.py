@@ -42,11 +42,11 @@ def test_ion_aggregates_expedited_bundles_for_one_second(tune, tmp_path):
     assert ",expedited,86400," in (tmp_path / "ion/flows.csv").read_text()
 
 
-def test_ion_alarm_waits_for_the_bundle_in_transmission(tune):
+def test_ion_alarm_waits_for_two_bulk_bundles(tune):
     scenario = make_backlog_scenario(EXPEDITED, 1_000_000, 15)  # a bundle takes 20 s
     result = tune(scenario, target="ion", fixed_keys=["max_bundle_size"])
     assert result.get_exit_status() == 3
-    assert get_max_latencies(result)["alarm"] > 22
+    assert get_max_latencies(result)["alarm"] > 42  # 41 s
     result = tune(scenario, target="ion")
     assert result.get_exit_status() == 0
     assert result.settings.max_bundle_size <= 200_000
@@ -102,7 +102,7 @@ def test_ion_bundles_block_only_links_that_they_share_with_a_higher_priority():
     flows.append(make_flow("b", "a", priority=EXPEDITED))
     scenario = make_scenario(both_ways("a", "b", 0, 100, 420_000, 5), flows)
     windows = list_windows(scenario, "ion", "ltp.aggregation_time=1s")
-    assert windows == [(0, 1, 88, 17), (1, 1, 98, 7)]
+    assert windows == [(0, 1, 88, 27), (1, 1, 98, 7)]
 
 
 def test_trials_lack_what_the_export_lacks():

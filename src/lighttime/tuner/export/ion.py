@@ -33,8 +33,8 @@ _LOSSES: Final = [
     "Storage: ION limits inbound and outbound data in files separately, in whole megabytes; each "
     "limit is set to the whole budget, and a relay can exceed them. Payloads that an application "
     "puts in the heap have their own limit, a fifth of heapWords.",
-    "Priority: an urgent bundle waits for aggregation, and for the bundle in transmission. The "
-    "trials added the longest such wait to every hop.",
+    "Priority: an urgent bundle waits for the bundle in transmission, and for the rest of its own "
+    "block. The trials added the longest such wait to every hop.",
     "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
 ]
 

@@ -28,8 +28,8 @@ def _clip_passes(
     return clip_to_windows(table, passes.offsets, np.minimum(start, end), end)[0]
 
 
-def _compute_blocking_sizes(plan: Plan, max_bundle_size: int) -> IntArray:
-    """Return each link's largest bundle that can be in transmission when a more urgent one comes.
+def _find_max_bundle_sizes(plan: Plan, max_bundle_size: int) -> IntArray:
+    """Return the largest bundle by priority and link.
 
     A flow may use any link that neither leaves its destination nor enters its source.
     """
@@ -39,23 +39,28 @@ def _compute_blocking_sizes(plan: Plan, max_bundle_size: int) -> IntArray:
         is_usable &= plan.link_destination != flow.source.node
         size = min(flow.max_size, max_bundle_size)
         sizes[flow.priority] = np.maximum(sizes[flow.priority], size * is_usable)
-    max_higher_sizes = np.maximum.accumulate(sizes[::-1])[::-1][1:]
-    blocking_sizes: IntArray = (sizes[:-1] * (max_higher_sizes > 0)).max(axis=0)
-    return blocking_sizes
+    return sizes
 
 
 def model_ion_links(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
-    """ION paces and aggregates bundles once per second, and never interrupts one."""
-    sizes = _compute_blocking_sizes(plan, settings.max_bundle_size)
+    """Add ION's waits to each delay.
 
-    def compute_wait(contacts: ContactTable) -> IntArray:
-        airtime = np.ceil(sizes[contacts.link] * 8.0 * SECOND / contacts.rate).astype(np.int64)
+    ION paces and aggregates once per second. A bundle waits for a less urgent one in transmission,
+    and then for the next one, which can join its block and be of any size.
+    """
+    sizes = _find_max_bundle_sizes(plan, settings.max_bundle_size)
+    has_higher_priority = np.maximum.accumulate(sizes[::-1])[::-1][1:] > 0
+    blocking_sizes = (sizes[:-1] * has_higher_priority).max(axis=0)
+
+    def compute_wait(contacts: ContactTable, link_sizes: IntArray) -> IntArray:
+        airtime = np.ceil(link_sizes[contacts.link] * 8.0 * SECOND / contacts.rate).astype(np.int64)
         return airtime + _CLOCK_PERIOD + settings.ltp.aggregation_time
 
     table = replace(table, rate=np.ceil(table.rate * _ION_RATE_SHARE).astype(np.int64))
     passes = find_passes(table)
-    start, end = passes.start + _CLOCK_PERIOD, passes.end - compute_wait(passes)
-    return _clip_passes(replace(table, delay=table.delay + compute_wait(table)), passes, start, end)
+    start, end = passes.start + _CLOCK_PERIOD, passes.end - compute_wait(passes, blocking_sizes)
+    delay = table.delay + compute_wait(table, blocking_sizes + sizes.max(axis=0))
+    return _clip_passes(replace(table, delay=delay), passes, start, end)
 
 
 def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, link: int) -> IntArray:
