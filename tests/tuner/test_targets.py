@@ -85,6 +85,20 @@ def test_store_must_fit_a_pass_that_hdtn_starts_early(tune):
     assert result.get_exit_status() == 3
 
 
+@pytest.mark.parametrize("deadlines", [(None, 100), (140, None)])
+def test_hdtn_relay_must_be_on_time_in_order_of_creation_and_of_arrival(tune, deadlines):
+    """The older flow reaches the relay last. Each flow is late in only one of the orders."""
+    contacts = [*both_ways("old", "relay", 60, 110, 2e6), *both_ways("new", "relay", 5, 110, 2e6)]
+    contacts += both_ways("relay", "earth", 80, 300, 4e5, 2)
+    flows = [
+        make_flow("old", "earth", size=100_000, count=10, interval=0.1, deadline=deadlines[0]),
+        make_flow("new", "earth", size=100_000, count=20, start=30, deadline=deadlines[1]),
+    ]
+    result = tune(make_scenario(contacts, flows), target="hdtn")
+    assert result.get_exit_status() == 3
+    assert result.validation.has_passed == bool(result.refusals) == bool(deadlines[0])
+
+
 def test_hdtn_pass_starts_when_a_ping_can_be_answered():
     contacts = [("a", "b", 0, 100, 1e6, 10), ("a", "b", 200, 400, 1e6, 10), ("a", "c", 0, 400)]
     contacts += [("b", "a", 0, 100, 1e6, 10), ("b", "a", 300, 400, 1e6, 10)]

@@ -21,6 +21,7 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 class RoutingSettings(Section, frozen=True):
     algorithm: Annotated[str, Meta(extra={"unit": "router"})] = "balanced"
     hop_cost: Duration | None = None  # `balanced` only: the time that one more hop must save
+    orders_by_expiry: bool = False  # `cgr` only: its queues are otherwise first in, first out
 
 
 class TimerSettings(Section, frozen=True):

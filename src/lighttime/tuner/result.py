@@ -73,7 +73,7 @@ class TuningResult:
     starting_run: Confirmation | None = None  # a whole run, if the samples are periods
     contingencies: list[Contingency] = field(default_factory=list)  # worst first
     diagnosis: Diagnosis | None = None
-    overflows: list[str] = field(default_factory=list)  # the stores that `target` would overfill
+    refusals: list[str] = field(default_factory=list)  # requirements that the target cannot meet
     notes: list[str] = field(default_factory=list)
     is_incomplete: bool = False  # the budget ended before a verdict, or a trial failed
     replay_count: int = 0  # excludes trials that were read from the log
@@ -95,7 +95,7 @@ class TuningResult:
     def has_misses(self) -> bool:
         return bool(
             self.diagnosis
-            or self.overflows
+            or self.refusals
             or (self.validation and self.validation.has_failed)
             or (self.confirmation and not self.confirmation.is_on_time)
         )

@@ -6,7 +6,6 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
@@ -15,8 +14,8 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.confirmation import Confirmer, run_confirmation
+from lighttime.tuner.export.checks import check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
-from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
@@ -82,24 +81,6 @@ def _derive_from_plan(model: SampleModel, options: TuningOptions, result: Tuning
         result.notes.append("These settings come from the plan alone; no replay checked them.")
 
 
-def _size_target_stores(
-    stated: Scenario,
-    restricted: Scenario,
-    options: TuningOptions,
-    result: TuningResult,
-    deadline: float,
-) -> None:
-    """Restore the budgets of `stated` in `result`, check them, and add the missing ones."""
-    plan = resolve_plan(stated.plan, stated.settings)
-    has_budgets = plan.storage_budgets[-1] < UNLIMITED
-    peaks = estimate_peaks(restricted, result, has_budgets * (deadline - time.monotonic()))
-    result.overflows = describe_overflows(plan, peaks, options.target.upper())
-    change = derive_budgets(plan, result, peaks, options.margin)
-    changes = FixedKeys(plan, options.fixed_keys).filter_changes([change])
-    result.starting_settings = stated.settings
-    result.set_changes([*result.changes, *map(MeasuredChange, changes)])
-
-
 def tune_scenario(
     scenario: Scenario | Path | str,
     output_directory: Path | str,
@@ -134,7 +115,7 @@ def tune_scenario(
                 TuningSession(runner, options, fixed_keys, result, confirmer, deadline).run_stages()
             result.replay_count = runner.replay_count
         if target_model:
-            _size_target_stores(stated, scenario, options, result, deadline)
+            check_target_result(stated, scenario, options, result, deadline)
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, stated, options.target, result)
     return result

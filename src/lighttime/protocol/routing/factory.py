@@ -40,7 +40,9 @@ def create_router(
 def create_cgr(context: RouterContext) -> Router:
     search = RouteSearch(context.tables, context.settings.processing_delay)
     cache = RouteCache(search, VolumeModel(search), context.node)
-    return ContactGraphRouter(cache, DetourRule(), HoldRule(context.plan, cache))
+    router = ContactGraphRouter(cache, DetourRule(), HoldRule(context.plan, cache))
+    router.orders_by_deadline = context.settings.routing.orders_by_expiry
+    return router
 
 
 def create_sabr(context: RouterContext) -> Router:

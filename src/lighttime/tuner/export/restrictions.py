@@ -11,6 +11,7 @@ from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import resolve_plan
 
 
 def remove_storage_limits(plan: Plan) -> Plan:
@@ -25,6 +26,17 @@ def _remove_parallel_contacts(plan: Plan) -> ContactTable:
     return select_rows(table, np.sort(kept_rows))
 
 
+def _merge_queues(scenario: Scenario) -> Scenario:
+    """Give all flows one priority and the longest lifetime. Their deadlines remain."""
+    lifetime = max(flow.lifetime for flow in resolve_plan(scenario.plan, scenario.settings).flows)
+    flows = [
+        structs.replace(flow.replace_lifetime(lifetime), priority=NORMAL)
+        for flow in scenario.plan.flows
+    ]
+    settings = structs.replace(scenario.settings, flows={})
+    return replace(scenario, plan=replace(scenario.plan, flows=flows), settings=settings)
+
+
 def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
     """Return the network that an export of `scenario` configures.
 
@@ -35,13 +47,9 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
         plan,
         nodes=[structs.replace(node, transit=True) for node in plan.nodes],
         contacts=_remove_parallel_contacts(plan),
-        flows=[
-            structs.replace(
-                flow, green_size=0, priority=flow.priority if has_priorities else NORMAL
-            )
-            for flow in plan.flows
-        ],
+        flows=[structs.replace(flow, green_size=0) for flow in plan.flows],
         policies=[],
     )
     settings = structs.replace(scenario.settings, nodes={})
-    return replace(scenario, plan=plan, settings=settings, revisions=[])
+    scenario = replace(scenario, plan=plan, settings=settings, revisions=[])
+    return scenario if has_priorities else _merge_queues(scenario)

@@ -5,13 +5,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
+from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import FloatArray, Plan
 from lighttime.plan.units import describe_size
 from lighttime.scenario.changes import Change
-from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import build_run_config, resolve_plan
+from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.derived import compute_min_storage
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import round_up_significant
@@ -22,25 +21,17 @@ from lighttime.tuner.search.validation import MIN_SAMPLE_COUNT
 _LOST_PASS_FACTOR: Final = 2
 
 
-def estimate_peaks(scenario: Scenario, result: TuningResult, timeout_s: float) -> FloatArray:
-    """Return each node's peak, apart from the share of samples that validation tolerates.
-
-    The program can be faster than the trials, and then fills a store further. One replay with the
-    planned link timing bounds that, if it finishes in `timeout_s`.
-    """
-    peaks: list[ArrayLike] = []
+def estimate_peaks(plan: Plan, result: TuningResult, other_outcome: Outcome | None) -> FloatArray:
+    """Return each node's peak, apart from the share of samples that validation tolerates."""
+    peaks: list[ArrayLike] = [other_outcome.peak_storage] if other_outcome else []
     if result.validation and result.validation.outcomes:
         samples = [outcome.peak_storage for outcome in result.validation.outcomes]
         peaks.append(np.quantile(samples, 1 - 1 / MIN_SAMPLE_COUNT, 0, method="inverted_cdf"))
     if result.confirmation:
         peaks.append([node.peak_storage_bytes for node in result.confirmation.summary.nodes])
     else:
-        plan = resolve_plan(scenario.plan, result.settings)
+        plan = resolve_plan(plan, result.settings)
         peaks.append(forecast_traffic(plan, result.settings).peak_storage)
-    if result.confirmation and timeout_s > 0:
-        run_config = build_run_config(scenario, result.settings, payload_mode="virtual")
-        if outcome := measure_replay(run_config, ReplayLimits(timeout_s)).outcome:
-            peaks.append(outcome.peak_storage)
     max_peaks: FloatArray = np.array(peaks, dtype=np.float64).max(axis=0)
     return max_peaks
 

@@ -89,7 +89,7 @@ def _describe_margins(result: TuningResult) -> Iterator[str]:
 
 
 def list_verdicts(result: TuningResult) -> list[str]:
-    lines = list(result.overflows)
+    lines = list(result.refusals)
     if result.tried_count and not result.changes and result.has_misses:
         lines.append(f"No better settings were found among {result.tried_count} tried.")
     elif result.tried_count and not result.changes:

@@ -71,6 +71,7 @@ TARGET_MODELS: Final[dict[Target, TargetModel]] = {
     "hdtn": TargetModel(
         (
             "routing.algorithm=cgr",
+            "routing.orders_by_expiry=true",
             "timers.policy=fixed",
             "ltp.block_size=1 B",
             "ltp.aggregation_time=0 s",
