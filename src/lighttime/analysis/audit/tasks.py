@@ -4,6 +4,7 @@ As a program, this module runs the task on each line of its input and answers wi
 """
 
 import os
+import signal
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -149,6 +150,7 @@ class TaskRunner:
 
 
 def main() -> None:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # exit silently if the parent has been killed
     runner = TaskRunner()
     for line in sys.stdin.buffer:
         failure = None
