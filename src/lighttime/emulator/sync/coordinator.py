@@ -43,7 +43,6 @@ class Coordinator:
     def __init__(self, context: CoordinatorContext) -> None:
         table = self._table = context.table
         self._status = context.status
-        table.header[GENERATION] += 1
         loop = EventLoop()
         self._sleeper = Sleeper(table, table.coordinator, loop)
         is_local = np.array(context.node_hosts) == context.host
@@ -52,6 +51,8 @@ class Coordinator:
         self._exchange = (
             None if is_local.all() else HostExchange(context, self._schedule, loop, self._sleeper)
         )
+        # Nodes resend their lost frames once per generation, so the socket must exist by now.
+        table.header[GENERATION] += 1
         has_many_cores = len(os.sched_getaffinity(0)) >= _MIN_SPIN_CORE_COUNT
         self._may_spin = has_many_cores and context.run_config.speed is None
         self._activity_time = 0

@@ -88,7 +88,7 @@ class HostExchange(MeshHandler):
             self._node_loop, table.directory, table.coordinator, self._relay.add_outbound_message
         )
         self._mesh: Mesh | None = None
-        self._first_generation = int(table.header[GENERATION])
+        self._previous_generation = int(table.header[GENERATION])  # of the last coordinator
         # Closed nodes neither report nor resend the frames that the previous coordinator has lost.
         self._has_started_after_halt = bool(table.header[IS_CLOSING])
         self._generation = 0
@@ -124,7 +124,7 @@ class HostExchange(MeshHandler):
         if mesh is None:
             # An earlier report omits the frames that the previous coordinator has lost.
             generation = self._schedule.generations[self._schedule.nodes].min()
-            if generation >= self._first_generation or self._has_started_after_halt:
+            if generation > self._previous_generation or self._has_started_after_halt:
                 self._mesh = self._context.open_mesh(self._network_loop, self)
             return False
         now = time.monotonic_ns()
