@@ -1,7 +1,8 @@
 """Time the recovery from failures late in an unpaced run on one idle machine.
 
-    python benchmarks/recovery.py SCENARIO [RUN OPTION]...
+    python benchmarks/recovery.py SCENARIO node,group,machine [RUN OPTION]...
 
+The second argument lists what is killed: nodes, a node with its checkpoint, or all processes.
 Each figure is the wall time until all nodes have passed the latest plan time before the failure.
 Memory and disk are the largest drops of the machine's free amounts.
 """
@@ -14,10 +15,11 @@ import sys
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-from replay import LIGHTTIME
+from replay import LIGHTTIME, read_pss_bytes
 from synchronization import read_cpu_seconds, wait_for_nodes
 
 from lighttime.cluster.local.host_state import StatusTable
@@ -27,9 +29,9 @@ from lighttime.emulator.checkpoints import compute_period
 from lighttime.emulator.context import PHASE_RUNNING, STATUS_CHECKPOINT_PID, STATUS_PID
 
 # Shares of the traffic's duration.
+SAMPLE_SHARES = (0.1, 0.3, 0.5)
 CHECKPOINT_SHARE = 0.7  # from here on, the busiest node is killed just before its next checkpoint
 FAULT_SHARE = 0.85
-POWER_LOSS_SHARE = 0.9
 CHECKPOINT_AGE_SHARE = 0.95
 
 
@@ -89,28 +91,40 @@ class MeasuredRun:
         print(f"{name}, at {share:.0%}: {time.monotonic() - start:.1f} s", flush=True)
 
 
-def measure_faults(run, samples):
-    run.wait_for_plan_time(CHECKPOINT_SHARE * run.traffic_end)
-    nodes = sorted(range(len(run.rows)), key=run.read_cpu_seconds)
-    run.wait_for_old_checkpoint(nodes[-1])
+def print_resources(run, samples, share):
+    run.wait_for_plan_time(share * run.traffic_end)
     log_size = sum(path.stat().st_size for path in run.host.state.frame_directory.iterdir())
+    sizes = []
+    for row in run.rows:
+        with suppress(OSError, IndexError):  # the node has no checkpoint, or has just replaced it
+            sizes.append(read_pss_bytes(row[STATUS_CHECKPOINT_PID]))
     print(
-        f"{describe_peaks(samples)}, frame logs {log_size / 1e9:.2f} GB, "
-        f"{sum(row[STATUS_CHECKPOINT_PID] > 0 for row in run.rows)} checkpoints, "
-        f"busiest node {run.read_cpu_seconds(nodes[-1]):.0f} CPU s"
+        f"at {share:.0%}: {describe_peaks(samples)}, frame logs {log_size / 1e9:.2f} GB, "
+        f"{len(sizes)} checkpoints of {sum(sizes) / 1e9:.2f} GB",
+        flush=True,
     )
-    run.measure_fault("busiest node", run.kill_process, nodes[-1])
-    run.wait_for_plan_time(FAULT_SHARE * run.traffic_end)
-    for node in [node for node in nodes[:-1] if not run.rows[node][STATUS_CHECKPOINT_PID]][-1:]:
-        run.measure_fault("busiest node without a checkpoint", run.kill_process, node)
-    run.measure_fault("busiest node and its checkpoint", run.kill_group, nodes[-1])
-    run.wait_for_plan_time(POWER_LOSS_SHARE * run.traffic_end)
-    print(describe_peaks(samples))
-    run.measure_fault("all processes", run.host.kill_processes)
+
+
+def measure_faults(run, samples, faults):
+    for share in (*SAMPLE_SHARES, CHECKPOINT_SHARE):
+        print_resources(run, samples, share)
+    *nodes, busiest = sorted(range(len(run.rows)), key=run.read_cpu_seconds)
+    print(f"the busiest node has used {run.read_cpu_seconds(busiest):.0f} CPU s")
+    if "node" in faults:
+        run.wait_for_old_checkpoint(busiest)
+        run.measure_fault("busiest node", run.kill_process, busiest)
+    print_resources(run, samples, FAULT_SHARE)
+    if "node" in faults:
+        for node in [node for node in nodes if not run.rows[node][STATUS_CHECKPOINT_PID]][-1:]:
+            run.measure_fault("busiest node without a checkpoint", run.kill_process, node)
+    if "group" in faults:
+        run.measure_fault("busiest node and its checkpoint", run.kill_group, busiest)
+    if "machine" in faults:
+        run.measure_fault("all processes", run.host.kill_processes)
 
 
 def main():
-    scenario, *options = sys.argv[1:]
+    scenario, faults, *options = sys.argv[1:]
     with tempfile.TemporaryDirectory() as directory:
         run_directory, samples = Path(directory, "run"), []
         threading.Thread(
@@ -119,7 +133,7 @@ def main():
         start = time.monotonic()
         command = [*LIGHTTIME, "run", scenario, "--out", run_directory, *options]
         launcher = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        measure_faults(MeasuredRun(launcher, run_directory), samples)
+        measure_faults(MeasuredRun(launcher, run_directory), samples, faults.split(","))
         launcher.wait()
         digest = json.loads((run_directory / "summary.json").read_text())["digest"]
         print(
