@@ -10,12 +10,14 @@ from lighttime.analysis.explain.undelivered import tabulate_undelivered
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.submission_table import read_submissions
 from lighttime.client import Client
+from lighttime.ledger import schema
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.live_run import make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
 
@@ -165,3 +167,21 @@ def test_large_submission_lists_one_fragment_by_default(tmp_path, capsys):
     assert list_fragments("--fragment", "0") == set(range(1, 21))
     status, output = capture_command(capsys, "explain", str(tmp_path), "flow0:0", "--fragment=21")
     assert (status, "no fragment 21: the bundle has 20" in output) == (2, True)
+
+
+@pytest.mark.parametrize("has_second_relay", [True, False])
+def test_path_includes_the_relay_that_returned_a_bundle(tmp_path, has_second_relay):
+    """`b` returns each bundle to `a`, which often has no custody signal for it yet."""
+    contacts = [*both_ways("a", "b", 0, 4000), *both_ways("b", "d", 0, 4000)]
+    contacts += [*both_ways("a", "c", 1000, 4000), *both_ways("c", "d", 1000, 4000)]
+    faults = [make_fault(*ends, 91, 4000, announced=True) for ends in ("bd", "db")]
+    faults += [make_fault("a", "c", 0, 4000)] * (not has_second_relay)
+    flows = [make_flow("a", "d", count=5, size=100_000, interval=0.001, start=90, lifetime=1500)]
+    settings = ["ltp.aggregation_time=0s", "routing.algorithm=balanced"]
+    run = create_run(tmp_path, make_run_config(contacts, flows, faults=faults, settings=settings))
+    assert len(run.read_records(schema.MERGE, 0))
+    path = "a -> b -> a" + " -> c -> d" * has_second_relay
+    rows = read_submissions(run).select("path", "hops").unique().rows()
+    assert rows == [(path, path.count("->"))]
+    text = explain_bundle(run, "flow0:0").format_text()
+    assert "returned from b" in text and text.endswith(f"{path}.") == has_second_relay

@@ -10,6 +10,12 @@ import numpy as np
 import polars as pl
 
 from lighttime.analysis.audit.streams import format_stream
+from lighttime.analysis.explain.paths import (
+    RECEIPT_COLUMNS,
+    RECEIPT_KINDS,
+    find_previous_receipts,
+    mark_hops,
+)
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.explain.undelivered import classify_submissions
 from lighttime.analysis.finished_run import FinishedRun
@@ -29,7 +35,7 @@ _SUFFIXES: Final = (".csv", ".parquet")
 
 
 def _expand_copies(stores: Table, streams: IntArray, sequences: IntArray) -> Table:
-    """Return a row per stored copy of the sorted submissions; `index` is the submission's."""
+    """Return a row per receipt of the sorted submissions; `index` is the submission's."""
     distinct, first_rows, counts = np.unique(streams, return_index=True, return_counts=True)
     stores = stores[np.isin(stores.stream, distinct)]
     ranks = distinct.searchsorted(stores.stream)
@@ -37,25 +43,22 @@ def _expand_copies(stores: Table, streams: IntArray, sequences: IntArray) -> Tab
     start = np.maximum(stores.first - first_sequences, 0)
     end = np.minimum(stores.first + stores.count - first_sequences, counts[ranks])
     rows, indexes = expand_ranges(first_rows[ranks] + start, (end - start).clip(0))
-    return stores[rows].select_columns("offset", "node", "peer", "time", index=indexes)
+    return stores[rows].select_columns(*RECEIPT_COLUMNS, index=indexes)
 
 
 def _trace_paths(run: FinishedRun, copies: Table, submissions: Table) -> tuple[pl.Series, IntArray]:
     """Return the path and the hop count of each submission's last fragment to be stored."""
     is_delivered = (submissions.outcome == Outcome.DELIVERED.value)[copies.index]
     is_final = copies.node == submissions.destination[copies.index]
-    is_final &= copies.time <= submissions.time[copies.index]
-    candidates = np.flatnonzero(is_final | ~is_delivered)
+    is_final &= (copies.time <= submissions.time[copies.index]) & (copies.kind == schema.STORE)
+    candidates = np.flatnonzero(np.where(is_delivered, is_final, mark_hops(copies)))
     indexes = np.arange(len(submissions))
     rows = search_rows(
         [copies.index[candidates], copies.time[candidates]],
         [indexes, np.full_like(indexes, run.end_time)],
     )
     indexes, rows = indexes[rows >= 0], candidates[rows[rows >= 0]]
-    predecessors = search_rows(
-        copies.get_columns(("index", "offset", "node", "time")),
-        [copies.index, copies.offset, copies.peer, copies.time - 1],
-    )
+    predecessors = find_previous_receipts(copies)
     paths = [""]
     path_ids, node_counts = np.zeros((2, len(submissions)), np.int64)
     while len(rows):
@@ -138,8 +141,15 @@ def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterato
     """Yield the rows of `streams` (None: all) in batches, with times in plan nanoseconds."""
     ranges = classify_submissions(run, list(run.flow_summaries) if streams is None else streams)
     is_selected = pl.lit(True) if streams is None else pl.col("stream").is_in(streams)
-    columns = ("stream", "first", "count", "offset", "node", "peer", "time")
-    stores = run.query_records(schema.STORE, lambda scan: scan.filter(is_selected).select(columns))
+    columns = ("stream", "first", "count", *RECEIPT_COLUMNS)
+
+    def query_receipts(kind: int) -> pl.DataFrame:
+        kinds = pl.lit(kind, pl.Int64).alias("kind")
+        return run.query_records(
+            kind, lambda scan: scan.filter(is_selected).with_columns(kinds).select(columns)
+        )
+
+    stores = pl.concat(map(query_receipts, RECEIPT_KINDS))
     store_table = convert_frame(stores.sort("stream"))
     index = SubmissionIndex(run.plan.flows)
     bounds = np.flatnonzero(np.diff(ranges.count.cumsum() // _BATCH_SIZE)) + 1

@@ -3,12 +3,15 @@
 from dataclasses import dataclass, replace
 from typing import Final
 
+import numpy as np
+
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.advice import Advice
 from lighttime.analysis.explain.advisor import Advisor
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.history import Event, describe_state, list_events
+from lighttime.analysis.explain.paths import RECEIPT_COLUMNS, RECEIPT_KINDS, list_path_rows
 from lighttime.analysis.explain.trace import (
     Record,
     filter_fragment,
@@ -19,6 +22,7 @@ from lighttime.analysis.explain.trace import (
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.recorded_run import RecordedRun
+from lighttime.analysis.tables import Table
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.ledger import schema
 from lighttime.plan.constants import PRIORITY_NAMES
@@ -87,14 +91,17 @@ def find_outcome(records: list[Record], offer: Record) -> tuple[Outcome, Record]
 
 def _find_path(records: list[Record], delivery: Record) -> tuple[list[int], int]:
     """Return the path and the offset of the fragment that arrived last, or -1 if none moved."""
-    stores = sorted(filter_records(records, schema.STORE), key=lambda record: -record["time"])
-    path, offset = [delivery["node"]], -1
-    for store in stores:
-        is_on_path = store["node"] == path[0] and offset in (-1, store["offset"])
-        if is_on_path and store["peer"] >= 0 and store["time"] <= delivery["time"]:
-            path.insert(0, store["peer"])
-            offset = store["offset"]
-    return path, offset
+    rows = filter_records(records, *RECEIPT_KINDS)
+    columns = {name: np.array([row[name] for row in rows]) for name in RECEIPT_COLUMNS}
+    receipts = Table(index=np.zeros(len(rows), np.int64), **columns)
+    is_arrival = (receipts.kind == schema.STORE) & (receipts.node == delivery["node"])
+    arrivals = np.flatnonzero(
+        is_arrival & (receipts.time <= delivery["time"]) & (receipts.peer >= 0)
+    )
+    if not len(arrivals):
+        return [delivery["node"]], -1
+    last = int(arrivals[receipts.time[arrivals].argmax()])
+    return receipts.node[list_path_rows(receipts, last)[::-1]].tolist(), rows[last]["offset"]
 
 
 def _choose_fragment(offsets: list[int], decisive_offset: int, requested: int | None) -> int:

@@ -85,7 +85,9 @@ def _describe_wait(run: RecordedRun, forward: Record, queue_time: int) -> str:
     return f", after waiting {' and '.join(parts)}" if parts else ""
 
 
-def _describe_copy_record(run: RecordedRun, record: Record, queue_time: int) -> str:
+def _describe_copy_record(
+    run: RecordedRun, record: Record, queue_time: int, copy_depth: int
+) -> str:
     """Return the text of a record of the submission itself, or "" if it adds nothing."""
     kind = record["kind"]
     peer = run.get_name(record["peer"]) if record.get("peer", -1) >= 0 else ""
@@ -106,6 +108,8 @@ def _describe_copy_record(run: RecordedRun, record: Record, queue_time: int) -> 
         return f"expiry report from {run.get_name(record['reporter'])} delivered"
     if kind == schema.DECLINE and len(run.read_records(schema.REPAIR, record["node"])):
         return f"refused custody from {peer}: storage full, or the host had damaged the payload"
+    if kind == schema.MERGE and record["depth"] > copy_depth:
+        return f"returned from {peer}; the earlier copy was still stored"
     if kind == schema.STORE and not peer:
         return ""
     state = describe_state(record) if "state" in record else ""
@@ -201,11 +205,17 @@ def list_events(
     for node, group in groupby(records, lambda record: record["node"]):
         node_records = list(group)
         queue_times: dict[int, int] = {}
+        depths: dict[int, int] = {}
         for record in node_records:
             offset = record.get("offset", -1)
             if record["kind"] == schema.QUEUE:
                 queue_times[offset] = record["time"]
-            if text := _describe_copy_record(run, record, queue_times.get(offset, record["time"])):
+            queue_time, depth = queue_times.get(offset, record["time"]), depths.get(offset, 0)
+            if record["kind"] in (schema.STORE, schema.RECOVER):
+                depths[offset] = record["depth"]
+            elif record["kind"] == schema.MERGE:
+                depths[offset] = max(depth, record["depth"])
+            if text := _describe_copy_record(run, record, queue_time, depth):
                 if len(offsets) > 1 and offset >= 0:
                     text = f"fragment {offsets.index(offset) + 1}/{len(offsets)}: {text}"
                 events.append(_create_event(record, text))

@@ -94,7 +94,7 @@ def _forecast_submission(run: LiveRun, stream: int, sequence: int) -> list[Recor
     offer |= {"destination": flow.destination.node, "priority": flow.priority, "is_forecast": 1}
     return [
         record | offer | {"kind": schema.ACCEPT},
-        record | {"kind": schema.STORE, "offset": 0, "peer": -1},
+        record | {"kind": schema.STORE, "offset": 0, "peer": -1, "depth": 0},
     ]
 
 
