@@ -23,7 +23,7 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.capacity import compute_capacity_bound
 from lighttime.solvers.expansion import BUNDLE_HEADER_SIZE
-from lighttime.solvers.path_bound import tighten_bound
+from lighttime.solvers.path_bound import compute_path_bound
 
 ALGORITHMS = ("cgr", "sabr", "balanced")
 SEGMENT_HEADER_SIZE = 18
@@ -52,8 +52,9 @@ def compute_net_bounds(scenario: Scenario) -> tuple[int, int]:
     efficiency = segment_size / (segment_size + SEGMENT_HEADER_SIZE)
     efficiency *= mean_size / (mean_size + BUNDLE_HEADER_SIZE)
     plan = replace(run_config.plan, contacts=run_config.actual)
-    bound = compute_capacity_bound(plan, run_config.settings, efficiency)
-    return tighten_bound(plan, run_config.settings, bound, efficiency), bound.deliverable_bytes
+    arguments = plan, run_config.settings, efficiency
+    bounds = compute_path_bound(*arguments), compute_capacity_bound(*arguments)
+    return bounds[0].deliverable_bytes, bounds[1].deliverable_bytes
 
 
 def compare_algorithms(seed: int) -> tuple[str, dict[str, Result]]:

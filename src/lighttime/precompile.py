@@ -10,8 +10,7 @@ from lighttime.plan.model import Endpoint, Flow, Node
 from lighttime.plan.settings import Settings
 from lighttime.scenario.contact_list import Contact, build_contact_list, build_plan
 from lighttime.solvers.arrivals import ArrivalFinder
-from lighttime.solvers.capacity import compute_capacity_bound
-from lighttime.solvers.path_bound import tighten_bound
+from lighttime.solvers.path_bound import compute_path_bound
 
 
 def compile_kernels() -> None:
@@ -25,7 +24,7 @@ def compile_kernels() -> None:
     plan, settings = build_plan(nodes, build_contact_list(contacts), [flow], HOUR), Settings()
     warm_up()
     ArrivalFinder(plan, settings).list_arrivals(0, 0)
-    tighten_bound(plan, settings, compute_capacity_bound(plan, settings))
+    compute_path_bound(plan, settings)
     find_undelivered_flows(plan, settings)
 
 

@@ -4,16 +4,25 @@ import json
 import re
 import shlex
 import shutil
+from functools import partial
+from random import Random
 
 from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.trial.recorded import measure_run
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.cli.remedies import find_remedies
 from lighttime.scenario.changes import Attempt
+from lighttime.tuner.remedies import replay
+from lighttime.tuner.remedies.replay import try_remedies
+from lighttime.tuner.trials.runner import TrialRunner
 from tests.support.commands import capture_command
-from tests.support.finished_runs import create_run
+from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.scenarios import both_ways, make_flow, make_run_config
+from tests.support.small_networks import make_random_run_config
+from tests.support.tuning import InlineExecutor
 
 
 def create_storage_run(directory, *settings):
@@ -43,6 +52,32 @@ def test_advice_without_a_replay_is_marked_as_untested(tmp_path, failing_run, ca
     remedies = output.split("What to change:\n")[1].splitlines()
     assert "  Not tested: set flows.images.lifetime=66 min 40 s." in remedies
     assert all(line.startswith("  Not tested: ") or "--budget" in line for line in remedies)
+
+
+def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
+    run_trials = TrialRunner.run_trials
+
+    def drop_baseline(runner, label, trials, *limits):
+        outcomes = run_trials(runner, label, trials, *limits)
+        return [
+            item if trial.plan_changes or trial.settings != run.run_config.settings else None
+            for trial, item in zip(trials, outcomes, strict=True)
+        ]
+
+    monkeypatch.setattr(TrialRunner, "run_trials", drop_baseline)
+    monkeypatch.setattr(replay, "try_remedies", partial(try_remedies, executor=InlineExecutor()))
+    run = create_run(tmp_path, make_lost_contact_run_config())
+    *causes, advice = build_run_page(run, find_remedies(run, 600)).callouts
+    assert advice.impact.startswith("tested by")
+    assert re.match("Best: .* recovers all 250 kB", advice.evidence[0])
+    assert advice.evidence[-1].startswith("Not tested: add a contact from relay")
+    assert "add a contact" not in str(causes).lower()
+
+
+def test_outcome_from_the_ledger_equals_that_of_a_replay(tmp_path):
+    run = create_run(tmp_path, make_random_run_config(Random(3), payload_mode="virtual"))
+    assert run.summary.restarts
+    assert measure_run(run) == measure_replay(run.run_config, ReplayLimits()).outcome
 
 
 def test_comparison_puts_the_setting_that_a_replay_confirms_first(tmp_path, capsys):

@@ -103,6 +103,26 @@ def test_slider_cursor_and_tables_respond(browser, tmp_path):
         assert figure.locator("output").inner_text() == "1 of 1,000 rows"
 
 
+def test_page_fits_a_narrow_window_and_prints_every_row(browser, failing_run, tmp_path):
+    page = build_run_page(failing_run)
+    table = TextTable("Long", ("name",), [(f"row{index}",) for index in range(450)])
+    page = replace(page, sections=[*page.sections, Section("Extra", [table])])
+    with open_report(browser, page, tmp_path) as tab:
+        rows = tab.locator("figure:has(h3:text-is('Long')) tbody tr")
+        tab.emulate_media(media="print")
+        tab.evaluate("dispatchEvent(new Event('beforeprint'))")
+        assert rows.all_text_contents() == [name for (name,) in table.rows]
+        assert tab.locator("pre").evaluate("element => element.checkVisibility()")
+        tab.evaluate("dispatchEvent(new Event('afterprint'))")
+        assert rows.count() == 100
+
+        tab.emulate_media(media="screen")
+        for width in (690, 400):
+            tab.set_viewport_size({"width": width, "height": 800})
+            for evidence in tab.locator(".callout ul").all():
+                assert evidence.bounding_box()["width"] > 0.75 * width
+
+
 @pytest.mark.parametrize("is_comparison", [False, True])
 def test_names_stay_text(browser, failing_run, tmp_path, is_comparison):
     run_config = replace(make_lost_contact_run_config(MARKUP_NODES, MARKUP_NAME), name=MARKUP_NAME)

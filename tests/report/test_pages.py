@@ -1,3 +1,4 @@
+import re
 import shutil
 from random import Random
 
@@ -10,6 +11,8 @@ from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.report.timeline import measure_utilization
 from lighttime.analysis.tables import Table
 from lighttime.plan.units import parse_size
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -73,8 +76,8 @@ def test_large_plan_is_ranked_and_the_failing_link_is_first(tmp_path):
     assert network["names"][network["x"].index(1)] == "hub"
 
 
-@pytest.mark.parametrize(("size", "label"), [(600, "Busiest link"), (120_000, "Bottleneck")])
-def test_utilization_covers_the_period_with_traffic(tmp_path, size, label):
+@pytest.mark.parametrize("size", [600, 120_000])
+def test_utilization_covers_the_period_with_traffic(tmp_path, size):
     flows, settings = [make_flow("a", "b", count=200, size=size)], ["ltp.aggregation_time=0s"]
     run_config = make_run_config(
         both_ways("a", "b", 0, 90_000), flows, settings=settings, payload_mode="virtual"
@@ -82,7 +85,41 @@ def test_utilization_covers_the_period_with_traffic(tmp_path, size, label):
     page = build_run_page(create_run(tmp_path, run_config))
     percent = float(get_block(page, "Links").rows[0][-1].rstrip("%"))
     assert percent == pytest.approx(100 * 8 * (size + 100) / 1e6, rel=0.2)
-    assert f"{label}: a->b" in get_block(page, "Offered").caption
+
+
+@pytest.mark.parametrize(
+    ("storage", "fault", "expected"),
+    [
+        ("1 GB", "", "rover->relay ("),
+        ("2 MB", "", "relay storage (2 MB"),
+        (
+            "6 MB",
+            '{kind = "outage", link = "relay->earth", start = 0, end = 5000}',
+            "relay storage",
+        ),
+    ],
+)
+def test_check_and_the_page_name_one_bottleneck(tmp_path, capsys, storage, fault, expected):
+    rows = ["from,to,start,end,rate_bps,delay", "relay,earth,0,9000,1e6,300"]
+    rows.append("earth,relay,0,9000,1e6,300")
+    for start in (1000, 3000):
+        rows += [f"{ends},{start},{start + 100},1e6,0" for ends in ("rover,relay", "relay,rover")]
+    (tmp_path / "plan.csv").write_text("\n".join(rows))
+    (tmp_path / "scenario.toml").write_text(f"""
+        files.planned_contacts = "plan.csv"
+        flows = [{{source = "rover", destination = "earth", size = "10 MB", count = 1}}]
+        settings.nodes.relay.storage = "{storage}"
+        faults = [{fault}]
+    """)
+    _, output = capture_command(capsys, "check", tmp_path)
+    bound, bottleneck = re.search(r"Capacity bound: (.*)\nBottleneck: +(.*)", output).groups()
+    run_config = build_run_config(load_scenario(tmp_path), payload_mode="virtual")
+    run = create_run(tmp_path / "run", run_config)
+    page = build_run_page(run)
+    assert bottleneck.startswith(expected) and page.bottleneck == bottleneck
+    assert bound in get_block(page, "Offered").caption
+    assert (bound == "at most 10 MB of 10 MB can be delivered") == run.summary.is_fully_delivered
+    assert "bottleneck" not in str(page.sections).lower()
 
 
 def test_outage_table_has_the_lost_volume_and_the_wasted_bytes(failing_run):

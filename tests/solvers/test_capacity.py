@@ -15,7 +15,7 @@ from lighttime.solvers.capacity import (
     compute_submission_bound,
     describe_bottleneck,
 )
-from tests.support.scenarios import make_flow, make_scenario
+from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 NODE_NAMES = "abcd"
 HORIZON = 12
@@ -67,6 +67,8 @@ def test_bound_equals_the_best_schedule_and_coarsening_only_raises_it(seed, monk
     plan = make_scenario(contacts, flows, nodes=NODE_NAMES, storage=storage, end=20).plan
     expected = search_best_schedule(contacts, submissions, storage)
     monkeypatch.setattr(capacity, "_MAX_GRID_COUNT", 20)  # the schedule's one-second slots
+    # The search frees storage at transmission. That of test_path_bound.py awaits the signals.
+    monkeypatch.setattr(capacity, "expand_with_unconfirmed_copies", lambda *_: None)
     assert compute_capacity_bound(plan, Settings()).deliverable_bytes == expected
     monkeypatch.setattr(capacity, "_MAX_VERTEX_COUNT", 10)
     assert compute_capacity_bound(plan, Settings()).deliverable_bytes >= expected
@@ -94,10 +96,26 @@ def test_minimum_cut_names_a_store():
 def test_store_that_fills_repeatedly_is_described_by_its_budget():
     contacts = [("a", "relay", start, start + 100) for start in (0, 400, 800)]
     contacts += [("relay", "b", start, start + 100) for start in (200, 600, 1000)]
+    contacts.append(("b", "relay", 0, 1100))
     flow = make_flow("a", "b", size=200_000)
     plan = make_scenario(contacts, [flow], storage={"relay": 30_000}).plan
     description = describe_bottleneck(plan, compute_capacity_bound(plan, Settings()))
     assert description.startswith("relay storage (30 kB, full 3 times)")
+
+
+@pytest.mark.parametrize("pass_count", [4, 900])
+@pytest.mark.parametrize(("size", "max_load"), [(50_000, 0.4), (15_000, 1.33)])
+def test_relay_takes_one_store_in_a_pass_shorter_than_its_round_trip(pass_count, size, max_load):
+    contacts = []
+    for start in range(0, 10_000 * pass_count, 10_000):
+        contacts += both_ways("rover", "relay", start + 1000, start + 1500, 2000, 0)
+        contacts += both_ways("relay", "earth", start, start + 7000, 2000, 600)
+    flow = make_flow("rover", "earth", count=pass_count, size=size, interval=10_000)
+    plan = make_scenario(contacts, [flow], storage={"relay": 20_000}).plan
+    bound = compute_capacity_bound(plan, Settings())
+    assert bound.deliverable_bytes == pass_count * min(size, 20_000)
+    assert bound.max_load == pytest.approx(max_load, rel=0.03)
+    assert describe_bottleneck(plan, bound).startswith("relay storage (20 kB")
 
 
 def test_uncongested_plan_reports_the_load_factor_that_saturates_it():

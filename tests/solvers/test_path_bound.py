@@ -5,10 +5,14 @@ from random import Random
 
 import pytest
 
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.settings import Settings
-from lighttime.solvers import path_bound
-from lighttime.solvers.capacity import compute_capacity_bound
+from lighttime.scenario.resolve import build_run_config
+from lighttime.solvers import capacity, path_bound
+from lighttime.solvers.bottleneck import assess_capacity
+from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
 from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.small_networks import make_random_relay_scenario, make_random_scenario
 
 PLAN_END = 20
 BYTE_PER_SECOND = 8
@@ -16,8 +20,8 @@ BYTE_PER_SECOND = 8
 
 def compute_bounds(plan):
     """Return the (path, flow) bounds."""
-    bound = compute_capacity_bound(plan, Settings())
-    return path_bound.tighten_bound(plan, Settings(), bound), bound.deliverable_bytes
+    bounds = path_bound.compute_path_bound, compute_capacity_bound
+    return tuple(compute(plan, Settings()).deliverable_bytes for compute in bounds)
 
 
 def enumerate_paths(contacts, nodes, time, destination):
@@ -35,8 +39,11 @@ def enumerate_paths(contacts, nodes, time, destination):
                     yield [(contact, slot), *rest]
 
 
-def list_resource_sets(contacts, source, created, expiry):
-    """Return the contact slots and (node, time) storage units of each timely path to "d"."""
+def list_resource_sets(contacts, source, created, expiry, includes_release):
+    """Return the contact slots and (node, time) storage units of each timely path to "d".
+
+    With `includes_release`, a unit is the storage just before its time, and otherwise just after.
+    """
     resource_sets = []
     for path in enumerate_paths(contacts, source, created, "d"):
         resources, arrival = list(path), created
@@ -44,6 +51,7 @@ def list_resource_sets(contacts, source, created, expiry):
             stored, arrival = arrival, slot + delay + 1
             replies = enumerate_paths(contacts, receiver, arrival, sender)
             release = min([expiry, *(time + contact[5] for *_, (contact, time) in replies)])
+            release += includes_release
             resources += [(sender, time) for time in range(stored + 1, min(release, PLAN_END))]
         if arrival <= expiry:
             resource_sets.append(Counter(resources))
@@ -62,36 +70,47 @@ def count_most_delivered(choices, storage, used):
     return best
 
 
+def make_searched_plan(random, includes_release):
+    """Return a random plan, and the most bytes that any schedule delivers."""
+    contacts = []
+    for ends in ["ab", "bd", *random.sample(["ac", "ba", "bc", "cd", "db", "dc"], 4)]:
+        start = random.randrange(7)
+        end = start + random.randint(2, 4)
+        contacts.append((*ends, start, end, BYTE_PER_SECOND, random.randrange(2)))
+    lifetimes = random.choice(((3, 5, 30), (30,)))
+    submissions = [(random.randrange(5), random.choice(lifetimes)) for _ in range(5)]
+    storage = {"a": 5, "b": random.randint(1, 2), "c": 1}
+    choices = [
+        list_resource_sets(contacts, "a", time, time + lifetime, includes_release)
+        for time, lifetime in submissions
+    ]
+    flows = [
+        make_flow("a", "d", size=1, start=time, lifetime=lifetime) for time, lifetime in submissions
+    ]
+    plan = make_scenario(contacts, flows, nodes="abcd", storage=storage, end=PLAN_END).plan
+    return plan, count_most_delivered(choices, storage, Counter())
+
+
 def test_bound_is_at_least_the_best_schedule_and_usually_equals_it(monkeypatch):
     monkeypatch.setattr(path_bound, "_MAX_GRID_COUNT", PLAN_END)
-    monkeypatch.setattr(path_bound, "_MAX_LOAD_FACTOR", 256)
+    monkeypatch.setattr(capacity, "expand_with_unconfirmed_copies", lambda *_: None)
     random = Random(0)
     exact_count = tighter_count = 0
     for _ in range(40):
-        contacts = []
-        for ends in ["ab", "bd", *random.sample(["ac", "ba", "bc", "cd", "db", "dc"], 4)]:
-            start = random.randrange(7)
-            end = start + random.randint(2, 4)
-            contacts.append((*ends, start, end, BYTE_PER_SECOND, random.randrange(2)))
-        lifetimes = random.choice(((3, 5, 30), (30,)))
-        submissions = [(random.randrange(5), random.choice(lifetimes)) for _ in range(5)]
-        storage = {"a": 5, "b": random.randint(1, 2), "c": 1}
-        choices = [
-            list_resource_sets(contacts, "a", time, time + lifetime)
-            for time, lifetime in submissions
-        ]
-        expected = count_most_delivered(choices, storage, Counter())
-        flows = [
-            make_flow("a", "d", size=1, start=time, lifetime=lifetime)
-            for time, lifetime in submissions
-        ]
-        plan = make_scenario(contacts, flows, nodes="abcd", storage=storage, end=PLAN_END).plan
+        plan, expected = make_searched_plan(random, includes_release=False)
         tight, loose = compute_bounds(plan)
         assert expected <= tight <= loose
         exact_count += tight == expected
         tighter_count += tight < loose
     assert exact_count >= 36
     assert tighter_count >= 20
+
+
+def test_flow_bound_with_gates_is_at_least_the_best_schedule():
+    random = Random(0)
+    for _ in range(200):
+        plan, expected = make_searched_plan(random, includes_release=True)
+        assert expected <= compute_capacity_bound(plan, Settings()).deliverable_bytes
 
 
 def test_each_bundle_must_arrive_before_its_own_expiry():
@@ -105,14 +124,52 @@ def test_relay_forwards_one_store_per_round_trip():
     flows = [make_flow("a", "c", count=1000)]
     tight, loose = compute_bounds(make_scenario(contacts, flows, storage={"b": 50_000}).plan)
     assert 150_000 <= tight <= 151_000
-    assert loose > 900_000
+    assert tight <= loose <= 200_000
+
+
+def test_bottleneck_is_the_hop_that_only_the_path_bound_saturates():
+    contacts = [
+        ("a", "b", 0, 10, 8000, 0),
+        ("a", "b", 500, 600, 10**6, 0),
+        ("c", "b", 0, 10, 16_000, 0),
+    ]
+    flows = [make_flow("a", "b", size=40_000, lifetime=100), make_flow("c", "b", size=10_000)]
+    plan = make_scenario(contacts, flows).plan
+    assert describe_bottleneck(plan, compute_capacity_bound(plan, Settings())).startswith("c->b")
+    bound = path_bound.compute_path_bound(plan, Settings())
+    assert bound.deliverable_bytes == pytest.approx(20_000, rel=0.01)
+    assert bound.max_load == pytest.approx(0.25, rel=0.03)
+    assert describe_bottleneck(plan, bound).startswith("a->b (10 kB), at")
+
+
+@pytest.mark.parametrize(
+    ("make_random", "count", "min_tight_count"),
+    [(make_random_relay_scenario, 15, 4), (make_random_scenario, 5, 0)],
+)
+def test_no_run_delivers_more_than_the_bound(make_random, count, min_tight_count):
+    tight_count = 0
+    for seed in range(count):
+        run_config = build_run_config(make_random(Random(seed)), payload_mode="virtual")
+        delivered_bytes = measure_replay(run_config, ReplayLimits()).outcome.delivered_bytes
+        bounds = assess_capacity(run_config.plan, run_config.actual, run_config.settings)
+        bound = min(bounds.planned_bytes, bounds.actual_bytes)
+        assert delivered_bytes <= bound, seed
+        tight_count += 0 < 0.6 * bound < delivered_bytes and bound < bounds.offered_bytes
+    assert tight_count >= min_tight_count
 
 
 @pytest.mark.parametrize(("retry", "expected"), [(False, 10_000), (True, 50_000)])
-def test_retried_submissions_need_no_storage_at_the_source(retry, expected):
+def test_retried_submissions_need_no_storage_until_they_can_leave(retry, expected):
     flows = [make_flow("a", "b", count=50, retry=retry)]
-    plan = make_scenario([("a", "b", 100, 160, 8000)], flows, storage={"a": 10_000}).plan
+    plan = make_scenario(both_ways("a", "b", 100, 160, 8000), flows, storage={"a": 10_000}).plan
     assert compute_bounds(plan) == (expected, expected)
+
+
+def test_retry_does_not_enlarge_the_store_for_unconfirmed_or_relayed_copies():
+    contacts = [*both_ways("a", "b", 0, 100, 8000), *both_ways("b", "c", 200, 300, 8000, 200)]
+    flows = [make_flow("a", "c", count=40), make_flow("b", "c", count=40, retry=True)]
+    plan = make_scenario(contacts, flows, storage={"b": 10_000}, end=1000).plan
+    assert compute_bounds(plan) == (10_000, 10_000)
 
 
 def test_listed_submissions_have_their_own_times_sizes_and_lifetimes():

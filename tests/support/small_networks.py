@@ -61,3 +61,40 @@ def make_random_scenario(random):
 
 def make_random_run_config(random, **options):
     return build_run_config(make_random_scenario(random), **options)
+
+
+def make_random_relay_scenario(random):
+    """Return lossless passes through relays whose stores hold less than a round trip's data."""
+    relays = ["relay1", "relay2"][: random.randint(1, 2)]
+    contacts = both_ways(*relays, 0, END, 2e5, 0.1) if relays[1:] and random.random() < 0.3 else []
+    delay = random.choice([20, 100, 400])
+    for relay in relays:
+        for ends, hop_delay in ((("rover", relay), 0.01), ((relay, "earth"), delay)):
+            start = random.uniform(0, 500)
+            while start < END - 1000:
+                end = min(END, start + random.choice([100, 600, 3000]))
+                rows = both_ways(*ends, start, end, random.choice([2e5, 1e6]), hop_delay)
+                contacts += rows[: 1 if random.random() < 0.15 else 2]
+                start = end + random.uniform(0, 1500)
+    flows = [
+        make_flow(
+            source,
+            destination,
+            count=random.randint(50, 200),
+            size=random.choice([10_000, 100_000]),
+            interval=random.choice([1, 40]),
+            lifetime=random.choice([None, 600, 3000]),
+            retry=random.random() < 0.3,
+        )
+        for source, destination in [("rover", "earth"), (relays[0], "earth"), ("earth", "rover")][
+            : random.randint(1, 3)
+        ]
+    ]
+    limited = [*relays, "rover"][: random.randint(1, 3)]
+    return make_scenario(
+        contacts,
+        flows,
+        storage={name: random.choice([600_000, 2_000_000]) for name in limited},
+        settings=[f"routing.algorithm={random.choice(['sabr', 'balanced'])}"],
+        end=END,
+    )

@@ -65,7 +65,9 @@ def check_command(
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
-        capacity = None if problems else executor.submit(describe_capacity, plan, settings)
+        capacity = (
+            None if problems else executor.submit(describe_capacity, scenario, plan, settings)
+        )
         flow_warnings = check_flows(plan, settings, can_replay=not problems)
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]

@@ -48,9 +48,7 @@ def _explain_finished_bundle(
     result = explain_bundle(run, bundle_id, fragment)
     if result.cause is None:
         return result
-    report = find_remedies(run, seconds)
-    lines = describe_remedies(run, report) if report else []
-    lines += [f"Not tested: {line[0].lower()}{line[1:]}" for line in result.cause.remedies]
+    lines = describe_remedies(run, find_remedies(run, seconds), result.cause.remedies)
     return replace(result, cause=replace(result.cause, remedies=lines))
 
 

@@ -6,9 +6,10 @@ from lighttime.emulator.smoke_test import find_undelivered_flows
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
+from lighttime.scenario.model import Scenario
 from lighttime.scenario.reachability import find_flow_warnings
-from lighttime.solvers.capacity import compute_capacity_bound, describe_bottleneck
-from lighttime.solvers.path_bound import tighten_bound
+from lighttime.scenario.resolve import resolve_contacts
+from lighttime.solvers.bottleneck import assess_capacity
 
 
 def check_flows(plan: Plan, settings: Settings, can_replay: bool) -> dict[str, list[str]]:
@@ -24,15 +25,14 @@ def check_flows(plan: Plan, settings: Settings, can_replay: bool) -> dict[str, l
     return warnings
 
 
-def describe_capacity(plan: Plan, settings: Settings) -> tuple[str, list[str]]:
-    """Return the capacity bound and its bottleneck, and a warning if traffic exceeds it."""
-    bound = compute_capacity_bound(plan, settings)
-    deliverable_bytes = tighten_bound(plan, settings, bound)
-    text = (
-        f"Capacity bound: at most {describe_size(deliverable_bytes)} of "
-        f"{describe_size(bound.offered_bytes)} can be delivered\n"
-        f"Bottleneck:     {describe_bottleneck(plan, bound)}"
-    )
-    if shortfall := bound.offered_bytes - deliverable_bytes:
+def describe_capacity(scenario: Scenario, plan: Plan, settings: Settings) -> tuple[str, list[str]]:
+    """Return the capacity bound and its bottleneck, and a warning if traffic exceeds it.
+
+    `plan` is that of `scenario`, resolved with `settings`.
+    """
+    _, actual = resolve_contacts(scenario, scenario.seed)
+    capacity = assess_capacity(plan, actual, settings)
+    text = f"Capacity bound: {capacity.describe_bound()}\nBottleneck:     {capacity.bottleneck}"
+    if shortfall := capacity.offered_bytes - capacity.planned_bytes:
         return text, [f"at least {describe_size(shortfall)} cannot be delivered by any routing"]
     return text, []

@@ -1,6 +1,7 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
 import contextlib
+from functools import partial
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -33,10 +34,18 @@ def replay_changes(
     if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
         return RemedyReport(None, None, [], changes)
 
+    from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import try_remedies
 
     typer.echo(f"Testing changes by replay, for at most {seconds:g} s (--budget)...", err=True)
-    return try_remedies(run.run_config, changes, seconds, tries_defaults=tries_defaults)
+    is_complete = run.summary.has_passed and not run.summary.is_stopped
+    return try_remedies(
+        run.run_config,
+        changes,
+        seconds,
+        tries_defaults=tries_defaults,
+        measure_baseline=partial(measure_run, run) if is_complete else None,
+    )
 
 
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
@@ -52,7 +61,8 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
         digest, cached_seconds, report = msgspec.json.decode(
             path.read_bytes(), type=tuple[str, float, RemedyReport]
         )
-        if digest == run.summary.digest and cached_seconds >= seconds:
+        is_usable = report.baseline is not None or not report.attempts
+        if is_usable and digest == run.summary.digest and cached_seconds >= seconds:
             return report
     report = replay_changes(run, list_candidate_changes(run), seconds, tries_defaults=True)
     # The run directory may be read-only.

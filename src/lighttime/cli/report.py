@@ -47,6 +47,8 @@ def report_command(
     path = output or run_directory / "report.html"
     write_page(page, path)
     print(page.verdict)
+    if page.bottleneck:
+        print(escape_controls(f"  Bottleneck: {page.bottleneck}"))
     for callout in page.callouts:
         print(escape_controls(f"  {callout.title}: {callout.impact}"))
         if callout.title == REMEDY_TITLE or callout.level == "warning":

@@ -49,7 +49,7 @@ def resolve_plan(
     return scale_traffic(replace(plan, nodes=nodes, flows=flows), load)
 
 
-def _resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
+def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
     """Return `RunConfig.radio` and `RunConfig.actual`."""
     radio = planned = scenario.plan.contacts
     actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
@@ -116,7 +116,7 @@ def build_run_config(
         raise InputError(f"--fast-forward must be before the plan's end at {plan_end}")
     plan = resolve_plan(scenario.plan, settings, duration, load)
     raise_problems(check_traffic_limit(scenario, plan, settings))
-    radio, actual = _resolve_contacts(scenario, seed)
+    radio, actual = resolve_contacts(scenario, seed)
     revisions = [
         structs.replace(
             revision,

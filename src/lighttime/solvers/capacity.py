@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from itertools import product
 from typing import Final, NamedTuple
 
 import msgspec
@@ -20,10 +21,10 @@ from lighttime.solvers.expansion import (
     TimeExpandedGraph,
     choose_vertices,
     count_offered_bytes,
-    expand_plan,
+    expand_with_retry_queues,
     group_flows_by_destination,
-    list_storage_limits,
 )
+from lighttime.solvers.unconfirmed import expand_with_unconfirmed_copies
 
 _MAX_VERTEX_COUNT: Final = 50_000
 _MAX_GRID_COUNT: Final = 400
@@ -33,6 +34,7 @@ _MAX_GROUP_COUNT: Final = 3
 _MAX_LOAD: Final = 256
 _LOAD_PRECISION: Final = 1.03
 _DESCRIBED_BOTTLENECK_COUNT: Final = 4
+_MIN_DESCRIBED_SHARE: Final = 0.05  # of the largest part of the cut
 
 
 class Bottleneck(msgspec.Struct, frozen=True):
@@ -122,13 +124,13 @@ class _FlowNetwork:
         self._solver.set_arcs_capacity(indexes, self._graph.capacity[self._arcs])
         return size
 
-    def find_max_load(self, limit: float, arcs: IntArray) -> tuple[float, IntArray]:
-        """Return the multiple that saturates a cut, and its arcs, or the arguments if lower.
+    def find_max_load(self, limit: float) -> tuple[float, IntArray]:
+        """Return the multiple that saturates a cut, and its arcs; `limit` and none if it is lower.
 
         This is Newton's method: each minimum cut gives the exact multiple that it admits.
         """
         routable_bytes = self._count_routable_bytes()
-        load, cut = 1.0, self.forecast_cut
+        load, cut, arcs = 1.0, self.forecast_cut, np.empty(0, dtype=np.int64)
         if limit <= 1 or not len(cut.arcs):
             load = limit / _LOAD_PRECISION
             cut = self._find_cut(load)
@@ -152,7 +154,10 @@ def compute_capacity_bound(
     windows = build_graph_tables(plan, rates)["windows"]
     delay = settings.processing_delay
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
-    graph = expand_plan(plan, windows, delay, vertices, list_storage_limits(plan))
+    graph = expand_with_retry_queues(plan, windows, delay, vertices)
+    graphs = [graph]
+    if offered and (gated := expand_with_unconfirmed_copies(plan, windows, delay, vertices)):
+        graphs.append(gated)
 
     # Each partition of the flows gives a bound: its groups do not compete with each other.
     partitions = [_merge_commodities(commodities)]
@@ -160,19 +165,20 @@ def compute_capacity_bound(
         if len(partitions[-1]) < len(groups) <= _MAX_TOTAL_ARC_COUNT // max(1, len(graph.tail)):
             partitions.append(groups)
 
-    deliverable, overloaded_arcs = offered, []
-    max_load, limiting_arcs = float(_MAX_LOAD), np.empty(0, dtype=np.int64)
-    for groups in partitions:
+    deliverable, max_load = offered, float(_MAX_LOAD)
+    overloaded: list[Bottleneck] = []
+    limiting: list[Bottleneck] = []
+    for graph, groups in product(graphs, partitions):
         cuts = []
         for flows in groups:
-            arcs = list_permitted_arcs(plan, windows, graph, flows)
-            network = _FlowNetwork(graph, arcs, flows)
+            network = _FlowNetwork(graph, list_permitted_arcs(plan, windows, graph, flows), flows)
             cuts.append(network.forecast_cut)
-            max_load, limiting_arcs = network.find_max_load(max_load, limiting_arcs)
+            max_load, arcs = network.find_max_load(max_load)
+            limiting = list_bottlenecks(graph, arcs, graph.capacity[arcs]) or limiting
         if (total := sum(cut.flow_bytes for cut in cuts)) < deliverable:
-            deliverable, overloaded_arcs = total, [cut.arcs for cut in cuts if len(cut.arcs)]
-    bottlenecks = _summarize_cut(graph, overloaded_arcs or [limiting_arcs])
-    return CapacityBound(offered, deliverable, max_load, bottlenecks)
+            arcs = np.unique(np.concatenate([cut.arcs for cut in cuts]))
+            deliverable, overloaded = total, list_bottlenecks(graph, arcs, graph.capacity[arcs])
+    return CapacityBound(offered, deliverable, max_load, overloaded or limiting)
 
 
 def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
@@ -190,7 +196,7 @@ def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
 
 
 def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
-    """Return one line that names the largest parts of the minimum cut."""
+    """Return one line that names the links or stores nearest their limit, and that limit."""
     load = f"{bound.max_load:.3g} times the forecast traffic"
     if bound.max_load < 1:
         load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits"
@@ -198,8 +204,10 @@ def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
         load += f"; {describe_size(unroutable)} has no permitted route in time"
     if not bound.bottlenecks:
         return f"no link or store saturates at {load}"
+    min_size = _MIN_DESCRIBED_SHARE * bound.bottlenecks[0].capacity_bytes
+    bottlenecks = [item for item in bound.bottlenecks if item.capacity_bytes >= min_size]
     parts = []
-    for bottleneck in bound.bottlenecks[:_DESCRIBED_BOTTLENECK_COUNT]:
+    for bottleneck in bottlenecks[:_DESCRIBED_BOTTLENECK_COUNT]:
         name = plan.nodes[bottleneck.node].name
         name += " storage" if bottleneck.peer < 0 else f"->{plan.nodes[bottleneck.peer].name}"
         size = describe_size(bottleneck.capacity_bytes)
@@ -208,7 +216,7 @@ def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
         if bottleneck.peer < 0 and (fill_count := round(bottleneck.capacity_bytes / budget)) > 1:
             size = f"{describe_size(budget)}, full {fill_count} times"
         parts.append(f"{name} ({size})")
-    if other_count := len(bound.bottlenecks) - len(parts):
+    if other_count := len(bottlenecks) - len(parts):
         parts.append(f"and {other_count} more")
     return f"{', '.join(parts)}, at {load}"
 
@@ -261,12 +269,14 @@ def list_permitted_arcs(
     return np.flatnonzero(np.append(is_permitted[windows[LINK]], 1)[graph.window])
 
 
-def _summarize_cut(graph: TimeExpandedGraph, cuts: list[IntArray]) -> list[Bottleneck]:
-    arcs = np.unique(np.concatenate([np.empty(0, dtype=np.int64), *cuts]))
+def list_bottlenecks(
+    graph: TimeExpandedGraph, arcs: IntArray, capacities: IntArray
+) -> list[Bottleneck]:
+    """Sum the `capacities` of `arcs` by hop and by store, largest first."""
     nodes = graph.vertices.get_nodes(graph.tail[arcs])
     receivers = graph.vertices.get_nodes(graph.head[arcs])
     peers = np.where(graph.window[arcs] == STORAGE_ARC, -1, receivers)
     sizes: Counter[tuple[int, int]] = Counter()
-    for node, peer, size in np.column_stack((nodes, peers, graph.capacity[arcs])).tolist():
+    for node, peer, size in np.column_stack((nodes, peers, capacities)).tolist():
         sizes[node, peer] += size
     return [Bottleneck(node, peer, size) for (node, peer), size in sizes.most_common()]

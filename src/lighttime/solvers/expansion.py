@@ -4,7 +4,7 @@ A vertex is one node during one time interval. Data may enter and leave a vertex
 every real schedule is a feasible flow, wherever the intervals' boundaries lie.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final
 
 import numpy as np
@@ -35,6 +35,11 @@ class Vertices:
     keys: IntArray
     tick: int
     tick_count: int
+    # If not 0, the submissions of a flow with `retry` start at the node `source + retry_offset`.
+    retry_offset: int = 0
+
+    def get_origin(self, flow: Flow) -> int:
+        return flow.source.node + self.retry_offset * flow.retry
 
     def find_vertices(self, nodes: IntArray | int, times: IntArray | int) -> IntArray:
         ticks = np.minimum(times // self.tick, self.tick_count - 1)
@@ -62,14 +67,15 @@ class Vertices:
         part_start = np.maximum(start[interval], self.get_start_times(vertices))
         part_end = np.roll(part_start, -1)
         part_end[counts.cumsum() - 1] = end
-        return interval, vertices, part_start, part_end
+        keep = part_start < part_end  # a vertex may have no duration
+        return interval[keep], vertices[keep], part_start[keep], part_end[keep]
 
     def count_submissions(self, flows: list[Flow]) -> tuple[IntArray, IntArray, IntArray, IntArray]:
         """Return (index in `flows`, vertex, submission count, time of the first submission).
 
         A listed flow counts as a periodic one with its mean interval.
         """
-        columns = [(flow.source.node, flow.start, flow.end, flow.interval) for flow in flows]
+        columns = [(self.get_origin(flow), flow.start, flow.end, flow.interval) for flow in flows]
         nodes, start, end, interval = np.array(columns, dtype=np.int64).T
         index, vertices, part_start, part_end = self.split_intervals(nodes, start, end)
         start, interval = start[index], interval[index]
@@ -87,7 +93,7 @@ class Vertices:
         for flow in flows:
             if flow.submissions:
                 rows = np.arange(flow.count_submissions(flow.end))
-                vertices = self.find_vertices(flow.source.node, flow.get_times(rows))
+                vertices = self.find_vertices(self.get_origin(flow), flow.get_times(rows))
                 np.add.at(sizes, vertices, flow.get_sizes(rows))
         return sizes
 
@@ -113,13 +119,12 @@ def count_offered_bytes(flows: list[Flow]) -> int:
     return sum(flow.count_bytes(flow.end) for flow in flows)
 
 
-def list_storage_limits(plan: Plan) -> list[int]:
-    """Return the bytes that can wait at each node. Retried submissions wait outside its store."""
-    retrying = {flow.source.node for flow in plan.flows if flow.retry}
-    return [
-        MAX_VOLUME if index in retrying else node.storage_bytes
-        for index, node in enumerate(plan.nodes)
-    ]
+def limit_by_expiry(signal_times: IntArray, arrivals: IntArray, first_expiry: int) -> IntArray:
+    """Return when the senders of delivered bytes can release them, by signal or by expiry.
+
+    A delivered bundle expires after its arrival at the next hop, and not before `first_expiry`.
+    """
+    return np.asarray(np.minimum(signal_times, arrivals.clip(min=first_expiry)))
 
 
 def group_flows_by_destination(plan: Plan) -> list[list[Flow]]:
@@ -210,6 +215,29 @@ def expand_plan(
     kind = np.full_like(later, STORAGE_ARC)
     storage = np.array([later - 1, later, budgets[vertices.get_nodes(later)], kind, times, times])
     return TimeExpandedGraph(vertices, *np.hstack([transmissions[:, capacity > 0], storage]))
+
+
+def expand_with_retry_queues(
+    plan: Plan, windows: IntArray, processing_delay: int, vertices: Vertices
+) -> TimeExpandedGraph:
+    """Expand `plan` with its storage budgets, outside which retried submissions wait.
+
+    Each source with `retry` gets a second, unlimited node, from which data can enter at any time.
+    """
+    budgets = [node.storage_bytes for node in plan.nodes]
+    graph = expand_plan(plan, windows, processing_delay, vertices, budgets)
+    keys, sources = vertices.keys, [flow.source.node for flow in plan.flows if flow.retry]
+    has_duration = np.diff(keys, append=-1) != 0
+    entries = np.flatnonzero(np.isin(keys // vertices.tick_count, sources) & has_duration)
+    queue_keys = keys[entries] + len(budgets) * vertices.tick_count
+    queue = len(keys) + np.arange(len(entries))
+    later = queue[queue_keys % vertices.tick_count > 0]
+    vertices = replace(vertices, keys=np.append(keys, queue_keys), retry_offset=len(budgets))
+    tail, head = np.append(queue, later - 1), np.append(entries, later)
+    times = vertices.get_start_times(head)
+    added = np.broadcast_arrays(tail, head, MAX_VOLUME, STORAGE_ARC, times, times)
+    columns = graph.tail, graph.head, graph.capacity, graph.window, graph.start, graph.end
+    return TimeExpandedGraph(vertices, *np.hstack([columns, added]))
 
 
 def find_release_times(graph: TimeExpandedGraph, residual: IntArray, windows: IntArray) -> IntArray:

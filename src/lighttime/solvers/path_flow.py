@@ -7,6 +7,7 @@ by column generation. Its prices give an upper bound whether or not they have co
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 from typing import Final
 
 import numpy as np
@@ -50,6 +51,8 @@ class PathFlow:
     arcs: IntArray  # the transmission arcs in order, and the storage arcs that can be full
     value: float  # once the remaining overloads are removed
     upper_bound: float  # on the value of any flow
+    arc_prices: FloatArray  # that prove `upper_bound`
+    path_costs: FloatArray  # of each demand's cheapest path at those prices; inf without a path
 
 
 def split_demands(vertices: Vertices, flows: list[Flow]) -> Demands:
@@ -128,7 +131,8 @@ class PathFlowSolver:
         self._values = self._sizes = np.empty(0)
 
     def solve_flow(self) -> PathFlow:
-        upper_bound, value = np.inf, 0.0
+        value = 0.0
+        dual = self._compute_dual()
         for index in range(1, _MAX_ROUND_COUNT + 1):
             self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
             paths = (self._offsets, self._rows, self._values, self._sizes)
@@ -137,9 +141,9 @@ class PathFlowSolver:
             )
             self._prices = (self._prices + _PRICE_STEP * self._penalties * self._excess).clip(0)
             if not index % _ROUNDS_PER_CHECK:
-                upper_bound = min(upper_bound, self._compute_upper_bound())
+                dual = min(dual, self._compute_dual(), key=itemgetter(0))
                 value = self._compute_feasible_value()
-                if value >= (1 - _MAX_RELATIVE_GAP) * upper_bound:
+                if value >= (1 - _MAX_RELATIVE_GAP) * dual[0]:
                     break
         return PathFlow(
             self._rows[self._offsets[:-1]] - self._arc_count,
@@ -147,7 +151,7 @@ class PathFlowSolver:
             self._offsets - np.arange(len(self._offsets)),
             self._rows[self._rows < self._arc_count],
             value,
-            upper_bound,
+            *dual,
         )
 
     def _find_paths(self, group: slice, max_costs: FloatArray) -> tuple[FloatArray, IntArray]:
@@ -182,11 +186,14 @@ class PathFlowSolver:
         self._values = np.append(values, new_gains[is_new] + new_prices)
         self._sizes = np.append(sizes, np.zeros_like(new_prices))
 
-    def _compute_upper_bound(self) -> float:
-        """Return the dual objective: the capacity at its prices, plus each demand's best gain."""
+    def _compute_dual(self) -> tuple[float, FloatArray, FloatArray]:
+        """Return the dual objective, the arcs' prices and the demands' path costs.
+
+        The objective is the capacity at its prices, plus each demand's best gain.
+        """
         costs, _ = self._find_paths(slice(None), np.zeros_like(self._demand_values))
         prices = np.append(self._prices[: self._arc_count], (self._demand_values - costs).clip(0))
-        return float((prices * self._capacity).sum())
+        return float((prices * self._capacity).sum()), prices[: self._arc_count], costs
 
     def _compute_feasible_value(self) -> float:
         """Return the value of the paths, each scaled down by the overload of its worst row."""

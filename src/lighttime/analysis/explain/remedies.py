@@ -1,6 +1,7 @@
 """Describes what the replays of candidate changes recovered."""
 
 import shlex
+from collections.abc import Iterable
 from typing import Final
 
 from lighttime.analysis.explain.candidates import join_names
@@ -57,26 +58,34 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     return text
 
 
-def describe_remedies(run: FinishedRun, report: RemedyReport) -> list[str]:
-    """Describe the best attempt, the best single change of each group, and the untried changes."""
-    lines = []
-    if baseline := report.baseline:
-        attempts = {}
-        singles = (attempt for attempt in report.attempts if len(attempt.changes) == 1)
-        for attempt in filter(None, [report.best, *singles]):
-            groups = tuple(change.group or change.description for change in attempt.changes)
-            if groups not in attempts:
-                attempts[groups] = attempt
-        for attempt in list(attempts.values())[:_MAX_LINE_COUNT]:
-            label = "Best" if attempt == report.best else "Tested"
-            effect = describe_effect(run, baseline, attempt)
-            lines.append(f"{label}: {_describe_changes(attempt)}. That {effect}.")
-        if lines and not report.best:
-            lines.insert(0, "None of the replayed changes helps.")
+def _describe_attempts(run: FinishedRun, report: RemedyReport) -> list[str]:
+    """Describe the best attempt, and the best single change of each group."""
+    if not (report.baseline and report.attempts):
+        return []
+    attempts: dict[tuple[str, ...], Attempt] = {}
+    singles = (attempt for attempt in report.attempts if len(attempt.changes) == 1)
+    for attempt in filter(None, [report.best, *singles]):
+        groups = tuple(change.group or change.description for change in attempt.changes)
+        attempts.setdefault(groups, attempt)
+    lines = [] if report.best else ["None of the replayed changes helps."]
+    for attempt in [*attempts.values()][:_MAX_LINE_COUNT] or report.attempts[:1]:
+        label = "Best" if attempt == report.best else "Tested"
+        effect = describe_effect(run, report.baseline, attempt)
+        lines.append(f"{label}: {_describe_changes(attempt)}. That {effect}.")
+    return lines
+
+
+def describe_remedies(
+    run: FinishedRun, report: RemedyReport | None, suggestions: Iterable[str]
+) -> list[str]:
+    """Describe the replayed changes, then the untried ones and the untested `suggestions`."""
+    report = report or RemedyReport(None, None, [], [])
     untried: dict[str, str] = {}
     for change in report.untried:
         untried.setdefault(change.group or change.description, _describe_change(change))
-    lines += [f"Not tested: {text}." for text in list(untried.values())[:_MAX_LINE_COUNT]]
+    lines = _describe_attempts(run, report)
+    lines += [f"Not tested: {text}." for text in [*untried.values()][:_MAX_LINE_COUNT]]
+    lines += [f"Not tested: {text[0].lower()}{text[1:]}" for text in dict.fromkeys(suggestions)]
     if untried:
         lines.append(
             f"A larger --budget replays {format_count(len(report.untried), 'more change')}."

@@ -123,4 +123,15 @@ async function renderCharts() {
   document.body.dataset.rendered = "true";
 }
 
+// Plotly does not redraw for the paper's width. A view box lets page.css scale the drawing.
+function setViewBoxes(isPrinting) {
+  for (const svg of document.querySelectorAll(".chart .main-svg")) {
+    const size = ["width", "height"].map((name) => svg.getAttribute(name));
+    if (isPrinting) svg.setAttribute("viewBox", `0 0 ${size.join(" ")}`);
+    else svg.removeAttribute("viewBox");
+  }
+}
+
+window.addEventListener("beforeprint", () => setViewBoxes(true));
+window.addEventListener("afterprint", () => setViewBoxes(false));
 renderCharts();

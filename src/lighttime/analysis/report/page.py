@@ -80,16 +80,14 @@ class Metric:
 
 @dataclass(frozen=True)
 class Callout:
-    """A finding below the verdict: what happened, what to change and a command to run."""
+    """A finding below the verdict: its evidence, and a command or options to copy."""
 
     title: str
     impact: str
     evidence: Sequence[str]
-    remedies: Sequence[str] = ()
     command: str = ""
     level: Level = "error"
     is_expanded: bool = True
-    remedy_heading: str = "What to change"
 
 
 @dataclass(frozen=True)
@@ -102,6 +100,7 @@ class Page:
     callouts: Sequence[Callout] = ()
     sections: Sequence[Section] = ()
     time_axis: TimeAxis | None = None
+    bottleneck: str = ""
 
 
 def _encode_json(value: object) -> str:

@@ -28,7 +28,7 @@ from lighttime.analysis.summary import Airtime, Summary, format_verdict
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import RemedyReport
-from lighttime.solvers.capacity import CapacityBound, compute_capacity_bound, describe_bottleneck
+from lighttime.solvers.bottleneck import assess_capacity
 
 REMEDY_TITLE: Final = "What to change"
 _MAX_CAUSE_COUNT: Final = 8
@@ -37,7 +37,6 @@ _MAX_TIMELINE_LINK_COUNT: Final = 48
 _MAX_LINKS_PER_CAUSE: Final = 8
 _MAX_AIRTIME_LINK_COUNT: Final = 9
 _MAX_HEADLINE_FLOW_COUNT: Final = 2
-_MIN_BOTTLENECK_UTILIZATION: Final = 0.8
 _STORAGE_FAILURES: Final = (Failure.RELAY_OVERFLOW, Failure.SOURCE_FULL)
 
 
@@ -52,13 +51,7 @@ def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> l
 
 def _build_callout(run: FinishedRun, finding: Finding) -> Callout:
     advice = finding.advice
-    callout = Callout(
-        advice.title,
-        "no undelivered bytes",
-        advice.evidence,
-        advice.remedies,
-        remedy_heading="Suggestion, not tested",
-    )
+    callout = Callout(advice.title, "no undelivered bytes", advice.evidence)
     if not finding.example:
         return replace(callout, level="warning")
     sizes = finding.sizes.most_common()
@@ -86,20 +79,25 @@ def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
     ]
 
 
-def _list_notices(run: FinishedRun, remedies: RemedyReport | None) -> list[Callout]:
-    """Return the plan's deviations, and the result of the replayed changes."""
-    callouts = [
+def _list_deviations(run: FinishedRun) -> list[Callout]:
+    return [
         Callout(item.title, "the plan needs a correction", [item.detail], level="warning")
         for item in list_deviations(run.run_config)
     ]
-    if remedies:
-        lines, best = describe_remedies(run, remedies), remedies.best
-        impact = f"tested by {format_count(len(remedies.attempts), 'replay')}"
-        impact = impact if remedies.attempts else "not tested"
-        options = format_options(best) if best else ""
-        level: Level = "ok" if best else "warning"
-        callouts.append(Callout(REMEDY_TITLE, impact, lines, (), options, level))
-    return callouts
+
+
+def _list_remedies(
+    run: FinishedRun, findings: list[Finding], remedies: RemedyReport | None
+) -> list[Callout]:
+    """Return the one callout that has all advice, if there is any."""
+    suggestions = [line for finding in findings for line in finding.advice.remedies]
+    if not (lines := describe_remedies(run, remedies, suggestions)):
+        return []
+    replay_count = len(remedies.attempts) if remedies else 0
+    impact = f"tested by {format_count(replay_count, 'replay')}" if replay_count else "not tested"
+    if remedies and remedies.best:
+        return [Callout(REMEDY_TITLE, impact, lines, format_options(remedies.best), "ok")]
+    return [Callout(REMEDY_TITLE, impact, lines, level="warning")]
 
 
 def _format_headline(run: FinishedRun) -> str:
@@ -108,26 +106,6 @@ def _format_headline(run: FinishedRun) -> str:
     if not losses or not run.summary.has_passed:
         return verdict
     return f"{verdict} Undelivered: {'; '.join(loss.format_text() for loss in losses)}."
-
-
-def _describe_load(run: FinishedRun, activity: LinkActivity, bound: CapacityBound) -> str:
-    """Name a bottleneck only if it limits delivery or is nearly saturated."""
-    if bound.deliverable_bytes < bound.offered_bytes:
-        share = format_percent(bound.deliverable_bytes, bound.offered_bytes)
-        text = f"The planned contacts and budgets bound delivery at {share} of the flows' bytes."
-        if bound.load_factor == 1 and bound.bottlenecks:
-            return f"{text} Bottleneck: {describe_bottleneck(run.plan, bound)}."
-    else:
-        text = "The planned contacts and budgets have the capacity for all of the flows' bytes."
-    if not activity.busy_times.any():
-        return text
-    utilizations = activity.busy_times / activity.contact_times.clip(1)
-    link = int(utilizations.argmax())
-    label = "Bottleneck" if utilizations[link] >= _MIN_BOTTLENECK_UTILIZATION else "Busiest link"
-    return (
-        f"{text} {label}: {run.format_link(link)}, busy for "
-        f"{format_percent(utilizations[link], 1)} of its contact time while there was traffic."
-    )
 
 
 def _list_metrics(summary: Summary, failures: set[Failure]) -> list[Metric]:
@@ -209,13 +187,13 @@ def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Pa
     findings = list_findings(run, _MAX_CAUSE_COUNT)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
-    bound = compute_capacity_bound(plan, run.run_config.settings)
+    capacity = assess_capacity(plan, run.run_config.actual, run.run_config.settings)
     activity = LinkActivity(run)
-    caption = _describe_load(run, activity, bound)
+    caption = f"Capacity bound of the flows: {capacity.describe_bound()}."
     scale = TimeScale(compute_axis_end(run))
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
     time_charts = [
-        build_delivery_chart(run, scale, bound.deliverable_bytes, caption if plan.flows else ""),
+        build_delivery_chart(run, scale, capacity.actual_bytes, caption if plan.flows else ""),
         build_storage_chart(run, summary_blocks.rank_nodes(summary), full_nodes, scale),
     ]
     if links := _select_timeline_links(run, findings):
@@ -242,7 +220,12 @@ def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Pa
         verdict=_format_headline(run),
         level=get_level(summary),
         metrics=_list_metrics(summary, {item.failure for item in diagnoses}),
-        callouts=list_callouts(run, findings) + _list_notices(run, remedies),
+        bottleneck=capacity.bottleneck if capacity.offered_bytes else "",
+        callouts=[
+            *list_callouts(run, findings),
+            *_list_deviations(run),
+            *_list_remedies(run, findings, remedies),
+        ],
         time_axis=scale.build_time_axis([plan]),
         sections=[
             *(

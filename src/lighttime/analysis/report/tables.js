@@ -1,6 +1,7 @@
 "use strict";
 
 // Tables sort and filter. Rows enter the document as they are scrolled to, so any number is fast.
+// Printing adds all rows that match the filter.
 
 const ROWS_PER_STEP = 100;
 const MIN_FILTERED_ROW_COUNT = 8;
@@ -31,9 +32,10 @@ function activateTable(figure) {
     .map((cells, index) => ({ cells, index, text: cells.join("\t").toLowerCase() }));
   let matches = rows;
 
-  function appendRows() {
-    for (const { cells, index } of matches.slice(body.rows.length, body.rows.length + ROWS_PER_STEP)) {
-      const row = body.insertRow();
+  function appendRows(count = ROWS_PER_STEP) {
+    const start = body.rows.length;
+    for (const { cells, index } of matches.slice(start, start + count)) {
+      const row = body.appendChild(document.createElement("tr"));
       row.classList.toggle("highlighted", highlighted.has(index));
       cells.forEach((textContent, column) => {
         Object.assign(row.insertCell(), { textContent, className: headers[column].className });
@@ -67,6 +69,8 @@ function activateTable(figure) {
   scroller.addEventListener("scroll", () => {
     if (scroller.scrollTop + 2 * scroller.clientHeight > scroller.scrollHeight) appendRows();
   });
+  window.addEventListener("beforeprint", () => appendRows(Infinity));
+  window.addEventListener("afterprint", applyFilter);
   filter.parentElement.hidden = rows.length < MIN_FILTERED_ROW_COUNT;
   applyFilter();
 }

@@ -1,7 +1,7 @@
 """Tests remedies for a finished run by replaying its contacts, crashes and seed."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
@@ -75,11 +75,13 @@ def try_remedies(
     *,
     tries_defaults: bool = True,
     executor: Executor | None = None,
+    measure_baseline: Callable[[], Outcome] | None = None,
 ) -> RemedyReport:
     """Replay `changes`, singly and combined, for at most `seconds`.
 
     `tries_defaults` adds the default of each overridden protocol key.
-    Client bundles are not replayed.
+    Client bundles are not replayed. The replay without changes starts after the first round's
+    others; if it does not finish, `measure_baseline` supplies the run's own outcome.
     """
     deadline, settings = time.monotonic() + seconds, run_config.settings
     if tries_defaults:
@@ -90,6 +92,11 @@ def try_remedies(
     samples = [Sample(run_config.seed, is_recorded=True)]
     with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
         experiment = Experiment(runner, "Replaying remedies", settings, samples, deadline)
+        first_round = [combine_mildest(changes), *zip(changes)]
+        if measure_baseline:
+            experiment.replay_combinations([*first_round, ()])
+            if experiment.results and () not in experiment.results:
+                experiment.results[()] = [measure_baseline()]
 
         def has_misses() -> bool:
             return not experiment.results[()][0].is_on_time
@@ -98,7 +105,7 @@ def try_remedies(
             changes,
             lambda comparison: recovers_more(comparison) if has_misses() else comparison.is_better,
             lambda outcomes: has_misses() and outcomes[0].is_on_time,
-            [combine_mildest(changes), *zip(changes)],
+            first_round,
         )
     attempts = {key: _summarize_attempt(key, item) for key, (item,) in experiment.results.items()}
     baseline = attempts.pop((), None)
