@@ -147,3 +147,11 @@ the audit passed. The check no longer reads the reason. That alone would still t
 names no hop, so for such a wait the audit searches the plan. Treating the wait as one for every
 neighbor was rejected: a bundle with no route would fail correct runs. The search fails the first
 release's ledger of that scenario.
+
+## The search knew more than the node
+
+That search used the schedule in force and the actual rates. It therefore failed correct runs in which
+a node had not yet received a plan update, or a later link ran faster than planned: 8 of 400 random
+plans with updates. It now searches once per revision that the node knew during the wait, in the time
+that this revision and the transmitters have in common, and fails none of them. The node's plan alone
+would find more routes, but also ones through announced outages, which a router may rightly avoid.
