@@ -92,3 +92,14 @@ def test_expiry_reports_cross_a_full_relay():
     # 95 bundles fill the relay's shared limit.
     assert sum(r.count * r.length for r in stored) == 95 * 20_000
     assert report.time < 3200 * SECOND
+
+
+def test_signal_is_not_repeated_before_the_plan_permits_its_report():
+    """Fixed timers cancel the session of each signal, because the return contact is hours away."""
+    contacts = [("a", "b", 0, 10), ("b", "a", 0, 30_000, 1e6, 11), ("a", "b", 20_000, 30_000)]
+    settings = ["timers.policy=fixed", "timers.round_trip=30s", "timers.custody_timeout=1d"]
+    flows = [make_flow("a", "b", start=8, priority=EXPEDITED)]
+    run = RecordedRun(make_run_config(contacts, flows, settings=settings))
+    cancellations = run.select_records(schema.CANCEL, node="b", is_sender=1)
+    assert len(cancellations) == len(run.select_records(schema.SIGNAL, node="b")) == 1
+    assert run.sum_field(schema.RELEASE, node="a") == 1

@@ -12,7 +12,7 @@ from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.bp.encoder import SIGNAL_HOP_LIMIT, SIGNAL_LIFETIME, BundleEncoder
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
-from lighttime.protocol.ltp.messages import REASON_USER
+from lighttime.protocol.ltp.messages import REASON_RETRY_LIMIT, REASON_USER
 from lighttime.protocol.ltp.round_trip import Direction
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.routing.interface import Router
@@ -31,6 +31,7 @@ class SignalExport(ExportObserver):
         self._relay = relay
         self._span = span
         self._signal = signal
+        self._start_time = span.context.now
         self.session = 0
 
     def watch_contact(self) -> None:
@@ -41,7 +42,13 @@ class SignalExport(ExportObserver):
 
     def handle_cancelled(self, reason: int) -> None:
         self.cancel()
-        if self._signal.accepted or self._signal.refused:
+        span = self._span
+        # Fixed timers can reach their retry limit before the plan has a contact for the report.
+        is_premature = (
+            reason == REASON_RETRY_LIMIT
+            and span.context.now < span.round_trip.find_reply_deadline(self._start_time)
+        )
+        if (self._signal.accepted or self._signal.refused) and not is_premature:
             self._relay.relay_signal(self._signal)
 
     def fire(self) -> None:
