@@ -24,7 +24,6 @@ _MIN_RETRY_SECONDS: Final = 0.02
 _MAX_RETRY_SECONDS: Final = 0.5
 _MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
 _CONNECT_TIMEOUT_SECONDS: Final = 5.0
-_MAX_FETCHED_PIECES: Final = 128  # per connection; they are buffered in memory
 
 _logger: Final = logging.getLogger(__name__)
 _Reply = TypeVar("_Reply")
