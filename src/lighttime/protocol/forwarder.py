@@ -172,6 +172,8 @@ class Forwarder(Timer):
 
     def estimate_route(self, bundle_range: BundleRange) -> Decision:
         """Return the decision of `decide_route` without booking its volume."""
+        if bundle_range.holding.destination == self._context.node:  # an evicted fragment
+            return Decision(-1, bundle_range.count, NEVER, NEVER, [])
         return self.router.estimate_route(self._context.now, build_route_request(bundle_range))
 
     def withdraw_range(self, bundle_range: BundleRange) -> None:
