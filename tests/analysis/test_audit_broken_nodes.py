@@ -4,7 +4,7 @@ import pytest
 
 from lighttime.analysis.audit.checks import CHECKS
 from tests.support import audit_cases
-from tests.support.defects import custody, delivery, link, priority, routing  # noqa: F401
+from tests.support.defects import custody, delivery, link, priority, routing, storage  # noqa: F401
 from tests.support.defects.registry import DEFECTS, Patcher
 
 

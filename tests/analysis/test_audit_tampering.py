@@ -82,6 +82,16 @@ def keep_expired_copy(editor):
     editor.rows[RELAY][-2] = held
 
 
+def store_declined_bulk(editor):
+    """Turn the relay's last DECLINE record, which is of later bulk, into a STORE record."""
+    editor.add_to_fields(RELAY, schema.DECLINE, -1, kind=schema.STORE - schema.DECLINE)
+
+
+def enlarge_unreserved_data(editor):
+    """Let the data before the lost checkpoint exceed the input buffer and the free storage."""
+    editor.add_to_fields(RELAY, schema.RECEIVE, size=200_000)
+
+
 EDITS = [
     ("evidence.unreadable", "relay", add_to_fields(RELAY, schema.COMMIT, kind=100)),
     ("evidence.no_end", "relay", remove_records(RELAY, schema.END)),
@@ -133,6 +143,7 @@ EDITS = [
     ("custody.final_holdings", "relay", remove_records(RELAY, schema.RELEASE, 0)),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.RESERVE, size=120_000)),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.END, peak_storage=120_000)),
+    ("storage.unreserved", "lost_checkpoint", enlarge_unreserved_data),
     ("storage.dropped", "relay", add_to_fields(RELAY, schema.RELEASE, reason=4)),
     ("storage.dropped", "expiry", add_to_fields(RELAY, schema.RELEASE, reason=1)),
     ("delivery.false_report", "expiry", add_to_fields(RELAY, schema.EXPIRE, is_unforwarded=1)),
@@ -144,6 +155,7 @@ EDITS = [
     ("priority.bulk_first", "late_expedited", hold_expedited_bundle(RELAY)),
     ("priority.withheld", "late_expedited", hold_expedited_bundle(-1)),
     ("priority.interleaved", "priority", relabel_expedited_burst),
+    ("priority.overtaken", "refusal", store_declined_bulk),
     ("priority.unqueued", "priority", remove_records(ROVER, schema.QUEUE)),
     ("priority.mislabeled", "priority", add_to_fields(ROVER, schema.TRANSMIT, priority=1)),
     ("link.wrong_node", "relay", add_to_fields(ROVER, schema.TRANSMIT, link=1)),

@@ -8,7 +8,7 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
-from lighttime.protocol.custody.budget import LargestCharges, StorageBudget
+from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.storage_status import (
     Claim,
     Credit,
@@ -133,6 +133,7 @@ def test_simulated_deadlock_is_resolved(seed):
         pytest.param(820, id="refused bundles alternate between two full neighbors"),
         pytest.param(38_620, id="two relays route one submission to each other"),
         pytest.param(48_382, id="each refusal arrives after the custody timeout"),
+        pytest.param(700_594, id="a neighbor falls silent while a local fragment is evicted to it"),
         pytest.param(61_006, id="a submission would take the headroom that the neighbor has lost"),
     ],
 )
@@ -186,10 +187,10 @@ def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
 
 
 def test_submissions_leave_more_headroom_beside_a_full_stalled_neighbor():
-    budget = StorageBudget(0, 100_000, LargestCharges(0, 10_000, 10_000))
-    assert budget.count_submittable(EXPEDITED, 10_000, 0) == 9
+    budget = StorageBudget(100_000, 10_000)
+    assert budget.count_submittable(True, 10_000, 10_000) == 9
     budget.full_peers.add(1)
-    assert budget.count_submittable(EXPEDITED, 10_000, 0) == 7
+    assert budget.count_submittable(True, 10_000, 10_000) == 7
 
 
 @pytest.mark.parametrize(
@@ -202,7 +203,7 @@ def test_fragments_leave_space_for_one_more_bundle(size, capacity):
     assert choose_fragment_size(plan, 10**9, 0, 1, size // 8) == 10**9
 
 
-@pytest.mark.parametrize("credit", [None, Credit(900, 0, [1, 2, 3, 4], {517: 300})])
+@pytest.mark.parametrize("credit", [None, Credit(900, [1, 2, 3, 4], {517: 300})])
 @pytest.mark.parametrize("requests", [[], [CreditRequest(517, 9000, 300)]])
 @pytest.mark.parametrize("stall", [None, Stall(True, 3, Claim((-2, 5, 0, 2), 1, 900, 300), None)])
 def test_storage_status_round_trip(credit, requests, stall):

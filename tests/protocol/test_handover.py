@@ -136,7 +136,7 @@ def test_full_input_buffer_treats_batches_and_single_segments_alike():
         for splits in (False, True)
     )
     assert batched == single
-    assert [burst.use for burst in batched].count(schema.USE_REPAIR) == 1
+    assert [burst.use for burst in batched].count(schema.USE_REPAIR) == 8
 
 
 def test_small_block_and_its_signal_take_four_frames():

@@ -4,23 +4,10 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
-from lighttime.plan.constants import BULK, EXPEDITED
+from lighttime.plan.constants import EXPEDITED
+from tests.support.audit_cases import make_refusal_run_config
 from tests.support.records import RecordedRun
-from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
-
-
-def make_full_relay_config(size=90_000, lifetime=None, **options):
-    """The relay is full when the expedited bundle arrives, and drains before `a` can know."""
-    contacts = [
-        *both_ways("a", "relay", 0, 6000, 100_000, 300),
-        *both_ways("relay", "b", 450, 6000, 1e7, 0.1),
-    ]
-    flows = [
-        make_flow("a", "b", count=150, size=20_000, interval=2, priority=BULK),
-        make_flow("a", "b", size=size, start=120, lifetime=lifetime, priority=EXPEDITED),
-    ]
-    options |= {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
-    return make_run_config(contacts, flows, payload_mode="virtual", **options)
+from tests.support.scenarios import make_fault
 
 
 def count_overtaking_bundles(run):
@@ -53,22 +40,22 @@ def assert_full_delivery(run):
     ],
 )
 def test_relay_stores_a_declined_expedited_bundle_before_later_bulk(options):
-    run = RecordedRun(make_full_relay_config(**options))
+    run = RecordedRun(make_refusal_run_config(**options))
     assert count_overtaking_bundles(run) == 0
     assert_full_delivery(run)
 
 
 def test_bulk_waits_for_the_repair_of_a_resent_expedited_bundle():
-    reference = RecordedRun(make_full_relay_config())
+    reference = RecordedRun(make_refusal_run_config())
     resend_time = reference.select_records(schema.FORWARD, node="a", stream=1)[-1].time / 1e9
     outage = make_fault("a", "relay", resend_time + 1, resend_time + 2)
-    run = RecordedRun(make_full_relay_config(faults=[outage]))
+    run = RecordedRun(make_refusal_run_config(faults=[outage]))
     assert run.select_records(schema.TRANSMIT, priority=EXPEDITED, use=schema.USE_REPAIR)
     assert count_overtaking_bundles(run) == 0
     assert_full_delivery(run)
 
 
 def test_bulk_resumes_after_the_declined_bundle_has_expired():
-    run = RecordedRun(make_full_relay_config(lifetime=500))
+    run = RecordedRun(make_refusal_run_config(lifetime=500))
     assert run.select_records(schema.EXPIRE, node="a", stream=1)
     assert run.sum_field(schema.DELIVER, stream=0) == 150

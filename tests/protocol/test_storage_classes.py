@@ -9,9 +9,7 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
-from lighttime.protocol.custody.class_forecast import Need
-from lighttime.protocol.custody.classes import get_traffic_class
-from lighttime.protocol.custody.division import divide_storage
+from lighttime.protocol.custody.division import share_fairly
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
@@ -125,13 +123,50 @@ def test_waiting_fragments_stay_ranges(contact_start):
     assert len(ranges) <= 60
 
 
-@pytest.mark.parametrize("seed", range(50))
-def test_guarantees_fit_the_store_and_give_each_class_a_bundle(seed):
+@pytest.mark.parametrize("seed", range(10))
+def test_shares_are_max_min_fair(seed):
     random = Random(seed)
-    keys = [get_traffic_class(random.randrange(4), random.randrange(3), 1, 1) for _ in range(8)]
-    needs = {key: Need(random.randint(1, 100), 10 ** random.randint(2, 6)) for key in keys}
-    total = random.randint(800, 100_000)
-    guarantees = divide_storage(total, needs)
-    assert all(need.charge <= guarantees[key] <= need.size for key, need in needs.items())
-    usable_size = min(total, sum(need.size for need in needs.values()))
-    assert usable_size - len(needs) <= sum(guarantees.values()) <= total
+    needs = {key: 10 ** random.randint(2, 6) for key in range(8)}
+    total = random.randint(800, 1_000_000)
+    shares = share_fairly(total, needs)
+    assert sum(shares.values()) == min(total, sum(needs.values()))
+    for key, need in needs.items():
+        assert shares[key] == need or max(shares.values()) - 1 <= shares[key] < need
+
+
+@pytest.mark.parametrize(("size", "delay"), [(9744, 600), (9744, 1), (49_744, 600)])
+def test_full_sources_relay_opposing_backlogs(size, delay):
+    """Each source fills its store before the first contact, and must relay for the other."""
+    contacts = [
+        link for hop in pairwise("abcd") for link in both_ways(*hop, 1000, 20_000, 2e6, delay)
+    ]
+    backlog = {"count": 1_000_000 // (size + 256), "size": size, "priority": BULK}
+    flows = [make_flow("b", "d", **backlog), make_flow("c", "a", **backlog)]
+    run_config = make_virtual_config(contacts, flows, storage=dict.fromkeys("bc", 1_000_000))
+    run = RecordedRun(run_config)
+    summary = audit_ledgers(run_config, run.ledgers)
+    assert summary.violations == []
+    assert summary.bundles.delivered == summary.bundles.accepted >= 2 * (backlog["count"] - 3)
+    assert not run.select_records(schema.QUEUE, reason=schema.QUEUED_EXCHANGE)
+
+
+@pytest.mark.parametrize("own_flow", [{"size": 10_000, "count": 30}, {"size": 450_000}])
+def test_transit_backlog_leaves_storage_for_later_submissions_of_the_relay(own_flow):
+    contacts = [*both_ways("a", "relay", 0, 20_000), *both_ways("relay", "b", 5000, 20_000)]
+    flows = [
+        make_flow("a", "b", count=300, size=10_000, interval=0.1),
+        make_flow("relay", "b", start=4000, **own_flow),
+    ]
+    run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
+
+
+def test_blocks_that_await_repair_cause_no_refusal_of_a_complete_one():
+    """Lossy blocks reserve the whole relay, which forwards each bundle at once."""
+    contacts = [
+        *[("a", "relay", 0, 20_000, 1e6, 100, 0.02), ("relay", "a", 0, 20_000, 1e6, 100)],
+        *both_ways("relay", "b", 0, 20_000, 1e8, 0.01),
+    ]
+    flows = [make_flow("a", "b", count=60, size=60_000, interval=0.1)]
+    run = run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
+    assert run.select_records(schema.CANCEL, node="relay", reason=schema.CANCELLED_NO_STORAGE)
+    assert not run.select_records(schema.DECLINE)

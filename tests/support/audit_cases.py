@@ -35,7 +35,7 @@ def make_fragment_run_config():
 
 
 def make_full_run_config():
-    return make_relay_run_config(storage={"rover": 120_000, "relay": 120_000})
+    return make_relay_run_config(storage={"rover": 80_000, "relay": 120_000})
 
 
 def make_expiry_run_config():
@@ -73,6 +73,44 @@ def make_duplicate_run_config():
     return make_run_config(
         both_ways("rover", "relay", 0, 3000, 1e6, 200), [flow], settings=settings
     )
+
+
+def make_refusal_run_config(size=90_000, lifetime=None, **options):
+    """The relay is full when the expedited bundle arrives, and drains before `a` can know."""
+    contacts = [
+        *both_ways("a", "relay", 0, 6000, 100_000, 300),
+        *both_ways("relay", "b", 450, 6000, 1e7, 0.1),
+    ]
+    flows = [
+        make_flow("a", "b", count=150, size=20_000, interval=2, priority=BULK),
+        make_flow("a", "b", size=size, start=120, lifetime=lifetime, priority=EXPEDITED),
+    ]
+    options |= {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
+    run_config = make_run_config(contacts, flows, payload_mode="virtual", **options)
+    del run_config.routing_tables["transit_load"]  # or the relay would keep storage for it
+    return run_config
+
+
+def make_lost_checkpoint_run_config():
+    """A nearly full relay receives 18 kB of a small block, whose checkpoint is lost."""
+    contacts = [*both_ways("rover", "relay", 0, 900), *both_ways("relay", "earth", 1000, 2000)]
+    flows = [
+        make_flow("rover", "earth", size=19_000, start=100, priority=EXPEDITED),
+        make_flow("relay", "earth", count=400, size=9744, interval=0.1),
+    ]
+    options = {"faults": [make_fault("rover", "relay", 100.15, 101)], "payload_mode": "virtual"}
+    return make_run_config(contacts, flows, storage={"relay": 4_000_000}, **options)
+
+
+def make_distant_children_run_config():
+    """Twelve children send small blocks to a full hub, over long links that lose checkpoints."""
+    children = [f"child{index}" for index in range(12)]
+    contacts = both_ways("hub", "earth", 2000, 4000)
+    flows = [make_flow("hub", "earth", count=100, size=9744, interval=0.1)]
+    for child in children:
+        contacts += [(child, "hub", 0, 4000, 1e6, 100, 0.2), ("hub", child, 0, 4000, 1e6, 100)]
+        flows.append(make_flow(child, "earth", count=12, size=9000, interval=31))
+    return make_run_config(contacts, flows, storage={"hub": 1_000_000}, payload_mode="virtual")
 
 
 def divide_ledgers_at_every_commit(monkeypatch):

@@ -16,6 +16,7 @@ from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span, SpanClient
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.protocol.timers import CallbackTimer
+from lighttime.scenario.resolve import resolve_plan
 from tests.support.scenarios import both_ways, make_scenario, to_nanoseconds
 
 SEGMENT_SIZE = 1000
@@ -72,7 +73,13 @@ class Engine(SpanClient):
 
     def __init__(self, scenario, node):
         self.context = Context(
-            0, scenario.plan, scenario.settings, node, 0, LedgerWriter(), NoPayloads()
+            0,
+            resolve_plan(scenario.plan, scenario.settings),
+            scenario.settings,
+            node,
+            0,
+            LedgerWriter(),
+            NoPayloads(),
         )
         self.service_queue = []
         radios = [SegmentRadio(self, node)]

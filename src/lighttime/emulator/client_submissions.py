@@ -123,11 +123,11 @@ class ClientSubmissions:
             return Failure("invalid", str(error))
         destination = nodes[offer.destination]
         max_bundle_size = self._context.run_config.settings.max_bundle_size
-        if compute_charge(offer.size, max_bundle_size) > destination.storage_bytes:
+        if compute_charge(offer.size, max_bundle_size) > destination.bundle_capacity:
             return Failure(
                 "invalid",
                 f"node {destination.name} cannot reassemble a payload of {offer.size} bytes in "
-                f"its storage of {describe_size(destination.storage_bytes)}",
+                f"its storage of {describe_size(destination.bundle_capacity)}",
             )
         return None
 

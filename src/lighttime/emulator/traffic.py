@@ -69,7 +69,7 @@ def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions
         return PeriodicSubmissions(index, flow, agent.admission)
     nodes = agent.context.plan.nodes
     capacity = min(
-        nodes[flow.source.node].storage_bytes, nodes[flow.destination.node].storage_bytes
+        nodes[flow.source.node].bundle_capacity, nodes[flow.destination.node].bundle_capacity
     )
     return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity)
 
@@ -293,7 +293,6 @@ class Traffic(Timer):
 
     def submit_due(self, now: int) -> None:
         """Accept or refuse every submission up to and including `now`."""
-        budget = self.agent.custodian.budget
         heap = self._heap
         due_sources: list[FlowSource] = []
         size = 0
@@ -303,7 +302,7 @@ class Traffic(Timer):
             due_sources.append(source)
             size += source.measure_charge(source.count_due(now))
             self.next_time = heap[0] >> self._index_bits if heap else NEVER
-        if budget.used + size + budget.claimed_size > budget.scarcity_level:
+        if not self.agent.admission.can_admit_all(size):
             _submit_in_order(sorted(due_sources, key=attrgetter("index")), now)
         for source in due_sources:
             count = source.count_due(now)

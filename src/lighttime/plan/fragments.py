@@ -106,7 +106,7 @@ def choose_fragment_size(
     route_limit = _get_route_limits(plan).find_limit(
         source, destination, min(size, max_bundle_size)
     )
-    capacity = min(plan.nodes[source].storage_bytes, plan.nodes[destination].storage_bytes)
+    capacity = min(plan.nodes[source].bundle_capacity, plan.nodes[destination].bundle_capacity)
     if route_limit < min(size, max_bundle_size) and _fits_extra_fragment(
         size, route_limit, capacity
     ):

@@ -26,6 +26,15 @@ class Node(msgspec.Struct, frozen=True):
     storage_bytes: int = UNLIMITED
     transit: bool = True  # whether it forwards other nodes' bundles
     antennas: int | None = None  # the most neighbors that it serves at once on intermittent links
+    input_buffer_size: int = 0  # set by `assign_input_buffers`, as is the count
+    input_buffer_count: int = 0
+
+    @property
+    def bundle_capacity(self) -> int:
+        """The budget less the input buffers."""
+        if self.storage_bytes >= UNLIMITED:
+            return self.storage_bytes
+        return self.storage_bytes - self.input_buffer_count * self.input_buffer_size
 
 
 class Endpoint(msgspec.Struct, frozen=True):

@@ -1,7 +1,8 @@
 """Admission of submissions at their source: the one path for flows and clients."""
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from lighttime.protocol.bp.header import Header, fragment_header, pack_header
+from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.journal import Journal
@@ -37,9 +38,17 @@ class Admission:
 
     def count_admissible(self, fragments: list[Header]) -> int:
         """Return how many submissions with these `fragments` the budget has space for."""
+        header = fragments[0]
         return self._custodian.budget.count_submittable(
-            fragments[0].priority, measure_charge(fragments), fragments[0].length
+            header.priority == EXPEDITED,
+            measure_charge(fragments),
+            header.length + BUNDLE_STORAGE_OVERHEAD,
         )
+
+    def can_admit_all(self, charge: int) -> bool:
+        """Return whether submissions of `charge` bytes in all fit, in any order and priority."""
+        budget = self._custodian.budget
+        return charge <= budget.measure_space(SOURCE_CLASS, False, charge, budget.used)
 
     def accept_submissions(
         self, fragments: list[Header], first: int, count: int

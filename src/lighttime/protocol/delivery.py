@@ -11,8 +11,10 @@ from lighttime.ledger.schema import (
     STATE_AT_DESTINATION,
     STATE_HANDED_OVER,
 )
+from lighttime.plan.constants import EXPEDITED
 from lighttime.protocol.bp.header import Header, ReportSubject, get_stream_kind
 from lighttime.protocol.context import Context
+from lighttime.protocol.custody.classes import LOCAL_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
@@ -113,7 +115,11 @@ class Delivery:
         assembly = self._assemblies.get((holding.stream, sequence))
         if assembly is not None:
             charge -= assembly.charge
-        return self._custodian.budget.can_reassemble(holding.priority, charge)
+        budget = self._custodian.budget
+        is_expedited = holding.priority == EXPEDITED
+        return charge <= budget.measure_space(
+            LOCAL_CLASS, is_expedited, 0, budget.get_stored_size()
+        )
 
     def receive_range(self, bundle_range: BundleRange) -> None:
         """Process a stored range that is addressed to this node."""

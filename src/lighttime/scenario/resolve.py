@@ -7,6 +7,7 @@ from msgspec import structs
 
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.input_buffers import assign_input_buffers
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
 from lighttime.plan.settings import Settings
@@ -41,6 +42,7 @@ def resolve_plan(
     for node in plan.nodes:
         storage = get_node_settings(settings, node.name).storage
         nodes.append(structs.replace(node, storage_bytes=storage or node.storage_bytes))
+    nodes = assign_input_buffers(plan, nodes)
     flows = []
     for flow in plan.flows:
         if lifetime := get_flow_settings(settings, flow).lifetime:

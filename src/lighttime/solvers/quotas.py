@@ -13,7 +13,7 @@ import numpy as np
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
+from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
 from lighttime.protocol.routing.graph import (
     DELAY,
     END,
@@ -62,8 +62,9 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
         return {}
     delay = settings.processing_delay
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
-    charges = find_largest_charges(plan, settings.max_bundle_size)
-    budgets = [StorageBudget(0, node.storage_bytes, charges).shared_limit for node in plan.nodes]
+    # One bundle is the headroom, and one is for rounding a flow up to whole bundles.
+    charge = 2 * find_largest_bundle(plan, settings.max_bundle_size)
+    budgets = [StorageBudget(node.storage_bytes, charge).shared_limit for node in plan.nodes]
     graph = expand_plan(plan, windows, delay, vertices, budgets)
 
     groups = _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(graph.capacity) + 1))

@@ -131,7 +131,7 @@ def recover_nothing(patcher):
 @register_defect(audit_cases.make_full_run_config, "storage.over_budget")
 def ignore_budget(patcher):
     patcher.wrap_function(
-        StorageBudget, "__init__", lambda call, self, node, _, *rest: call(self, node, 10**9, *rest)
+        StorageBudget, "__init__", lambda call, self, _, *rest: call(self, 10**9, *rest)
     )
 
 

@@ -139,4 +139,5 @@ def check_transfers(evidence: Evidence, findings: Findings) -> Table:
     receipt = overlay.find_records(receipts, sent)
     is_declined = overlay.find_records(declines, sent).is_found
     sent.set_columns(result=np.where(receipt.is_found, receipt.kind, is_declined * schema.DECLINE))
+    sent.set_columns(receipt_time=receipt.time)
     return sent

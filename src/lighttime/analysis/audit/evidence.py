@@ -17,7 +17,7 @@ BUNDLE_TABLES: Final = (
     *("offers", "deliveries", "acknowledgements", "expiries", "reports", "held", "labels"),
     *("forwards", "releases", "receipts", "declines"),
 )
-LINK_TABLES: Final = ("transmissions", "receptions")
+LINK_TABLES: Final = ("transmissions", "receptions", "arrivals")
 PARTITION_COUNT: Final = 512
 # One stream or link is spread over partitions, in segments of its sequence numbers or of the plan.
 _SEQUENCE_SEGMENT_BITS: Final = 11

@@ -10,8 +10,10 @@ from lighttime.analysis.audit.disposal import check_disposals, check_unforwarded
 from lighttime.analysis.audit.evidence import Evidence, StageResult
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.host_records import HostRecords
+from lighttime.analysis.audit.input_buffers import match_arrivals
 from lighttime.analysis.audit.link import check_links, match_receptions
 from lighttime.analysis.audit.outcomes import OutcomeAudit
+from lighttime.analysis.audit.overtaking import check_overtaking, collect_refusals
 from lighttime.analysis.audit.priority import check_client_labels, check_priority
 from lighttime.analysis.audit.sections import RowReader, Section, SectionReader
 from lighttime.analysis.audit.shard import Shard
@@ -36,7 +38,7 @@ def _check_shard(shard: Shard) -> Evidence:
     check_copies(shard)
     check_disposals(shard)
     evidence = check_priority(shard) | check_storage(shard) | check_submissions(shard)
-    evidence |= collect_transfers(shard) | check_links(shard)
+    evidence |= collect_transfers(shard) | collect_refusals(shard) | check_links(shard)
     evidence["restarts"] = shard.records[RESTART].select_columns("node", "time", "scripted")
     return evidence
 
@@ -93,6 +95,7 @@ def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> E
     check_client_labels(evidence, findings)
     receipts = mark_repeated_receipts(evidence["receipts"], flows)
     transfers = check_transfers(evidence | {"receipts": receipts}, findings)
+    check_overtaking(transfers, evidence, findings)
     return {
         "outcomes": aggregate_outcomes(submissions, deadlines),
         "latencies": measure_latencies(submissions),
@@ -105,4 +108,5 @@ def audit_bursts(evidence: Evidence, findings: Findings) -> Evidence:
     """Join both ends' records of some bursts. `evidence` includes all `wasted_blocks`."""
     redundant_sizes = match_receptions(evidence, findings)
     bursts = evidence["transmissions"]
-    return {"airtime": measure_airtime(bursts, redundant_sizes, evidence["wasted_blocks"])}
+    airtime = measure_airtime(bursts, redundant_sizes, evidence["wasted_blocks"])
+    return {"airtime": airtime} | match_arrivals(evidence)

@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.audit.evidence import Evidence
+from lighttime.analysis.audit.input_buffers import list_arrivals
 from lighttime.analysis.audit.ranges import Overlay
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import compute_weights
@@ -55,6 +56,8 @@ def check_storage(shard: Shard) -> Evidence:
     records, incarnations = shard.records, shard.incarnations
     nodes = shard.run_config.plan.nodes
     budgets = np.array([node.storage_bytes for node in nodes])
+    buffer_sizes = np.array([node.input_buffer_count * node.input_buffer_size for node in nodes])
+    budgets = np.where(budgets < UNLIMITED, budgets - buffer_sizes, budgets)
     stores, reservations = records[STORE], records[RESERVE]
 
     planned = shard.flows.find_submissions(stores.stream, stores.first)
@@ -95,10 +98,11 @@ def check_storage(shard: Shard) -> Evidence:
         shard.carry_rows("storage", state, peak=node_peaks.max())
     final = incarnations[incarnations.is_final > 0]
     return {
+        "arrivals": list_arrivals(shard, budgets, usage, node_peaks > budgets // 2),
         "nodes": Table(
             node=final.node,
             end_time=final.end_time,
             peak_storage=node_peaks.take(final.node),
             final_storage=usage.take(final.last_position),
-        )
+        ),
     }

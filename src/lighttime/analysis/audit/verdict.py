@@ -8,6 +8,7 @@ from xxhash import xxh3_128_hexdigest
 from lighttime.analysis.audit.evidence import Evidence, StageResult
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.host_records import check_transit_losses
+from lighttime.analysis.audit.input_buffers import check_input_buffers
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.metrics.airtime import summarize_links
 from lighttime.analysis.metrics.flows import summarize_flows
@@ -45,6 +46,7 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
     plan, tally = run_config.plan, result.tally
     findings = Findings(plan)
     check_transit_losses(result, findings)
+    check_input_buffers(plan, tables, findings)
     tally.merge_tally(findings.tally)
     outcomes = tables["outcomes"]
     end_times = sort_table(tables["nodes"], "node").end_time

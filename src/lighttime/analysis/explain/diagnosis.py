@@ -24,7 +24,8 @@ from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
-from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
+from lighttime.plan.flow_table import get_flow_table
+from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
 
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
@@ -46,7 +47,7 @@ class FailureClassifier:
         self.run = run
         self.routes = PlannedRoutes(run)
         self._index = RecordSelector(run)
-        self._largest_charges = find_largest_charges(
+        self._largest_bundle = find_largest_bundle(
             run.plan, run.run_config.settings.max_bundle_size
         )
 
@@ -57,14 +58,13 @@ class FailureClassifier:
     def compute_shared_limit(self, node: int) -> int:
         """Return the storage budget of `node` less its reserves."""
         capacity = self.run.plan.nodes[node].storage_bytes
-        budget = StorageBudget(node, capacity, self._largest_charges)
-        bundle_charge = min(self._largest_charges.bundle, capacity // 8)
-        return min(budget.shared_limit, budget.get_transit_limit(bundle_charge))
+        return StorageBudget(capacity, self._largest_bundle).shared_limit
 
     def compute_full_level(self, node: int) -> int:
         """Return the storage use from which `node` counts as full."""
         limit = self.compute_shared_limit(node)
-        return max(limit // 2, round(_FULL_FRACTION * limit) - max(self._largest_charges), 1)
+        largest_size = int(get_flow_table(self.run.plan).max_sizes.max(initial=0))
+        return max(limit // 2, round(_FULL_FRACTION * limit) - largest_size, 1)
 
     def locate_missing_fragment(self, bundle: UndeliveredBundle) -> UndeliveredBundle:
         """Narrow `bundle` to the last missing fragment on the hop that has most of them."""

@@ -2,8 +2,9 @@
 
 from typing import Final
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MAX_SHORT_DELAY, MINUTE, SECOND
+from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE, SECOND
 from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.classes import LOCAL_CLASS, UNKNOWN_CLASS
 from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.signaling import MAX_DIRECT_WAIT, SignalAggregator
 from lighttime.protocol.custody.storage_status import Credit
@@ -11,7 +12,7 @@ from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.timers import Timer, round_up
 
 MAX_FORECAST_CLASSES: Final = 32  # in one advertisement, beside the requested ones
-# Credit is advertised again once it has grown by 1/n of the class's guarantee or, without a
+# Credit is advertised again once it has grown by 1/n of the class's share or, without a
 # request, of the store.
 REQUESTED_GROWTH_DIVISOR: Final = 8
 GROWTH_DIVISOR: Final = 8
@@ -42,7 +43,7 @@ class Advertiser(Timer):
         self._signals = signals
         self.reserved_size = 0  # for the peer's partial blocks, which it counts as in flight
         self._is_watching = False
-        self._guarantees: dict[int, int] = {}  # from which `_forecast_classes` were chosen
+        self._shares: dict[int, int] = {}  # from which `_forecast_classes` were chosen
         self._forecast_classes: list[tuple[int, int]] = []
         self._overflow_count = 0  # how often credit came into force since storage was ample
         self._free_size = 0  # as advertised
@@ -61,25 +62,18 @@ class Advertiser(Timer):
             return None
         self._overflow_count += not self._is_watching
         self._watch_storage()
-        division.update_guarantees()
+        division.update_shares()
         used = budget.used - self.reserved_size
         self._free_size = budget.capacity - used
         class_sizes = division.open_credits[peer] = {
-            key: budget.measure_space(key, charge, used) for key, charge in self._list_classes()
+            key: division.measure_space(key, charge, used) for key, charge in self._list_classes()
         }
-        allowance = max(budget.quota, BUNDLE_STORAGE_OVERHEAD)
         default_sizes = [
-            budget.measure_transit_space(
-                False, budget.measure_shared_space(False, 0, used), allowance, 0, used
-            ),
-            budget.measure_transit_space(
-                True, budget.measure_shared_space(True, 0, used), allowance, 0, used
-            ),
-            budget.measure_local_space(False, used),
-            budget.measure_local_space(True, used),
+            budget.measure_space(key, is_expedited, 0, used)
+            for key in (UNKNOWN_CLASS, LOCAL_CLASS)
+            for is_expedited in (False, True)
         ]
-        shared_size = budget.measure_loan(0, used)
-        return Credit(self._free_size, shared_size, default_sizes, class_sizes)
+        return Credit(self._free_size, default_sizes, class_sizes)
 
     def is_passing_through(self) -> bool:
         """Return whether a long link's partial blocks, and not stored bundles, fill the store.
@@ -91,7 +85,7 @@ class Advertiser(Timer):
         return (
             stored_size < min(budget.reserved_size, budget.scarcity_level)
             and self._span.round_trip.inbound.get_delay() > MAX_SHORT_DELAY
-            and not budget.claimed_size
+            and not budget.expedited_reserve
         )
 
     def check_credit(self) -> None:
@@ -102,9 +96,9 @@ class Advertiser(Timer):
         division = self._division
         # A distant neighbor's request would come too late.
         is_awaited = round_trip.inbound.get_delay() > MAX_SHORT_DELAY or bool(
-            division.get_requests(self._span.peer)
+            division.requests.get_requests(self._span.peer)
         )
-        if not is_awaited or division.count_requesters() > MAX_PROMPT_REQUESTERS:
+        if not is_awaited or len(division.requests.by_peer) > MAX_PROMPT_REQUESTERS:
             time = round_up(time, CHECK_PERIOD)
         start, _ = round_trip.outbound.find_window(time)
         if start > round_trip.inbound.find_window(time)[0] + MAX_DIRECT_WAIT:
@@ -144,9 +138,9 @@ class Advertiser(Timer):
         ):
             return True
         # Credit would limit a relay that forwards at once to one store per round trip.
-        self._division.update_guarantees()
+        self._division.update_shares()
         return any(
-            budget.measure_space(key, charge, budget.used)
+            self._division.measure_space(key, charge, budget.used)
             < max(charge, budget.class_usage.get(key, 0))
             for key, charge in self._list_classes()
         )
@@ -154,15 +148,17 @@ class Advertiser(Timer):
     def _list_classes(self) -> list[tuple[int, int]]:
         """Return the classes to advertise, each with the charge of a bundle."""
         peer = self._span.peer
-        guarantees = self._budget.guarantees
-        if guarantees is not self._guarantees:
-            self._guarantees = guarantees
-            charges = self._division.get_forecast().peer_classes.get(peer, {})
-            largest = sorted([(-guarantees[key], key) for key in charges if key in guarantees])
+        shares = self._budget.shares.sizes
+        if shares is not self._shares:
+            self._shares = shares
+            forecast = self._division.forecast
+            largest = sorted(
+                [(-shares.get(key, 0), key) for key in forecast.peer_classes.get(peer, ())]
+            )
             self._forecast_classes = [
-                (key, charges[key]) for _, key in largest[:MAX_FORECAST_CLASSES]
+                (key, forecast.loads[key].charge) for _, key in largest[:MAX_FORECAST_CLASSES]
             ]
-        requests = self._division.get_requests(peer).values()
+        requests = self._division.requests.get_requests(peer).values()
         return self._forecast_classes + [
             (request.traffic_class, request.charge) for request in requests
         ]
@@ -175,12 +171,12 @@ class Advertiser(Timer):
             return True
         if growth > budget.capacity // GROWTH_DIVISOR or (growth > 0 and not used):
             return True
-        self._division.update_guarantees()
+        self._division.update_shares()
         open_credits = self._division.open_credits.get(self._span.peer, {})
-        for key, size, charge in self._division.get_requests(self._span.peer).values():
-            space = budget.measure_space(key, charge, used)
+        for key, size, charge in self._division.requests.get_requests(self._span.peer).values():
+            space = self._division.measure_space(key, charge, used)
             advertised_size = max(0, open_credits.get(key, 0))
-            step = min(budget.capacity - used, budget.guarantees.get(key, 0))
+            step = min(budget.capacity - used, budget.shares.sizes.get(key, 0))
             step = max(charge, step // REQUESTED_GROWTH_DIVISOR)
             if advertised_size < min(size, step) <= space or space >= advertised_size + step:
                 return True

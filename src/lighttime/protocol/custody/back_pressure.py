@@ -266,11 +266,6 @@ class BackPressure(TransferClient):
         return len(resumed) > 0
 
     def _set_blocked_charges(self, charges: dict[int, int]) -> None:
-        counts = self._custodian.budget.blocked_counts
-        for key in self._blocked_charges:
-            counts[key] -= 1
-        for key in charges:
-            counts[key] = counts.get(key, 0) + 1
         self._blocked_charges = charges
         self._state.full_classes = set(charges)
 

@@ -11,7 +11,7 @@ from lighttime.plan.constants import EXPEDITED
 # A node accounts for its own submissions and for its deliveries apart from transit.
 SOURCE_CLASS: Final = -1
 LOCAL_CLASS: Final = -2
-URGENCY_COUNT: Final = 64
+UNKNOWN_CLASS: Final = -3  # any class in transit that has no bundle, floor or share at the node
 
 
 def get_traffic_class(destination: int, priority: int, lifetime: int, plan_end: int) -> int:
@@ -23,9 +23,9 @@ def get_class_destination(traffic_class: int) -> int:
 
 
 def is_expedited_class(traffic_class: int) -> bool:
-    return traffic_class >> 6 & 3 == EXPEDITED
+    return traffic_class >= 0 and traffic_class >> 6 & 3 == EXPEDITED
 
 
-def get_class_urgency(traffic_class: int) -> int:
-    """Return a number below `URGENCY_COUNT` that grows by 1 when the lifetime halves."""
-    return traffic_class & 63
+def get_storage_class(traffic_class: int, node: int) -> int:
+    """Return the class under which `node` stores a neighbor's bundles of `traffic_class`."""
+    return LOCAL_CLASS if get_class_destination(traffic_class) == node else traffic_class

@@ -7,7 +7,7 @@ from lighttime.protocol.custody.storage_status import Credit
 
 
 class StorageCredit:
-    """The advertised credit of `peer`, whose planned limits are `budget`, less the bytes in flight.
+    """The advertised credit of `peer`, whose empty budget is `budget`, less the bytes in flight.
 
     Until the neighbor advertises credit, only its capacity limits transmission: a small store that
     drains as fast as it fills can take more than its size per round trip.
@@ -16,10 +16,12 @@ class StorageCredit:
     def __init__(self, peer: int, budget: StorageBudget) -> None:
         self._peer = peer
         self.capacity = budget.capacity
-        # The neighbor grants this reservation whenever its storage is not scarce.
+        # The neighbor grants this reservation whenever it is at most half full.
         self.max_block_charge = budget.scarcity_level
         self._advertised: Credit | None = None
         self._in_flight: dict[int, int] = {}  # bytes by traffic class
+        self._flight_size = 0  # of all classes
+        self._borrowed_size = 0  # the part of that which needs the neighbor's shared space
         self.is_suspended = False  # the space is for the bundles of a granted claim
         self.growth = 0  # of the free storage, between the latest two advertisements
 
@@ -31,16 +33,10 @@ class StorageCredit:
         if self.is_suspended:
             return 0
         size = self._get_class_size(credit, traffic_class)
-        shared_size = min(size, credit.shared_size)
-        free_size = credit.free_size
-        borrowed_size = 0  # by other classes, from the shared space
-        for other, flight_size in self._in_flight.items():
-            free_size -= flight_size
-            if other == traffic_class:
-                size -= flight_size
-            else:
-                guarantee = max(0, self._get_class_size(credit, other) - credit.shared_size)
-                borrowed_size += max(0, flight_size - guarantee)
+        free_size = credit.free_size - self._flight_size
+        shared_size = min(size, credit.default_sizes[0])
+        borrowed_size = self._borrowed_size - self._measure_borrowed(traffic_class)
+        size -= self._in_flight.get(traffic_class, 0)
         if free_size == self.capacity:
             size = max(size, charge)
         return max(0, min(free_size, size - min(shared_size, borrowed_size))) // charge
@@ -50,7 +46,7 @@ class StorageCredit:
 
     def get_free_size(self) -> int:
         """Return the neighbor's expected free storage, including its reserves and headroom."""
-        return max(0, self.get_advertised_free_size() - sum(self._in_flight.values()))
+        return max(0, self.get_advertised_free_size() - self._flight_size)
 
     def get_advertised_free_size(self) -> int:
         credit = self._advertised
@@ -68,14 +64,27 @@ class StorageCredit:
     def add_in_flight(self, traffic_class: int, size: int) -> None:
         """Change the unsignalled bytes of `traffic_class` by `size`, which may be negative."""
         if self.capacity < UNLIMITED:
+            self._flight_size += size
+            self._borrowed_size -= self._measure_borrowed(traffic_class)
             size += self._in_flight.pop(traffic_class, 0)
             if size:
                 self._in_flight[traffic_class] = size
+                self._borrowed_size += self._measure_borrowed(traffic_class)
 
     def apply_advertisement(self, credit: Credit | None) -> None:
         previous_size = self.capacity if self._advertised is None else self._advertised.free_size
         self.growth = (self.capacity if credit is None else credit.free_size) - previous_size
         self._advertised = credit
+        self._borrowed_size = 0
+        if credit is not None:
+            self._borrowed_size = sum([self._measure_borrowed(key) for key in self._in_flight])
+
+    def _measure_borrowed(self, traffic_class: int) -> int:
+        credit = self._advertised
+        if credit is None:
+            return 0
+        exclusive_size = self._get_class_size(credit, traffic_class) - credit.default_sizes[0]
+        return max(0, self._in_flight.get(traffic_class, 0) - max(0, exclusive_size))
 
     def _get_class_size(self, credit: Credit, traffic_class: int) -> int:
         is_local = get_class_destination(traffic_class) == self._peer

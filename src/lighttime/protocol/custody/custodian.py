@@ -5,15 +5,14 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Final
 
-from lighttime.ledger.schema import MERGE, STATE_NO_ROUTE, STORE
+from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STATE_NO_ROUTE, STORE, STREAM_KIND_SHIFT
 from lighttime.plan.constants import MINUTE, SECOND
-from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header, unpack_header
 from lighttime.protocol.context import Context
-from lighttime.protocol.custody.budget import StorageBudget, find_largest_charges
+from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Drop, Hold, SnapshotItem
@@ -59,19 +58,16 @@ class Custodian:
         self._journal = journal
         self.on_expiry = on_expiry
         self._link_policy = LinkPolicy(context.plan, context.node)
-        self._largest_charges = find_largest_charges(context.plan, context.settings.max_bundle_size)
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
         self.backlog: LazyBundles | None = None
-        table = get_flow_table(context.plan)
-        size = int(table.max_sizes[table.destinations == context.node].max(initial=0))
-        inbound_charge = compute_charge(size, context.settings.max_bundle_size) if size else 0
-        self.budget = self.create_budget(context.node, inbound_charge)
+        node = context.plan.nodes[context.node]
+        is_relay = node.transit and len(context.plan.get_neighbors(context.node)) > 1
+        self.budget = StorageBudget(node.bundle_capacity, 0, is_relay)
 
-    def create_budget(self, node: int, inbound_charge: int = 0) -> StorageBudget:
+    def create_budget(self, node: int) -> StorageBudget:
         """Return an empty budget with the planned limits of `node`."""
-        capacity = self.context.plan.nodes[node].storage_bytes
-        return StorageBudget(node, capacity, self._largest_charges, inbound_charge)
+        return StorageBudget(self.context.plan.nodes[node].bundle_capacity)
 
     def choose_fragment_size(self, header: Header) -> int:
         plan = self.context.plan
@@ -237,4 +233,6 @@ class Custodian:
         holding.insert_range(bundle_range)
         self.budget.add_usage(holding.storage_class, bundle_range.count * holding.charge)
         self.budget.grow_headroom(holding.charge)
+        if holding.stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:  # which no forecast has
+            self.budget.grow_reserve(holding.charge)
         self.schedule_expiry(bundle_range)

@@ -1,134 +1,56 @@
 """Divides a store among traffic classes, from the forecast and the neighbors' requests."""
 
-from itertools import groupby, product
 from typing import Final
 
-import numpy as np
-
-from lighttime.plan.constants import HOUR, MINUTE
+from lighttime.plan.constants import HOUR, MINUTE, UNLIMITED
 from lighttime.plan.model import IntArray
 from lighttime.protocol.context import Context
-from lighttime.protocol.custody.budget import StorageBudget
-from lighttime.protocol.custody.class_forecast import ClassForecast, Need
+from lighttime.protocol.custody.budget import MAX_PLANNED_DIVISOR, StorageBudget
 from lighttime.protocol.custody.classes import (
     LOCAL_CLASS,
     SOURCE_CLASS,
-    URGENCY_COUNT,
-    get_class_destination,
-    get_class_urgency,
+    get_storage_class,
     is_expedited_class,
 )
+from lighttime.protocol.custody.forecast import MIN_PERIOD, TrafficForecast
+from lighttime.protocol.custody.requests import RequestTable
 from lighttime.protocol.custody.storage_status import CreditRequest
 from lighttime.protocol.timers import CallbackTimer
 
-# Unless several classes have a backlog, one may fill the store to a share in this range, as far as
-# the guarantees of shorter-lived classes permit.
-MIN_LENDING_SHARE: Final = 0.55
-MAX_LENDING_SHARE: Final = 0.9
-MAX_NEED_FACTOR: Final = 32  # a backlog counts as at most this many stores
-RETAINED_DIVISOR: Final = 4  # a class that lends retains 1/n of its guarantee
-FLOOR_DIVISOR: Final = 3  # all floors take at most 1/n of the store
-# Among several backlogs, a short-lived class lends unless another lives 2**n times as long.
-PROTECTED_URGENCY: Final = 4
-_ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
+# The floors take at most 1/n of the store, and so do the shares that no neighbor has requested.
+FORECAST_DIVISOR: Final = 3
+MAX_EXPEDITED_DIVISOR: Final = 4  # beyond one bundle, `expedited_reserve` is at most 1/n
+# A class has a firm share if it cannot wait for this many contacts, and another lives this many
+# times as long.
+MIN_WAIT_COUNT: Final = 4
+LIFETIME_RATIO: Final = 8
+ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
 REFUSAL_TIMEOUT: Final = MINUTE  # beyond a round trip
-_LOAD_ROW_COUNT: Final = 7
 
 
-def share_by_weight(total: int, limits: dict[int, int], weights: dict[int, int]) -> dict[int, int]:
-    """Return the weighted max-min fair shares of `total`, each at most its entry in `limits`."""
-    weight_sum = sum(weights.values())
+def share_fairly(total: int, needs: dict[int, int]) -> dict[int, int]:
+    """Return the max-min fair shares of `total`, each at most its entry in `needs`."""
     shares: dict[int, int] = {}
-    for _, key in sorted([(limit / weights[key], key) for key, limit in limits.items()]):
-        shares[key] = min(limits[key], total * weights[key] // weight_sum)
+    for need, key in sorted([(need, key) for key, need in needs.items()]):
+        shares[key] = min(need, total // (len(needs) - len(shares)))
         total -= shares[key]
-        weight_sum -= weights[key]
     return shares
 
 
-def divide_storage(total: int, needs: dict[int, Need]) -> dict[int, int]:
-    """Return guarantees that sum to at most `total`.
-
-    Each class first gets one bundle, in the order of `needs`. Three groups then share up to half of
-    the remainder each: the node's own submissions, expedited classes, and others that fit in the
-    store. The rest goes to all classes in proportion to their needs.
-    """
-    capacity = total
-    guarantees: dict[int, int] = {}
-    own: dict[int, int] = {}
-    expedited: dict[int, int] = {}
-    small: dict[int, int] = {}
-    limits: dict[int, int] = {}  # of what each class may still get
-    for key, need in needs.items():
-        guarantees[key] = need.charge if need.charge <= total else 0
-        total -= guarantees[key]
-        limits[key] = max(0, min(need.size, need.max_size) - guarantees[key])
-        if key == SOURCE_CLASS:
-            own[key] = limits[key]
-        elif key >= 0 and is_expedited_class(key):
-            expedited[key] = limits[key]
-        elif key < 0 or need.size <= capacity:
-            small[key] = limits[key]
-    for group in (own, expedited, small):
-        for key, share in share_by_weight(total // 2, group, dict.fromkeys(group, 1)).items():
-            guarantees[key] += share
-            limits[key] -= share
-            total -= share
-    weights = {key: min(needs[key].size, MAX_NEED_FACTOR * capacity) + 1 for key in limits}
-    for key, share in share_by_weight(total, limits, weights).items():
-        guarantees[key] += share
-    _lend_idle_guarantees(guarantees, needs)
-    return guarantees
-
-
-def _lend_idle_guarantees(guarantees: dict[int, int], needs: dict[int, Need]) -> None:
-    """Move what a class cannot fill before the store drains to others with its destination."""
-    for _, group in groupby(sorted(needs, reverse=True), get_class_destination):
-        keys = list(group)
-        for lender, borrower in product(keys, keys):
-            idle_size = guarantees[lender] - max(needs[lender].charge, needs[lender].inbound_size)
-            need = needs[borrower]
-            size = min(idle_size, min(need.size, need.inbound_size) - guarantees[borrower])
-            if size > 0:
-                guarantees[lender] -= size
-                guarantees[borrower] += size
-
-
-def choose_floors(total: int, needs: dict[int, Need]) -> dict[int, int]:
-    """Return the storage that is never lent: one bundle for each class, in the order of `needs`."""
-    total //= FLOOR_DIVISOR
+def choose_floors(total: int, charges: dict[int, int]) -> dict[int, int]:
+    """Return those of `charges`, taken in their order, that fit in `total`."""
     floors: dict[int, int] = {}
-    for key, need in needs.items():
-        floors[key] = need.charge if key >= 0 and need.charge <= total else 0
-        total -= floors[key]
+    for key, charge in charges.items():
+        if charge <= total:
+            floors[key] = charge
+            total -= charge
     return floors
 
 
-def compute_lending_levels(total: int, min_level: int, guarantees: dict[int, int]) -> list[int]:
-    """Return `StorageBudget.lending_levels`."""
-    sizes = np.zeros(URGENCY_COUNT + 1)
-    for key, size in guarantees.items():
-        sizes[
-            URGENCY_COUNT if key == SOURCE_CLASS else 0 if key < 0 else get_class_urgency(key)
-        ] += size
-    levels = total - sizes[::-1].cumsum()[::-1][1:]
-    max_level = int(total * MAX_LENDING_SHARE)
-    return [min(max_level, max(min_level, int(level))) for level in levels]
-
-
-def _is_new(request: CreditRequest, previous: dict[int, CreditRequest]) -> bool:
-    """Return whether `request` calls for a division before the periodic one."""
-    known = previous.get(request.traffic_class)
-    if known is None or request.charge > known.charge or is_expedited_class(request.traffic_class):
-        return request != known
-    return request.size > 2 * known.size
-
-
 class StorageDivision:
-    """Keeps the guarantees of `budget` current.
+    """Keeps the floors and shares of `budget` current.
 
-    They bind once the store is half full or a neighbor requests credit, so a node with ample
-    storage never computes them.
+    The shares bind only while storage is scarce, so a node with ample storage never computes them.
     """
 
     def __init__(
@@ -136,28 +58,26 @@ class StorageDivision:
     ) -> None:
         self._context = context
         self._budget = budget
-        self._tables = tables
-        self._forecast: ClassForecast | None = None
-        self._requests: dict[int, dict[int, CreditRequest]] = {}  # by peer and class
-        self._refusals: dict[int, tuple[int, int]] = {}  # by peer: expedited charge, and timeout
-        self._request_times: dict[int, int] = {}  # by peer
+        self.requests = RequestTable()
         self.open_credits: dict[int, dict[int, int]] = {}  # advertised, unused; by peer and class
-        self._class_request_times: dict[int, int] = {}
+        self._refusals: dict[int, tuple[int, int]] = {}  # by peer: expedited charge, and timeout
         self._scarce_until = -1
-        self._division_time = 0  # when the guarantees are next due
+        self._division_time = 0  # when the shares are next due
         self._min_division_time = 0
-        self._claim_timer = CallbackTimer(self._update_claims)
-        self._forecast_needs: dict[int, Need] = {}
-        self._forecast_time = 0  # when they are next due
-        self._received_sizes: dict[int, int] = {}  # by class
+        self._reserve_timer = CallbackTimer(self._update_expedited_reserve)
+        self._forecast_shares: dict[int, int] = {}
+        self._firm_needs: dict[int, int] = {}  # of the traffic that cannot wait elsewhere
+        self._forecast_time = 0  # when those two are next due
+        self.forecast = self._load_forecast(tables)
+        self._set_floors({})
 
     def apply_plan_update(self, tables: dict[str, IntArray]) -> None:
-        self._tables = tables
-        self._forecast = None
+        self.forecast = self._load_forecast(tables)
+        self._set_floors({})
         self._division_time = self._forecast_time = 0
 
     def is_scarce(self, added_size: int = 0) -> bool:
-        """Return whether the guarantees bind, and senders must keep within their credit."""
+        """Return whether the shares bind, and senders must keep within their credit."""
         budget = self._budget
         return (
             budget.used + added_size > budget.scarcity_level
@@ -166,14 +86,25 @@ class StorageDivision:
 
     def count_admissible(self, peer: int, traffic_class: int, charge: int, count: int) -> int:
         """Return how many of `count` received bundles of `charge` bytes each may be stored."""
-        if not self.is_scarce(count * charge):
-            return count
-        self.update_guarantees()
-        credit = self.open_credits.get(peer, {}).get(traffic_class, 0)
-        return min(count, self._budget.count_admissible(traffic_class, charge, credit))
+        credit = UNLIMITED
+        if self.is_scarce(count * charge):
+            self.update_shares()
+            credit = self.open_credits.get(peer, {}).get(traffic_class, 0)
+        # Other open blocks do not count: each has its reservation, and is judged when it arrives.
+        budget = self._budget
+        space = self.measure_space(traffic_class, charge, budget.get_stored_size(), credit)
+        return min(count, min(space, budget.get_free_size()) // charge)
+
+    def measure_space(self, traffic_class: int, charge: int, used: int, credit: int = 0) -> int:
+        """Apply `StorageBudget.measure_space` to the bundles of a neighbor."""
+        key = get_storage_class(traffic_class, self._context.node)
+        is_expedited = is_expedited_class(traffic_class)
+        return self._budget.measure_space(key, is_expedited, charge, used, credit)
+
+    def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
+        return self.requests.measure_backlog(traffic_class, next_hop)
 
     def record_arrival(self, peer: int, traffic_class: int, size: int) -> None:
-        self._received_sizes[traffic_class] = self._received_sizes.get(traffic_class, 0) + size
         if (
             self._refusals
             and is_expedited_class(traffic_class)
@@ -183,15 +114,8 @@ class StorageDivision:
             self._division_time = 0
         if self.open_credits and traffic_class in self.open_credits.get(peer, {}):
             self.open_credits[peer][traffic_class] -= size
-        if self._requests and traffic_class in self.get_requests(peer):
-            requests = self._requests[peer]
-            request = requests.pop(traffic_class)
-            if request.size > size:
-                requests[traffic_class] = CreditRequest(
-                    traffic_class, request.size - size, request.charge
-                )
-            else:
-                self._division_time = 0
+        if self.requests.record_arrival(peer, traffic_class, size):
+            self._division_time = 0
 
     def record_expedited_refusal(self, peer: int, charge: int, delay: int) -> None:
         """Keep storage for `charge` bytes until the request of `peer` can have arrived."""
@@ -199,130 +123,124 @@ class StorageDivision:
         self._refusals[peer] = (max(charge, self._refusals.get(peer, (0, 0))[0]), timeout)
         self._scarce_until = max(self._scarce_until, timeout)
         self._division_time = 0
-        self._context.advance_timer(self._claim_timer, timeout)
-        self._budget.claimed_size = max(self._budget.claimed_size, charge)
-
-    def count_requesters(self) -> int:
-        return len(self._requests)
-
-    def get_requests(self, peer: int) -> dict[int, CreditRequest]:
-        return self._requests.get(peer, {})
-
-    def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
-        """Return the bytes of a class that wait upstream, which excludes `next_hop`."""
-        return sum(
-            [
-                requests[traffic_class].size
-                for peer, requests in self._requests.items()
-                if peer != next_hop and traffic_class in requests
-            ]
-        )
+        self._context.advance_timer(self._reserve_timer, timeout)
+        self._budget.expedited_reserve = max(self._budget.expedited_reserve, charge)
 
     def set_requests(self, peer: int, requests: list[CreditRequest]) -> None:
         """Replace what `peer` has requested."""
-        previous = self._requests.pop(peer, {})
-        if len(previous) != len(requests) or any(
-            _is_new(request, previous) for request in requests
-        ):
+        if self.requests.replace_requests(peer, requests, self._context.now):
             self._division_time = 0
         if requests:
-            self._requests[peer] = {request.traffic_class: request for request in requests}
-            for request in requests:
-                self._class_request_times[request.traffic_class] = self._context.now
-            self._request_times[peer] = self._context.now
             self._scarce_until = self._context.now + self._get_request_timeout()
-        if requests or self._budget.claimed_size:
-            self._update_claims()
+        if requests or self._budget.expedited_reserve:
+            self._update_expedited_reserve()
 
-    def get_forecast(self) -> ClassForecast:
-        if self._forecast is None:
-            context = self._context
-            loads = self._tables.get("transit_load", np.empty((_LOAD_ROW_COUNT, 0), np.int64))
-            start, end = loads[0].searchsorted([context.node, context.node + 1])
-            self._forecast = ClassForecast(
-                context.plan, context.settings.max_bundle_size, context.node, loads[:, start:end]
-            )
-        return self._forecast
-
-    def update_guarantees(self) -> None:
+    def update_shares(self) -> None:
+        """Give the firm needs up to half of the store, and the others fair shares of the rest."""
         now = self._context.now
         if now < self._division_time or now < self._min_division_time:
             return
         budget = self._budget
-        forecast = self.get_forecast()
         if now >= self._forecast_time:
-            self._forecast_time = now + forecast.refresh_interval
-            self._forecast_needs = forecast.estimate_needs(now, self._received_sizes)
+            self._estimate_needs()
         self._division_time = self._forecast_time
-        needs = self._sum_requests()
-        for key, need in self._forecast_needs.items():
-            requested = needs.get(key, need)
-            needs[key] = Need(
-                max(need.charge, requested.charge),
-                max(need.size, requested.size),
-                need.max_size,
-                need.inbound_size + budget.class_usage.get(key, 0),
-                need.is_short_lived,
-            )
-        min_time = now - self._get_request_timeout()
-        self._class_request_times = {
-            key: time for key, time in self._class_request_times.items() if time >= min_time
-        }
-        item_count = len(needs) + len(self._requests)
-        self._min_division_time = now + item_count // _ITEMS_PER_MINUTE * MINUTE
-        limit = budget.get_transit_limit()
-        guarantees = divide_storage(limit, needs)
-        floors = choose_floors(limit, needs)
-        backlogs = {key for key, need in needs.items() if need.size > limit}
-        backlogs.update(self._class_request_times)
-        is_lending = len(backlogs) < 2
-        urgency = min([get_class_urgency(key) for key in needs if key >= 0], default=0)
-        retained = guarantees.copy()
-        for key, need in needs.items():
-            is_protected = need.is_short_lived and need.size <= 2 * guarantees[key]
-            is_protected &= is_lending or get_class_urgency(key) >= urgency + PROTECTED_URGENCY
-            if key >= 0 and not is_protected:
-                retained[key] = max(floors[key], guarantees[key] // RETAINED_DIVISOR)
-        budget.set_guarantees(guarantees, retained, floors)
-        min_level = int(budget.capacity * MIN_LENDING_SHARE) + budget.headroom
-        budget.lending_levels = (
-            compute_lending_levels(limit, min_level, budget.guarantees) if is_lending else []
-        )
+        charges, sizes = self._sum_requests()
+        self._set_floors(charges)
+        needs = self._forecast_shares.copy()
+        for key, size in sizes.items():
+            needs[key] = max(needs.get(key, 0), size + budget.class_usage.get(key, 0))
+        firm_needs = self._firm_needs.copy()
+        own_size = budget.class_usage.get(SOURCE_CLASS, 0)
+        firm_needs[SOURCE_CLASS] = own_size + firm_needs.get(SOURCE_CLASS, 0)
+        firm_shares = share_fairly(budget.shared_limit // 2, firm_needs)
+        shares = share_fairly(budget.shared_limit - sum(firm_shares.values()), needs)
+        for key, size in firm_shares.items():
+            shares[key] = size + shares.get(key, 0)
+        budget.set_shares(shares, firm_shares)
+        item_count = len(needs) + len(self.requests.by_peer)
+        self._min_division_time = now + item_count // ITEMS_PER_MINUTE * MINUTE
 
-    def _update_claims(self) -> None:
-        """End outdated claims, which would otherwise refuse submissions at an idle node."""
-        self.update_guarantees()
-        if self._budget.claimed_size:
+    def _load_forecast(self, tables: dict[str, IntArray]) -> TrafficForecast:
+        context, budget = self._context, self._budget
+        forecast = TrafficForecast(
+            context.plan,
+            context.settings.max_bundle_size,
+            context.node,
+            tables if budget.capacity < UNLIMITED else {},
+        )
+        budget.expect_bundle(forecast.largest_bundle)
+        budget.expect_submission(forecast.largest_submission)
+        return forecast
+
+    def _set_floors(self, requested_charges: dict[int, int]) -> None:
+        """Keep a bundle of each class in transit, then of the node's own, then a reassembly."""
+        charges = requested_charges.copy()
+        for key, load in self.forecast.loads.items():
+            charges[key] = max(load.charge, charges.get(key, 0))
+        if SOURCE_CLASS in charges:
+            charges[SOURCE_CLASS] = charges.pop(SOURCE_CLASS)
+        budget = self._budget
+        reassembly_size = min(
+            self.forecast.largest_delivery, budget.capacity // MAX_PLANNED_DIVISOR
+        )
+        charges[LOCAL_CLASS] = max(0, reassembly_size - budget.headroom)
+        budget.set_floors(choose_floors(budget.capacity // FORECAST_DIVISOR, charges))
+
+    def _estimate_needs(self) -> None:
+        now = self._context.now
+        forecast = self.forecast
+        period = forecast.get_period()
+        self._forecast_time = now + MIN_PERIOD * (1 + forecast.flow_count // ITEMS_PER_MINUTE)
+        needs: dict[int, int] = {}
+        self._firm_needs = {}
+        for key, load in forecast.loads.items():
+            if key == SOURCE_CLASS:
+                self._firm_needs[key] = load.measure_charge(now, self._forecast_time + period)
+                continue
+            need = load.measure_charge(now - load.period, now + load.period)
+            is_urgent = load.lifetime < MIN_WAIT_COUNT * load.period
+            if is_urgent and LIFETIME_RATIO * load.lifetime <= forecast.max_lifetime:
+                self._firm_needs[key] = need
+            else:
+                needs[key] = need
+        self._forecast_shares = share_fairly(self._budget.shared_limit // FORECAST_DIVISOR, needs)
+
+    def _update_expedited_reserve(self) -> None:
+        """End an outdated reserve, which would otherwise refuse submissions at an idle node."""
+        self.update_shares()
+        if self._budget.expedited_reserve:
             self._context.advance_timer(
-                self._claim_timer, max(self._division_time, self._min_division_time)
+                self._reserve_timer, max(self._division_time, self._min_division_time)
             )
 
     def _get_request_timeout(self) -> int:
-        return 2 * self.get_forecast().period + HOUR
+        return 3 * self.forecast.get_period() + HOUR
 
-    def _sum_requests(self) -> dict[int, Need]:
-        """Return the needs of the requested classes, and set the budget's `claimed_size`."""
-        budget = self._budget
-        needs: dict[int, Need] = {}
-        claimed_size = claimed_charge = 0
-        for peer in list(self._requests):
-            if self._context.now > self._request_times[peer] + self._get_request_timeout():
-                del self._requests[peer]
-            for key, size, charge in self.get_requests(peer).values():
-                if is_expedited_class(key):
-                    claimed_size += size
-                    claimed_charge = max(claimed_charge, charge)
-                if get_class_destination(key) == self._context.node:
-                    needs[LOCAL_CLASS] = max(Need(0, charge), needs.get(LOCAL_CLASS, Need(0, 0)))
+    def _sum_requests(self) -> tuple[dict[int, int], dict[int, int]]:
+        """Return the requested bundle charges and bytes by class, and set `expedited_reserve`."""
+        budget, now = self._budget, self._context.now
+        charges: dict[int, int] = {}
+        sizes: dict[int, int] = {}
+        expedited_size = expedited_charge = 0
+        self.requests.remove_before(now - self._get_request_timeout())
+        for requests in self.requests.by_peer.values():
+            for traffic_class, size, charge in requests.values():
+                if is_expedited_class(traffic_class):
+                    expedited_size += size
+                    expedited_charge = max(expedited_charge, charge)
+                key = get_storage_class(traffic_class, self._context.node)
+                if key == LOCAL_CLASS:
+                    sizes[key] = max(charge, sizes.get(key, 0))
                 else:
-                    need = needs.get(key, Need(0, budget.class_usage.get(key, 0)))
-                    needs[key] = Need(max(need.charge, charge), need.size + size)
+                    sizes[key] = size + sizes.get(key, 0)
+                    charges[key] = max(charge, charges.get(key, 0))
                     budget.grow_headroom(charge)
         for peer, (charge, timeout) in list(self._refusals.items()):
-            if self._context.now < timeout:
-                claimed_charge = max(claimed_charge, charge)
+            if now < timeout:
+                expedited_charge = max(expedited_charge, charge)
                 self._division_time = min(self._division_time, timeout)
             else:
                 del self._refusals[peer]
-        budget.claimed_size = max(claimed_charge, min(claimed_size, budget.capacity // 4))
-        return needs
+        max_size = budget.capacity // MAX_EXPEDITED_DIVISOR
+        budget.expedited_reserve = max(expedited_charge, min(expedited_size, max_size))
+        return charges, sizes

@@ -19,6 +19,7 @@ from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER
 from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import ADVERTISEMENT_TIMEOUT, BackPressure
 from lighttime.protocol.custody.budget import LENT_HEADROOM_FACTOR
+from lighttime.protocol.custody.classes import get_storage_class, is_expedited_class
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
@@ -230,7 +231,7 @@ class Evictor(Timer):
                 class_distances[key] = min(distance, class_distances.get(key, limit))
                 node_distance = min(node_distance, distance)
         blocked_size = sum([waiting.count * waiting.holding.charge for waiting in blocked])
-        if self._budget.get_stored_size() - blocked_size >= self._budget.quota:
+        if self._budget.get_stored_size() - blocked_size >= max(1, self._budget.capacity // 200):
             node_distance = 0
         distances: dict[EvictionPeer, int] = {}
         is_ample = self._budget.used <= self._budget.scarcity_level
@@ -239,11 +240,16 @@ class Evictor(Timer):
             if peer.has_standing_claim():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
-                if not (is_ample and self._budget.count_admissible(key, charge)):
+                if not (is_ample and self._has_space(key, charge)):
                     distances[peer] = max(
                         distances[peer], node_distance, class_distances.get(key, 0)
                     )
         return distances
+
+    def _has_space(self, traffic_class: int, charge: int) -> bool:
+        key = get_storage_class(traffic_class, self._context.node)
+        is_expedited = is_expedited_class(traffic_class)
+        return charge <= self._budget.measure_space(key, is_expedited, charge, self._budget.used)
 
     def _choose_grant(
         self, distances: dict[EvictionPeer, int]

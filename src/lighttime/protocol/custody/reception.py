@@ -197,9 +197,10 @@ class BlockReception:
             self._skip_bundles(DECLINE, part, first, end)
 
     def _skip_bundles(self, kind: int, part: BlockPart, first: int, end: int) -> None:
-        if kind == DECLINE and self._is_stored and part.holding.priority == EXPEDITED:
+        if kind == DECLINE and part.holding.priority == EXPEDITED:
             span = self._sender.span
-            record_expedited_refusal(self._services, span, self._session, part.holding.charge)
+            charge = part.holding.charge if self._is_stored else 0
+            record_expedited_refusal(self._services, span, self._session, charge)
         custody_id = part.custody_offset + first
         part.holding.record_transfer(kind, first, end - first, self._peer, part.depth, custody_id)
         self._signals.add_disposition(custody_id, end - first, kind == DUPLICATE)

@@ -14,8 +14,8 @@ class Credit(NamedTuple):
     """The bytes that a node with scarce storage would admit."""
 
     free_size: int  # including reserves and headroom
-    shared_size: int  # outside all guarantees
-    # For unlisted classes: in transit, then local; each not expedited, then expedited.
+    # For unlisted classes: in transit, then local; each not expedited, then expedited. The first is
+    # also the space that all classes compete for.
     default_sizes: list[int]
     class_sizes: dict[int, int]
 

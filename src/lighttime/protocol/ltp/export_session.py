@@ -289,8 +289,14 @@ class ExportSession(DataSender):
         hop = self.hop
         if size <= self._format.segment_size:
             return True
-        contact = hop.round_trip.outbound.find_contact(hop.context.now)
-        return contact is not None and hop.parameters.can_buffer(size, contact.rate)
+        outbound = hop.round_trip.outbound
+        contact = outbound.find_contact(hop.context.now)
+        return (
+            contact is not None
+            and contact.delay <= MAX_SHORT_DELAY
+            and not outbound.has_parallel_links
+            and hop.parameters.can_buffer(self._length, contact.rate)
+        )
 
     def _close_checkpoint(self, serial: int) -> bool:
         for index, checkpoint in enumerate(self._checkpoints):

@@ -13,7 +13,7 @@ from lighttime.protocol.timers import Timer
 
 # Late segments of this many closed sessions are recognized and discarded.
 CLOSED_SESSION_LIMIT: Final = 256
-# The input buffer keeps the data of this many sessions until their first checkpoint.
+# This many sessions may await their first checkpoint. Only one of them has bundle data.
 BUFFERED_SESSION_LIMIT: Final = 8
 BUFFER_TIMEOUT: Final = DAY
 
@@ -36,6 +36,8 @@ class ImportTable(ImportOwner):
         super().__init__(hop)
         self.sessions: dict[int, ImportSession] = {}
         self.buffered: dict[int, BufferedData] = {}
+        self._buffer_size: int = hop.context.plan.nodes[hop.context.node].input_buffer_size
+        self._buffer_session = 0  # whose data is in the input buffer, if it is in `buffered`
         # A delivered session whose report was never acknowledged is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
 
@@ -52,6 +54,11 @@ class ImportTable(ImportOwner):
             # Every new session passes through the buffer, also if it arrives as one batch.
             if len(self.buffered) >= BUFFERED_SESSION_LIMIT and session not in self.buffered:
                 self.discard_buffered(min(self.buffered))
+            is_segment = is_active and ranges[-1] - ranges[0] <= self.hop.parameters.segment_size
+            if batch.priority != CONTROL and not is_segment and session != self._buffer_session:
+                if self._buffer_session in self.buffered:
+                    self.discard_buffered(self._buffer_session)
+                self._buffer_session = session
             if not is_active:
                 return self._buffer_data(session, ranges, arrival)
             receiver = self._open_session(session, batch)
@@ -122,6 +129,8 @@ class ImportTable(ImportOwner):
         if session not in self.buffered:
             self.buffered[session] = BufferedData(self, session)
             context.payloads.open_import(self.hop.peer, session)
+        if ranges[-1] > self._buffer_size:  # a block without a charge, whose bytes are not needed
+            context.payloads.close_import(self.hop.peer, session)
         context.set_timer(self.buffered[session], arrival + BUFFER_TIMEOUT)
         return merge_data(self.buffered[session].ranges, ranges)
 

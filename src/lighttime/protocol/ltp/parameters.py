@@ -14,10 +14,7 @@ BLOCKS_PER_STORE: Final = 10
 # Without a return contact or partial custody, one lost segment loses its whole block.
 MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
-# Limits of the data that may precede the checkpoint which reserves its storage.
-MAX_BUFFERED_SIZE: Final = 65_536
-MAX_BUFFERED_AIRTIME: Final = SECOND
-BUFFERS_PER_STORE: Final = 200
+MAX_BUFFERED_AIRTIME: Final = SECOND  # of the data before the checkpoint that reserves its storage
 MAX_REORDER_TIME: Final = SECOND
 
 _T = TypeVar("_T")
@@ -49,16 +46,14 @@ class HopParameters:
         self._block_size: int = hop.block_size or ltp.block_size or 0
         storage = min(plan.nodes[node].storage_bytes, plan.nodes[peer].storage_bytes)
         self._max_block_size: int = min(MAX_BLOCK_SIZE, storage // BLOCKS_PER_STORE)
-        self._max_buffered_size: int = min(
-            MAX_BUFFERED_SIZE, plan.nodes[peer].storage_bytes // BUFFERS_PER_STORE
-        )
+        self._max_buffered_size: int = plan.nodes[peer].input_buffer_size
         self.reorder_time: int = min(MAX_REORDER_TIME, self.margin // 2)
         self.has_partial_custody: bool = settings.custody.partial_blocks
         self.has_selective_resend: bool = settings.custody.selective_resend
         self.signal_delay: int = settings.custody_signal_delay
 
     def can_buffer(self, size: int, rate: int) -> bool:
-        """Return whether the peer's input buffer keeps `size` bytes until their checkpoint."""
+        """Return whether the peer's input buffer keeps a block of `size` bytes."""
         return size <= min(self._max_buffered_size, compute_volume(MAX_BUFFERED_AIRTIME, rate))
 
     def get_block_size(self, rate: int, loss: float, can_repair: bool) -> int:

@@ -2,7 +2,7 @@
 
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
-from lighttime.protocol.custody.budget import LargestCharges, StorageBudget
+from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.classes import SOURCE_CLASS, get_traffic_class
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -12,29 +12,30 @@ CHARGE = 1000
 
 
 def make_budget():
-    budget = StorageBudget(0, CAPACITY, LargestCharges(CHARGE, CHARGE, CHARGE))
+    budget = StorageBudget(CAPACITY, CHARGE)
     budget.add_usage(SOURCE_CLASS, CHARGE)
     return budget
 
 
-def test_claimed_storage_is_unavailable_to_bulk_but_not_to_expedited_submissions():
+def test_expedited_reserve_is_unavailable_to_bulk_but_not_to_expedited_submissions():
     budget = make_budget()
-    bulk_count = budget.count_submittable(BULK, CHARGE, CHARGE)
-    expedited_count = budget.count_submittable(EXPEDITED, CHARGE, CHARGE)
-    budget.claimed_size = 200 * CHARGE
-    assert budget.count_submittable(BULK, CHARGE, CHARGE) == bulk_count - 200
-    assert budget.count_submittable(EXPEDITED, CHARGE, CHARGE) == expedited_count
+    bulk_count = budget.count_submittable(False, CHARGE, CHARGE)
+    expedited_count = budget.count_submittable(True, CHARGE, CHARGE)
+    budget.expedited_reserve = 200 * CHARGE
+    assert budget.count_submittable(False, CHARGE, CHARGE) == bulk_count - 200
+    assert budget.count_submittable(True, CHARGE, CHARGE) == expedited_count
 
 
 def test_advertised_credit_does_not_take_the_floor_of_another_class():
     budget = make_budget()
     busy_class, idle_class = (get_traffic_class(node, BULK, DAY, DAY) for node in (1, 2))
     floors = {idle_class: 200 * CHARGE}
-    budget.set_guarantees(floors, floors, floors)
-    assert 750 < budget.count_admissible(busy_class, CHARGE, credit=CAPACITY) < 800
+    budget.set_floors(floors)
+    space = budget.measure_space(busy_class, False, CHARGE, budget.used, credit=CAPACITY)
+    assert space == CAPACITY - budget.used - budget.headroom - 200 * CHARGE
 
 
-def test_declined_expedited_bundle_has_a_claim_before_its_sender_can_request_one():
+def test_declined_expedited_bundle_has_a_reserve_before_its_sender_can_request_one():
     """The relay can reserve the bundle's block, but its store is too full for transit."""
     contacts = [*both_ways("a", "relay", 0, 900, 1e6, 100), *both_ways("relay", "b", 500, 900)]
     flows = [
@@ -43,12 +44,15 @@ def test_declined_expedited_bundle_has_a_claim_before_its_sender_can_request_one
     ]
     options = {"storage": {"relay": CAPACITY}, "settings": ["routing.algorithm=cgr"]}
 
-    def check_claim(simulation):
+    run_config = make_run_config(contacts, flows, **options)
+    del run_config.routing_tables["transit_load"]
+
+    def check_reserve(simulation):
         budget = simulation.nodes[1].agent.custodian.budget
         simulation.run_until(100 * SECOND)
-        assert budget.claimed_size == 0
+        assert budget.expedited_reserve == 0
         simulation.run_until(110 * SECOND)
-        assert budget.claimed_size == 100_000
+        assert budget.expedited_reserve == 100_000
 
-    run = RecordedRun(make_run_config(contacts, flows, **options), drive_simulation=check_claim)
+    run = RecordedRun(run_config, drive_simulation=check_reserve)
     assert run.select_records(schema.DECLINE, node="relay")[0].time < 110 * SECOND
