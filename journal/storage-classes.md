@@ -1,5 +1,7 @@
 # Storage classes
 
+[One storage rule](storage-rule.md) has replaced the division and lending described here.
+
 ## Problem
 
 "Admit while there is space, then [exchange](storage-deadlock.md) one bundle per round trip" was live but

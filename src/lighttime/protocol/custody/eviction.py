@@ -40,6 +40,8 @@ from lighttime.protocol.timers import CallbackTimer, Timer
 MAX_DISTANCE: Final = 32
 # Without a claim, reviews are a minute apart for every this many ranges and neighbors.
 ITEMS_PER_MINUTE: Final = 100
+# A node can progress if at least 1/n of its store waits for no full neighbor.
+MIN_PROGRESS_DIVISOR: Final = 200
 RETRY_DELAY: Final = MINUTE  # after a neighbor has refused bundles despite its grant
 
 
@@ -231,7 +233,9 @@ class Evictor(Timer):
                 class_distances[key] = min(distance, class_distances.get(key, limit))
                 node_distance = min(node_distance, distance)
         blocked_size = sum([waiting.count * waiting.holding.charge for waiting in blocked])
-        if self._budget.get_stored_size() - blocked_size >= max(1, self._budget.capacity // 200):
+        if self._budget.get_stored_size() - blocked_size >= max(
+            1, self._budget.capacity // MIN_PROGRESS_DIVISOR
+        ):
             node_distance = 0
         distances: dict[EvictionPeer, int] = {}
         is_ample = self._budget.used <= self._budget.scarcity_level

@@ -1,0 +1,89 @@
+# One storage rule
+
+This replaces the division and lending of [storage classes](storage-classes.md). Classes, the argument
+against deadlock and eviction are unchanged.
+
+## Problem
+
+Two sources that each filled a 10 MB store, and had to relay for each other, delivered 13 of 196
+bundles. Submissions had limits of their own, which ignored the floors. That is exactly the mutation
+with which the model check demonstrated a deadlock; the model shared no code with the product, so it
+could not notice. Flows below half full asked nothing at all.
+
+There were also four lending rules, four reserves and a forecast with sampled curves and link volumes.
+
+## Design
+
+`StorageBudget.measure_space` is the only rule, and `verification/storage_model.py` calls it. The same
+case now delivers 196 of 196, with no eviction.
+
+Deleted: lending by urgency level, loans to unblocked classes, lending of idle guarantees, the grouping
+of small and expedited classes, shares in proportion to need, limits from contact volumes, the
+allowance of 0.5% per class, and the reserves sized by the largest submissions of the whole plan.
+
+## Switch-off table
+
+One rule off at a time, on a prototype of the final rule, against 12d4a8f. Each cell is one run.
+
+- *Crossing*: six 14-node plans; the mean ratio of bulk p99 latency. Everything arrives, except where noted.
+- *Two-way*: nine overloaded plans of `compare_routing.py`; the mean and worst ratio of delivered bytes.
+- *Feasible*: plans that miss a byte, and of those, plans with a refusal. The 133 plans are those of
+  2,000 in which 12d4a8f or a first prototype missed a byte or declined 2% of the traffic.
+- *Mars*: two 40-node `mars-relay` plans with a sixth of their stores; the ratio of bulk p99 latency.
+
+| Variant | Crossing | Two-way | Feasible | Mars | Kept |
+|---|---|---|---|---|---|
+| 12d4a8f | 1 | 1, 1 | 30, 12 | 1 | |
+| All on | 1.05 | 1.005, 0.994 | 20, 6 | 0.75 | |
+| No lending of unused shares | 1.47 | 0.988, 0.959 | 20, 6 | 0.79 | Yes |
+| No shares in transit (all is lent) | 2.49; one plan misses 2% | 1.013, 0.989 | 21, 7 | 0.71 | Yes |
+| No shares from the forecast | 1.17 | 1.009, 0.988 | 21, 7 | 0.73 | Yes |
+| No share for the node's own submissions | 1.05 | 1.005, 0.994 | 27, 15 | 0.71 | Yes |
+| Expedited classes respect other shares | 1.06 | 1.000, 0.972 | 21, 6 | 0.70 | Yes |
+| Credit also while open blocks fill the store | 1.05 | 1.005, 0.994 | 20, 6 | 1.56; a refusal | Yes |
+| Advertised credit lapses when shares shift | 1.07 | 1.005, 0.996 | 20, 6 | 0.73 | Yes: without it 24-190% more bytes are declined |
+| Credit never ends on a long link | 1.05 | 1.005, 0.994 | 20, 6 | 0.71 | Yes: see below |
+| Added: a blocked class borrows nothing | 1.06 | 1.005, 0.994 | 20, 6 | 0.78 | No |
+| Added: a floor and a share for reassembly | 1.05 | 1.005, 0.994 | 20, 5 | 0.75 | The floor |
+
+Three rules do nothing on these plans, and stay because a directed test loses data without them:
+
+| Rule | Without it |
+|---|---|
+| The floor for reassembly | A destination full of unroutable submissions receives 0 of 12 fragmented ones |
+| Credit ends on a long link | A relay that forwards at once passes 330 of 1,000 bundles |
+| A firm share for a short-lived forecast class | 21 of 30 bundles expire behind a long-lived backlog |
+
+The two constants of lending were chosen on the first two columns:
+
+| Part for forecast shares, part of an unused share that is kept | Crossing | Two-way |
+|---|---|---|
+| 2/3, all | 1.58 | worst 0.874 |
+| 1/5, all | 1.50 | 0.993, 0.965 |
+| 1, 1/3 | 1.12 | 0.990, 0.951 |
+| 2/3, 1/4 | 1.20 | 1.003, 0.990 |
+| 1/3, 1/2 (chosen) | 1.08 | 1.004, 0.993 |
+
+## What failed
+
+- **Floors that no submission may take**, unless it could not fit an empty store. 48 of 2,000 feasible
+  plans then missed a byte, against 30. Their stores hold twice the peak, so one submission is often
+  half a store, and a refusal is final. A submission may now take the floors if it is larger than
+  all of the node's stored ones, which a stream of equal submissions never is.
+- **Letting that submission take the headroom too** deadlocked 2 of 3,000 congested fault seeds.
+- **A reserve of one bundle at every relay** left five eighths of a store of eight bundles usable, and
+  cost three feasible plans. Flows have floors, so only client bundles now enlarge the reserve.
+- **A long horizon for the node's own submissions.** We expected fewer refusals. With two waits for a
+  contact instead of 0.7, `solar-system` with a sixth of its stores refused more, and bulk p99 latency
+  rose 1.9 times: the relay's idle share pushed the backlog into sources.
+- **Judging a received bundle by the storage use with all reservations.** Stations of `mars-relay`
+  are full of blocks that await repair, so they declined complete bundles whose space was already
+  reserved. Only stored bundles count now. In the two Mars plans, declined bytes fell from 193 MB at
+  12d4a8f, and 704 MB in the prototype, to 54 MB.
+
+## Fault seed 703,568
+
+With fixed 30 s timers and no return contact for five hours, each custody signal reached its retry limit,
+and was then sent again, up to its hop limit: 23 sessions of 22 segments. A retry limit that falls before
+the plan permits an answer is no evidence of loss, so the signal is no longer repeated. The seed takes
+0.3 million events instead of over 2 million.
