@@ -58,7 +58,10 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
     segment_count = min(node.storage, _ROUND_TRIPS_PER_BLOCK * bytes_in_flight) // segment_size
     plan_size = _BYTES_PER_CONTACT * len(model.plan.contacts.start)
     heap_size = _HEAP_BYTES_PER_SEGMENT * segment_count
-    heap_size += _HEAP_BYTES_PER_BUNDLE * model.bundles.count_max_bundles(node.storage)
+    bundle_count = min(
+        model.bundles.count_max_bundles(node.storage), int(model.bundles.counts.sum())
+    )
+    heap_size += _HEAP_BYTES_PER_BUNDLE * bundle_count
     heap_size = math.ceil(_HEAP_FACTOR * heap_size) + plan_size
     working_memory = _MIN_WORKING_MEMORY + plan_size + heap_size * 12 // 100
     session_count = sum(span.export_sessions + span.import_sessions for span in node.spans)
