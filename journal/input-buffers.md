@@ -21,6 +21,10 @@ A buffer holds one block, so a lost checkpoint followed by another short block c
 whole block. That is cheap with a short delay and expensive with a long one, so long links have no buffer
 and pay the frame. The buffers of a node take at most 1% of its budget.
 
+At first a short block that preempted another also replaced it, which lost data on a link without loss.
+The history check with `--full-relay` found expedited bundles behind later bulk, 16 of 26,643. The sender now
+uses the buffer for one unfinished block at a time.
+
 ## Audit
 
 The ledger has no record of buffered data. `storage.unreserved` infers it: a first transmission that

@@ -139,6 +139,16 @@ def test_full_input_buffer_treats_batches_and_single_segments_alike():
     assert [burst.use for burst in batched].count(schema.USE_REPAIR) == 8
 
 
+def test_short_block_that_preempts_another_causes_no_repair():
+    flows = [
+        make_flow("a", "b", size=60_000, priority=EXPEDITED),
+        make_flow("a", "b", size=5000, start=0.1, lifetime=100, priority=EXPEDITED),
+    ]
+    run = run_audited(both_ways("a", "b", 0, 900), flows)
+    assert [delivery.stream for delivery in run.select_records(schema.DELIVER)] == [1, 0]
+    assert not run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR)
+
+
 def test_small_block_and_its_signal_take_four_frames():
     run = run_audited(both_ways("a", "b", 0, 9000), [make_flow("a", "b", size=30_000)])
     assert len(run.select_records(schema.RECEIVE)) == 4

@@ -8,10 +8,12 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
-from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from lighttime.plan.constants import BULK, DAY, EXPEDITED, NORMAL, SECOND
+from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.custody.division import share_fairly
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
+from verification.simulated_clients import store_submission
 
 
 def run_to_full_delivery(run_config):
@@ -170,3 +172,29 @@ def test_blocks_that_await_repair_cause_no_refusal_of_a_complete_one():
     run = run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
     assert run.select_records(schema.CANCEL, node="relay", reason=schema.CANCELLED_NO_STORAGE)
     assert not run.select_records(schema.DECLINE)
+
+
+@pytest.mark.parametrize("size", [9744, 49_744])
+def test_sources_full_of_client_bundles_relay_opposing_backlogs(size):
+    """No forecast gives these classes a floor, so the reserve must admit them."""
+    contacts = [link for hop in pairwise("abcd") for link in both_ways(*hop, 100, 3000, 2e6, 20)]
+    run_config = make_run_config(contacts, storage=dict.fromkeys("bc", 1_000_000))
+
+    def fill_sources(simulation):
+        simulation.run_until(SECOND)
+        for source, destination in ((1, 3), (2, 0)):
+            node = simulation.nodes[source]
+            stream = make_stream(schema.CLIENT_STREAM, source, destination)
+            endpoints = (source, 1, destination, 1, source, 1)
+            header = Header(stream, *endpoints, BULK, node.now, 0, DAY, size, 0, size)
+            admission = node.agent.admission
+            while admission.count_admissible([header]):
+                store_submission(node, header, admission.allocate_sequence(stream), size, SECOND)
+            node.commit_if_requested()
+            simulation.schedule_node(source, node.get_next_time())
+
+    run = RecordedRun(run_config, drive_simulation=fill_sources)
+    accepted_count = run.sum_field(schema.ACCEPT)
+    assert accepted_count >= 2 * (1_000_000 // (size + 256) - 2)
+    assert sum(run.sum_field(schema.STORE, node=name) for name in "ad") == accepted_count
+    assert not run.select_records(schema.QUEUE, reason=schema.QUEUED_EXCHANGE)

@@ -88,6 +88,7 @@ class ExportTable:
         self.sessions: dict[int, ExportSession] = {}
         self.counts = [0, 0, 0, 0]  # by priority
         self.cancellations = CancellationTable(hop, CANCEL_BY_SENDER)
+        self.buffered_session = 0  # the latest whose block uses the peer's input buffer
 
     def add_session(self, export: ExportSession) -> None:
         self.sessions[export.session] = export
@@ -149,6 +150,12 @@ class ExportSession(DataSender):
             self.hop.context.payloads.open_export(self.session, self.block)
         red_length = self._red_length
         is_buffered = red_length == self._length and self._can_buffer(red_length)
+        if is_buffered and self.priority != CONTROL and red_length > parameters.segment_size:
+            # A block that preempts a buffered one must not replace it in the buffer.
+            previous = self._table.sessions.get(self._table.buffered_session)
+            is_buffered = previous is None or not previous._initial_count
+            if is_buffered:
+                self._table.buffered_session = self.session
         step = parameters.checkpoint_interval * parameters.segment_size or red_length
         offset = 0
         while offset < red_length:
