@@ -100,3 +100,7 @@ a `max_bundle_size` of 20 kB produced. Two `bprecvfile` processes in one directo
 In the last series, eleven scenarios per program, no flow was slower than predicted, and every accepted
 export delivered everything on time. The price is pessimism: 2 to 21 s without loss, and for HDTN
 two round trips of each pass, which on a long link can refuse a plan that HDTN would carry.
+
+With 240 s of light time at 10x, ION's worst latency was 2,445 s, against 2,837 s. Under `faketime`, HDTN's
+source stopped accepting bundles after five, probably in a timed wait; the same files pass in real time. So the
+longest light time measured in HDTN is 12 s.

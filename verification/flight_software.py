@@ -39,6 +39,7 @@ NAMESPACE_COMMAND: Final = (
 # In memory: ION rewrites a log file for each segment, which a busy disk slows below the link rate.
 WORK_DIRECTORY: Final = Path("/dev/shm/work")
 SOCKET_BUFFER_SIZE: Final = 1 << 24
+POLL_INTERVAL_S: Final = 0.25
 STARTUP_S: Final = 20  # of HDTN's nodes and applications
 
 
@@ -242,17 +243,28 @@ def report_deliveries(
     return not miss_count
 
 
+async def record_arrivals(directory: Path, times: dict[Path, float]) -> None:
+    """Add the time at which each received file appears; file times ignore `--speed`."""
+    while True:
+        now = time.time()
+        for path in directory.glob("received-*/*"):
+            times.setdefault(path, now)
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
 async def check_export(plan: Plan, tuned_directory: Path, target: str, seed: int) -> bool:
     """Print what was delivered and sent, and return whether everything arrived on time."""
     directory = WORK_DIRECTORY / "tuned" / target
     shutil.copytree(tuned_directory / target, directory)
     links = Links(plan, seed)
+    times: dict[Path, float] = {}
+    recorder = asyncio.create_task(record_arrivals(directory, times))
     submissions = await run_export(plan, target, links, seed)
-    # In descending order of time, so that the first of several equal files counts.
-    paths = sorted(directory.glob("received-*/*"), key=os.path.getmtime, reverse=True)
-    arrivals = {path.read_bytes(): path.stat().st_mtime - links.epoch_s for path in paths}
+    recorder.cancel()
+    # In reverse, so that the first of several equal files counts.
+    arrivals = {path.read_bytes(): times[path] - links.epoch_s for path in reversed(times)}
     has_passed = report_deliveries(submissions, arrivals, read_predictions(tuned_directory))
-    print(f"{len(paths) - len(arrivals)} duplicates")
+    print(f"{len(times) - len(arrivals)} duplicates")
     for hop, size in sorted(links.sent_bytes.items()):
         print(f"{hop}: {size:,} bytes in contacts, {links.gap_bytes[hop]:,} outside")
     print(f"{count_socket_overflows():,} datagrams overflowed a receive buffer of this machine")
@@ -265,9 +277,11 @@ def main() -> int:
     parser.add_argument("tuned", type=Path, help="the output directory of `lighttime tune`")
     parser.add_argument("target", choices=("ion", "hdtn"))
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--speed", type=int, default=1, help="a clock factor, which needs faketime")
+    parser.add_argument("--speed", type=int, default=1, help="ION's clock factor; needs faketime")
     parser.add_argument("--keep", type=Path, help="a new directory for the nodes' files and logs")
     arguments = parser.parse_args()
+    if arguments.speed > 1 and arguments.target == "hdtn":
+        parser.error("--speed is only for ION: HDTN stops accepting bundles under faketime")
     if "LIGHTTIME_IN_NAMESPACE" not in os.environ:
         clock = ["faketime", "-f", f"+0 x{arguments.speed}"] * (arguments.speed > 1)
         command = [*NAMESPACE_COMMAND, *clock, sys.executable, *sys.orig_argv[1:]]
