@@ -63,7 +63,7 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
     start = load_settings(naive_path, assignments, base=scenario.settings)
     options = TuningOptions(arguments.budget, seed=arguments.seed, job_count=arguments.jobs)
     with tempfile.TemporaryDirectory() as directory:
-        result = tune_scenario(replace(scenario, settings=start), directory, options)
+        result = tune_scenario(scenario, directory, replace(options, settings=start))
     if scenario.error_model.lost:
         scenario = replace(scenario, actual=None)  # other seeds then draw other outages
     seeds = range(1000 + arguments.seed, 1000 + arguments.seed + arguments.seeds)
@@ -78,7 +78,7 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
     return (
         f"{verdict}: {path.name} {assignments}: misses {old_count} -> {new_count}, "
         f"p99 x{slowdown:.2f}, exit {result.get_exit_status()}, {result.wall_time_s:.0f} s, "
-        f"{result.period_count} periods, {len(result.limits)} limits, "
+        f""
         f"{[item.change.assignments[0] for item in result.changes]}"
     )
 

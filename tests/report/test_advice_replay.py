@@ -7,7 +7,6 @@ import shutil
 from functools import partial
 from random import Random
 
-from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.run_page import build_run_page
@@ -17,12 +16,11 @@ from lighttime.cli.remedies import find_remedies
 from lighttime.scenario.changes import Attempt
 from lighttime.tuner.remedies import replay
 from lighttime.tuner.remedies.replay import try_remedies
-from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.runner import InlineExecutor, TrialRunner
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run, make_lost_contact_run_config
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
-from tests.support.tuning import InlineExecutor
 
 
 def create_storage_run(directory, *settings):
@@ -50,7 +48,7 @@ def test_advice_without_a_replay_is_marked_as_untested(tmp_path, failing_run, ca
     run = FinishedRun(shutil.copytree(failing_run.directory, tmp_path / "run"))
     _, output = capture_command(capsys, "explain", run.directory, "images:7", "--budget=0")
     remedies = output.split("What to change:\n")[1].splitlines()
-    assert "  Not tested: set flows.images.lifetime=66 min 40 s." in remedies
+    assert "  Not tested: set flows.images.lifetime=67 min." in remedies
     assert all(line.startswith("  Not tested: ") or "--budget" in line for line in remedies)
 
 
@@ -96,15 +94,3 @@ def test_partial_recovery_is_not_rounded_to_the_undelivered_size(failing_run):
     baseline = Attempt((), 10**9, 755_000_000, 2, 0, 0, 0, [2])
     attempt = Attempt((), 10**9, 20_000, 1, 0, 0, 0, [1])
     assert describe_effect(failing_run, baseline, attempt) == "recovers all but 20 kB of 755 MB"
-
-
-def test_sabr_is_a_candidate_only_on_a_plan_with_quotas(tmp_path, failing_run):
-    def list_assignments(run):
-        return [item for change in list_candidate_changes(run) for item in change.assignments]
-
-    contacts = both_ways("relay", "earth", 1000, 1100, 8000)
-    contacts += both_ways("a", "relay", 0, 2000) + both_ways("b", "relay", 0, 2000)
-    flows = [make_flow(source, "earth", name=source, count=20, size=5000) for source in "ab"]
-    congested_run = create_run(tmp_path, make_run_config(contacts, flows))
-    assert "routing.algorithm=sabr" in list_assignments(congested_run)
-    assert "routing.algorithm=sabr" not in list_assignments(failing_run)

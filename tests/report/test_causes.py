@@ -3,7 +3,6 @@ from random import Random
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
-from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.plan_deviations import list_deviations, list_run_warnings
 from lighttime.analysis.report.run_page import build_run_page
@@ -12,7 +11,7 @@ from lighttime.protocol.forwarder import Forwarder
 from lighttime.scenario.generators import failures
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
-from tests.support.finished_runs import create_run
+from tests.support.finished_runs import create_run, list_run_changes
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
 
@@ -23,7 +22,7 @@ LATE_LINK = both_ways("a", "b", 1000, 3000)
 def assert_leading_cause(run, title, text):
     finding = list_findings(run, 3)[0]
     assert finding.advice.title == title
-    candidates = [change.description for change in list_candidate_changes(run)]
+    candidates = [str(change) for change in list_run_changes(run)]
     assert text in " ".join(finding.advice.evidence + finding.advice.remedies + candidates)
     if finding.example:
         assert explain_bundle(run, finding.example).cause == finding.advice
@@ -32,7 +31,12 @@ def assert_leading_cause(run, title, text):
 @pytest.mark.parametrize(
     ("name", "scale", "title", "text"),
     [
-        ("timer-storm", 0.002, "Timer storm on station->orbiter", "round_trip=46 min"),
+        (
+            "timer-storm",
+            0.002,
+            "Timer storm on station->orbiter",
+            "station->orbiter.round_trip=45 min",
+        ),
         ("short-contact", 0.005, "Short contact on orbiter->station", "orbiter->relay, which also"),
     ],
 )

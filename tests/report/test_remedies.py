@@ -3,7 +3,6 @@
 import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
-from lighttime.analysis.explain.candidates import list_candidate_changes
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.losses import select_gap_reports
 from lighttime.analysis.explain.shortfalls import ShortfallKind, find_shortfall
@@ -11,7 +10,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
-from tests.support.finished_runs import create_run
+from tests.support.finished_runs import create_run, list_run_changes
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
@@ -34,7 +33,7 @@ def count_undelivered(run):
 
 def find_assignments(run, key):
     """Return the `--set` values of the last candidate change that sets `key`."""
-    return [[*item.assignments] for item in list_candidate_changes(run) if key in str(item)][-1]
+    return [[*item.assignments] for item in list_run_changes(run) if key in str(item)][-1]
 
 
 @pytest.mark.parametrize(
@@ -85,7 +84,7 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
     advice = get_leading_advice(run)
     assert advice.title == "Relay overflow at relay"
     assert "relay->a" not in str(advice)
-    assert "nodes.a.storage" not in str(list_candidate_changes(run))
+    assert "nodes.a.storage" not in str(list_run_changes(run))
 
 
 @pytest.mark.parametrize("key", ["block_size", "custody_timeout"])
@@ -109,8 +108,9 @@ def test_full_source_with_no_return_route_needs_a_shorter_lifetime(run_network):
     flows = [make_flow("a", "b", count=100, interval=20, lifetime=2000)]
     before = run_network(contacts, flows, storage={"a": 50_000})
     assert get_leading_advice(before).title == "Source storage full at a"
-    settings = find_assignments(before, "lifetime")
-    assert settings == ["flows.flow0.lifetime=4 min 10 s"]
+    _, change, _ = (item for item in list_run_changes(before) if item.group == "shorter-lifetime")
+    settings = [*change.assignments]
+    assert settings == ["flows.flow*.lifetime=4 min 10 s"]
     after = run_network(contacts, flows, storage={"a": 50_000}, settings=settings)
     assert count_undelivered(after) == 0
 

@@ -40,7 +40,7 @@ def test_flow_name_survives_assignments_and_settings_files(scenario_directory, t
         assert load_settings(assignments=[assignment], plan=plan) == expected
     assignments = format_assignments(plan, "flows", "lifetime", {name: HOUR})
     assert change_settings(Settings(), [Change("", assignments)]) == expected
-    assert FixedKeys(plan, [key]).is_fixed(assignments[0])
+    assert FixedKeys(plan, [key]).filter_changes([Change("", assignments)]) == []
     (tmp_path / "settings.toml").write_text(format_settings(expected, {key: name}))
     assert load_settings(tmp_path, plan=plan) == expected
 

@@ -4,7 +4,9 @@ from dataclasses import replace
 
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.trial.recorded import measure_run
 from lighttime.emulator.in_process import run_in_process
+from lighttime.tuner.remedies.replay import list_candidate_changes
 from tests.support.audit_cases import write_run_directory
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -36,3 +38,7 @@ def make_lost_contact_run_config(names=("rover", "relay", "earth"), flow="images
         storage={relay: 1_000_000},
         settings=["ltp.aggregation_time=0s"],
     )
+
+
+def list_run_changes(run):
+    return list_candidate_changes(run.run_config, measure_run(run))

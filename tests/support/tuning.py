@@ -1,12 +1,10 @@
 """A small relay network for tuner tests."""
 
-from concurrent.futures import Executor, Future
-
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.trials.log import TrialLog
-from lighttime.tuner.trials.runner import Observer, TrialRunner
+from lighttime.tuner.trials.runner import InlineExecutor, Observer, TrialRunner
 from lighttime.tuner.trials.samples import SampleModel
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -19,16 +17,6 @@ def make_relay_scenario(loss=0.0, **options):
         contacts += both_ways("relay", "earth", start + 300, start + 400, 1e5, 10, loss)
     flow = make_flow("rover", "earth", count=30, size=40_000, interval=100, name="science")
     return make_scenario(contacts, [flow], **options)
-
-
-class InlineExecutor(Executor):
-    def submit(self, function, *arguments):
-        future = Future()
-        try:
-            future.set_result(function(*arguments))
-        except OSError as error:
-            future.set_exception(error)
-        return future
 
 
 def create_runner(scenario, workers=(None,), memory_bytes=None):

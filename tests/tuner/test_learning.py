@@ -11,7 +11,7 @@ from tests.support.tuning import make_relay_scenario
 
 
 def learn_from_scenario(scenario):
-    return learn_from_runs(scenario, [measure_pilot_run(scenario, 600)])
+    return learn_from_runs(scenario, [measure_pilot_run(scenario)])
 
 
 def test_run_that_follows_the_plan_contradicts_nothing():
@@ -43,7 +43,7 @@ def test_changed_link_is_estimated(column, value, expected, phrase):
 def test_silent_outages_are_classified_per_class_of_link_and_repeated():
     faults = [make_fault("relay", "earth", 1300, 1400), make_fault("relay", "earth", 3310, 3400)]
     scenario = make_relay_scenario(faults=faults)
-    run = measure_pilot_run(scenario, 600)
+    run = measure_pilot_run(scenario)
     assert learn_from_runs(scenario, [run])[0].error_models == []
     model, findings = learn_from_runs(make_relay_scenario(), [run])
     ((links, error_model),) = model.error_models
@@ -69,7 +69,7 @@ def test_run_without_transmissions_changes_nothing():
 
 
 def test_run_of_another_network_is_refused():
-    run = measure_pilot_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]), 600)
+    run = measure_pilot_run(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
     with pytest.raises(ValueError, match="shares no link"):
         learn_from_runs(make_relay_scenario(), [run])
 

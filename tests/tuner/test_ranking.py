@@ -54,6 +54,23 @@ def test_validation_needs_thirty_finished_samples():
     assert not Validation(samples, [make_outcome()] * 30 + [make_outcome(late=1)] * 2).has_passed
 
 
+def test_unfinished_validation_fails_only_if_the_remaining_samples_cannot_pass_it():
+    samples = [Sample(seed) for seed in range(100)]
+    assert not Validation(samples, [make_outcome(late=1)] * 3).has_verdict
+    assert Validation(samples, [make_outcome(late=1)] * 4).has_failed
+
+
+@pytest.mark.parametrize(
+    ("wins", "losses", "expected"), [(4, 0, True), (3, 0, False), (7, 4, False)]
+)
+def test_gain_must_exceed_chance(wins, losses, expected):
+    after = [0] * wins + [2] * losses + [1] * (16 - wins - losses)
+    comparison = Comparison(
+        [make_outcome(late=1)] * 16, [make_outcome(late=late) for late in after]
+    )
+    assert (comparison.is_better, comparison.is_reliably_better) == (True, expected)
+
+
 def test_tail_estimate_is_the_gumbel_quantile():
     maxima = np.random.default_rng(0).gumbel(1000, 100, 200)
     assert estimate_tail(maxima) == pytest.approx(1000 + 100 * np.log(1000), rel=0.1)

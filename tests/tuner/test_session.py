@@ -1,27 +1,26 @@
 """Tuning from end to end, with the trials and the confirming replay in the test's process."""
 
 from dataclasses import replace
-from functools import reduce
 
 import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
-from lighttime.scenario.changes import change_scenario, change_settings
-from lighttime.scenario.model import ErrorModel
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.model import CrashModel, ErrorModel
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner import session
-from lighttime.tuner.output.tables import tabulate_comparison
+from lighttime.tuner.output.tables import tabulate_changes
 from lighttime.tuner.output.text import list_verdicts
+from lighttime.tuner.search import sizing
 from lighttime.tuner.search.limits import Limit
-from lighttime.tuner.search.stages import SettingsSearch
+from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from tests.support.tuning import make_relay_scenario, replay_scenario
 
 STORM_SETTINGS = ["timers.policy=fixed", "timers.round_trip=1s"]
 
 
-def make_products(numbers, **options):
+def make_products(numbers, deadline=None, **options):
     """One single-submission flow per number, over a pass every 1,000 s."""
     contacts = [
         contact
@@ -29,7 +28,14 @@ def make_products(numbers, **options):
         for contact in both_ways("rover1", "earth", start, start + 100)
     ]
     flows = [
-        make_flow("rover1", "earth", name=f"p{number}", start=number * 97 % 3000, lifetime=15_000)
+        make_flow(
+            "rover1",
+            "earth",
+            name=f"p{number}",
+            start=number * 97 % 3000,
+            lifetime=15_000,
+            deadline=deadline,
+        )
         for number in numbers
     ]
     return make_scenario(contacts, flows, **options)
@@ -51,29 +57,67 @@ def test_timer_storm_is_cured_and_the_command_resumes(tune, tmp_path):
     assert (resumed.replay_count, resumed.settings) == (1, result.settings)
 
 
-def test_sufficient_settings_are_kept_and_products_share_one_lifetime(tune):
+def test_budget_only_truncates_and_resuming_reaches_the_same_result(tune, tmp_path, monkeypatch):
+    scenario = make_products(range(6), error_model=ErrorModel(lost=0.05))
+    start = load_settings(None, ["flows.p*.lifetime=10s", "timers.margin=3s"])
+    expected = tune(scenario, settings=start, job_count=3)
+    assert [item.change.assignments for item in expected.changes] == [("flows.p*.lifetime=",)]
+    (tmp_path / "trials.jsonl").write_text("")
+    submit_trials = TrialRunner._submit_trials
+
+    def submit_within_limit(runner, *arguments):
+        if runner.replay_count >= 12:
+            raise OutOfTimeError
+        submit_trials(runner, *arguments)
+
+    monkeypatch.setattr(TrialRunner, "_submit_trials", submit_within_limit)
+    results = [tune(scenario, settings=start)]
+    while results[-1].replay_count == 12:
+        results.append(tune(scenario, settings=start))
+    assert results[0].get_exit_status() == 1
+    assert not any(result.has_misses or not result.changes for result in results)
+    assert list_verdicts(results[-1]) == list_verdicts(expected)
+    assert (results[-1].settings, results[-1].sizing) == (expected.settings, expected.sizing)
+
+
+def test_sufficient_settings_are_kept_and_only_sized_toml_has_limits(tune, tmp_path):
     error_model = ErrorModel(lost=0.05)
-    result = tune(make_products(range(40), error_model=error_model))
+    scenario = make_products(range(40), deadline=9000, error_model=error_model)
+    result = tune(scenario)
     assert list_verdicts(result)[0].startswith("Keep your settings")
-    assert list(result.settings.flows) == ["p*"]
-    assert 2000 * SECOND < result.settings.flows["p*"].lifetime < 15_000 * SECOND
-    assert "rover*" in result.settings.nodes
-    assert result.safe_ranges.keys() == result.reasons.keys()
+    assert load_settings(tmp_path) == result.settings == scenario.settings
+    sized = load_settings(tmp_path / "sized.toml")
+    assert list(sized.flows) == ["p*"]
+    assert 9000 * SECOND <= sized.flows["p*"].lifetime < 15_000 * SECOND
+    assert "rover*" in sized.nodes
+    assert result.sizing.validation.has_passed
     next_week = make_products(range(40, 80), error_model=error_model)
-    assert replay_scenario(next_week, result.settings).is_fully_delivered
+    assert replay_scenario(next_week, sized).is_fully_delivered
 
 
-def test_limit_that_fails_only_on_unseen_samples_is_not_written(tune, monkeypatch):
+def test_sized_toml_states_the_load_that_it_gives_up(tune, monkeypatch):
+    limits = [Limit("nodes.rover1.storage", "20 kB", "unlimited", "")]
+    monkeypatch.setattr(sizing, "choose_limits", lambda *_: limits)
+    scenario = make_products(range(12))
+    result = tune(scenario)
+    assert result.sizing.sacrifices[-1].startswith("With 8 times the traffic, it")
+    loaded = replace(scenario, plan=resolve_plan(scenario.plan, scenario.settings, load=8))
+    assert replay_scenario(loaded, result.settings).is_fully_delivered
+    assert not replay_scenario(loaded, result.sizing.settings).is_fully_delivered
+
+
+def test_limit_that_fails_only_on_unseen_samples_is_not_written(tune, tmp_path, monkeypatch):
     limits = [Limit("flows.p*.lifetime", "1000 s", "", "")]
-    monkeypatch.setattr(SettingsSearch, "choose_limits", lambda *_: limits)
+    monkeypatch.setattr(sizing, "choose_limits", lambda *_: limits)
     scenario = make_products(range(30), error_model=ErrorModel(lost=0.3))
     result = tune(scenario)
     assert (result.settings, result.get_exit_status()) == (scenario.settings, 0)
+    assert not (tmp_path / "sized.toml").exists()
 
 
 def test_fixed_keys_keep_their_values(tune):
     scenario = make_relay_scenario(settings=STORM_SETTINGS)
-    settings = tune(scenario, fixed_keys=["timers.policy", "nodes.r*", "ltp.*"]).settings
+    settings = tune(scenario, fixed_keys=["timers.policy", "nodes.r*", "ltp.*"]).sizing.settings
     assert (settings.timers.policy, settings.ltp) == ("fixed", scenario.settings.ltp)
     assert settings.hops["relay->earth"].round_trip > 20 * SECOND
     assert not any(hop.block_size for hop in settings.hops.values())
@@ -87,74 +131,84 @@ def test_longer_lifetime_is_only_a_separate_relaxation(tune, tmp_path):
     assert replay_scenario(scenario, load_settings(tmp_path / "relaxed.toml")).is_fully_delivered
 
 
-def test_lifetime_below_the_stated_one_is_raised_within_it(tune):
-    scenario = make_products(range(5), settings=["flows.p3.lifetime=10s"])
-    result = tune(scenario)
+@pytest.mark.parametrize("is_in_scenario", [False, True])
+def test_bad_override_is_removed_unless_the_scenario_has_it(tune, tmp_path, is_in_scenario):
+    assignments = ["flows.p*.lifetime=10s"]
+    scenario = make_products(range(3), settings=assignments * is_in_scenario)
+    result = tune(scenario, settings=load_settings(None, assignments))
     assert result.get_exit_status() == 0
-    flows = resolve_plan(scenario.plan, result.settings).flows
-    assert max(flow.lifetime for flow in flows) <= 15_000 * SECOND
+    assert load_settings(tmp_path, base=scenario.settings) == result.settings
+    assert list(result.settings.flows) == ["p*"] * is_in_scenario
+    ((*cells, _),) = tabulate_changes(scenario.plan, result).rows
+    assert cells[:3] == ["flows.p*.lifetime", "10 s", "4 h 10 min" if is_in_scenario else "not set"]
 
 
-def test_worst_single_loss_is_named(tune):
+def make_two_path_scenario(**options):
     contacts = both_ways("a", "near", 0, 100) + both_ways("near", "gate", 200, 300)
     contacts += both_ways("a", "gate", 2000, 2100) + both_ways("gate", "b", 3000, 3100)
-    result = tune(make_scenario(contacts, [make_flow("a", "b", count=5)]))
-    nodes = [
-        (item.description, item.missed_count)
-        for item in result.contingencies
-        if item.kind == "node"
+    return make_scenario(contacts, [make_flow("a", "b", count=5)], end=6000, **options)
+
+
+def test_single_losses_are_those_of_silent_faults(tune):
+    result = tune(make_two_path_scenario())
+    nodes = {item.description: item for item in result.contingencies if item.kind == "node"}
+    assert (nodes["gate"].missed_count, result.get_exit_status()) == (5, 0)
+    summary = replay_scenario(make_two_path_scenario(crashes=[("near", 0, 6000)]), None)
+    assert nodes["near"].missed_bytes == summary.bytes.offered - summary.bytes.delivered
+    assert "the pass gate<->b at 50 min" in [item.description for item in result.contingencies]
+
+
+def test_tolerate_names_the_fatal_loss_and_the_pass_that_cures_it(tune, tmp_path):
+    scenario = make_scenario(both_ways("a", "b", 100, 200), [make_flow("a", "b")], end=3000)
+    result = tune(scenario, tolerated_losses=["pass"])
+    assert result.get_exit_status() == 3
+    assert "1 of 1 single losses: the pass a<->b at 100 s" in list_verdicts(result)[0]
+    assert [remedy.name for remedy in result.diagnosis.requests] == ["added-passes"]
+    remedy = load_scenario(tmp_path / "remedies" / "added-passes")
+    assert tune(remedy, tolerated_losses=["pass"]).get_exit_status() == 0
+
+
+def test_tolerate_sizes_for_the_loss(tune):
+    contacts = [
+        row for start in range(0, 9000, 1000) for row in both_ways("a", "b", start, start + 99)
     ]
-    assert nodes[0] == ("gate", 5)
-    assert not any(count for _, count in nodes[1:])
-    assert "the pass between gate and b at 50 min" in [
-        item.description for item in result.contingencies
-    ]
+    scenario = make_scenario(contacts, [make_flow("a", "b", count=40, interval=100)])
+    plain, tolerant = (
+        tune(scenario, tolerated_losses=kinds).sizing.settings.nodes["a"].storage
+        for kinds in ([], ["pass"])
+    )
+    assert tolerant > 1.5 * plain
 
 
-def test_slow_plan_is_tuned_on_periods_and_confirmed_whole(tune, monkeypatch):
-    monkeypatch.setattr(session, "estimate_trial_seconds", lambda *_: (80, 0))
-    result = tune(make_products(range(30)))
-    assert result.period_count > 1
-    assert result.get_exit_status() == 0
-    summary = result.confirmation.summary
-    assert 0 < result.validation.outcomes[0].offered_bytes < summary.bytes.offered / 4
-    assert result.settings.nodes["rover*"].storage > 1.4 * summary.nodes[0].peak_storage_bytes
-    assert "bound no miss rate" in "".join(list_verdicts(result))
-
-
-def test_miss_that_no_period_shows_is_cured_by_whole_runs(tune, monkeypatch):
-    monkeypatch.setattr(session, "estimate_trial_seconds", lambda *_: (800, 0))
-    scenario = make_products(range(30), settings=["nodes.rover1.storage=8kB"])
-    assert not replay_scenario(scenario, None).is_fully_delivered
-    result = tune(scenario)
-    assert all(outcome.is_on_time for outcome in result.before.outcomes)
-    assert result.get_exit_status() == 0
-    missed_count = str(result.starting_run.missed_count)
-    assert tabulate_comparison(result).rows[0] == ("Missed in a whole run", missed_count, "0")
+def test_crashes_of_the_error_model_fail_validation(tune):
+    error_model = ErrorModel(crashes={"rover*": CrashModel(1000 * SECOND, 500 * SECOND)})
+    result = tune(make_products(range(8), error_model=error_model))
+    assert result.validation.has_failed
+    assert result.get_exit_status() == 3
 
 
 @pytest.mark.parametrize(
-    ("downlink_end", "storage", "is_proved", "phrases"),
+    ("downlink_end", "storage", "phrases"),
     [
-        (1100, {"b": 600_000}, True, ["Proved impossible", "b storage", "nodes.b.storage="]),
-        (1005, {}, True, ["Proved impossible", "Binding: b->c", "longer", "--load 0."]),
-        (1100, {"b": 1_001_000}, False, ["Not found", "nodes.b.storage="]),
+        (1100, {"b": 600_000}, ["Proved impossible", "b storage", "nodes.b.storage="]),
+        (1005, {}, ["Proved impossible", "Binding: b->c", "extend the pass b<->c at", "defer"]),
+        (1100, {"b": 1_001_000}, ["Not found", "nodes.b.storage="]),
     ],
 )
-def test_shortfall_is_diagnosed_with_a_working_fix(tune, downlink_end, storage, is_proved, phrases):
+def test_remedies_are_scenarios_that_deliver(tune, tmp_path, downlink_end, storage, phrases):
     contacts = both_ways("a", "b", 100, 200) + both_ways("b", "c", 1000, downlink_end)
     flow = make_flow("a", "c", count=50, size=20_000)
-    scenario = make_scenario(contacts, [flow], storage=storage)
-    result = tune(scenario)
+    result = tune(make_scenario(contacts, [flow], storage=storage, end=1200))
     diagnosis = result.diagnosis
     assert result.get_exit_status() == 3
-    assert diagnosis.is_proved_impossible == is_proved
+    assert diagnosis.is_proved_impossible == (phrases[0] == "Proved impossible")
     assert 0 < diagnosis.delivered_bytes <= diagnosis.bound_bytes
     for phrase in phrases:
         assert phrase in "\n".join(diagnosis.lines)
-    for remedy in diagnosis.remedies:
-        changed = reduce(change_scenario, remedy, scenario)
-        assert replay_scenario(changed, change_settings(result.settings, remedy)).is_fully_delivered
+    for remedy in diagnosis.requests:
+        summary = replay_scenario(load_scenario(tmp_path / "remedies" / remedy.name), None)
+        assert summary.is_fully_delivered
+        assert summary.bytes.offered == remedy.validation.outcomes[0].offered_bytes
 
 
 def test_result_delivers_no_less_than_the_start_when_nothing_delivers_everything(tune):
@@ -175,6 +229,7 @@ def test_result_delivers_no_less_than_the_start_when_nothing_delivers_everything
 def test_plan_only_settings_deliver_within_the_stated_limits(tune):
     scenario = make_relay_scenario(storage={"relay": 500_000})
     result = tune(scenario, is_plan_only=True)
-    assert result.settings.nodes.keys() == {"rover", "earth"}
-    assert {"flows.science.lifetime", "hops.relay->earth.round_trip"} <= result.reasons.keys()
-    assert replay_scenario(scenario, result.settings).is_fully_delivered
+    sized = result.sizing.settings
+    assert (result.settings, sized.nodes.keys()) == (scenario.settings, {"rover", "earth"})
+    assert sized.flows["science"].lifetime and sized.hops["relay->earth"].round_trip
+    assert replay_scenario(scenario, sized).is_fully_delivered

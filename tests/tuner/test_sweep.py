@@ -1,11 +1,15 @@
+import re
+
 import polars as pl
 import pytest
 
 import lighttime
 from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.tuner.sweep.output import format_sweep
+from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
 from tests.support.scenarios import both_ways, make_flow, make_scenario
-from tests.support.tuning import InlineExecutor, make_relay_scenario
+from tests.support.tuning import make_relay_scenario
 
 
 def sweep_inline(scenario, directory, **options):
@@ -32,6 +36,20 @@ def test_rows_equal_single_runs_and_a_larger_sweep_reuses_them(tmp_path):
     options = {"overrides": {"flows.*.lifetime": "900 s"}, "in_process": True}
     run = lighttime.run_scenario(scenario, tmp_path / "run", seed=6, load=1.5, **options)
     assert frame["delivered_bytes"][1] == run.summary.bytes.delivered
+
+
+def test_sweep_names_the_winner_and_the_keys_without_effect(tmp_path):
+    variations = {"flows.science.lifetime": ["900 s", "2 h"], "flows.*.lifetime": ["1 s", "1 d"]}
+    text = format_sweep(
+        sweep_inline(make_relay_scenario(), tmp_path, seed_count=1, variations=variations)
+    )
+    assert re.search(r"At load 1, \S+=2 h \S+=1 s, \S+=2 h \S+=1 d tie", text)
+    assert re.findall(r"warning: (\S+) had no effect", text) == ["flows.*.lifetime"]
+    del variations["flows.*.lifetime"]
+    text = format_sweep(
+        sweep_inline(make_relay_scenario(), tmp_path, seed_count=1, variations=variations)
+    )
+    assert text.endswith("At load 1, flows.science.lifetime=2 h is best.")
 
 
 def test_dask_workers_give_the_local_results(tmp_path):

@@ -1,19 +1,22 @@
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.trial import replay
+from lighttime.cluster.remote.trials import TrialHost
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
+from lighttime.tuner.trials.runner import InlineExecutor
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
-from tests.support.tuning import InlineExecutor, create_runner, make_relay_scenario, replay_scenario
+from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 TRIALS = [Trial(Settings(), Sample(seed)) for seed in range(2)]
 
@@ -43,14 +46,34 @@ def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
 
 
 def test_trial_of_a_lost_host_is_repeated_locally():
-    class LostHost:
-        entry = SimpleNamespace(name="lost")
-
+    class LostHost(TrialHost):
         def run_trial(self, run_config, limits):
             raise ConnectionResetError
 
-    outcomes = create_runner(make_relay_scenario(), [LostHost()]).run_trials("", TRIALS)
+    outcomes = create_runner(
+        make_relay_scenario(), [LostHost(SimpleNamespace(name="lost"), 1, b"")]
+    ).run_trials("", TRIALS)
     assert [outcome.is_complete for outcome in outcomes] == [True, True]
+
+
+def test_trial_ignores_the_clock_of_its_worker(monkeypatch):
+    class OffsetExecutor(InlineExecutor):
+        def submit(self, *arguments):
+            with monkeypatch.context() as patch:
+                for name, clock in ("time", time.time), ("monotonic", time.monotonic):
+                    patch.setattr(time, name, lambda clock=clock: clock() + 1e6)
+                return super().submit(*arguments)
+
+    runner = create_runner(make_relay_scenario())
+    runner._executor, runner.deadline = OffsetExecutor(), time.monotonic() + 6000
+    assert all(runner.run_trials("", TRIALS))
+
+
+def test_burst_limit_gives_the_same_answer_before_and_after_a_whole_replay():
+    runner = create_runner(make_relay_scenario())
+    assert runner.run_trials("", TRIALS[:1], max_burst_count=5) == [None]
+    assert runner.run_trials("", TRIALS[:1])[0].burst_count > 5
+    assert runner.run_trials("", TRIALS[:1], max_burst_count=5) == [None]
 
 
 def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeypatch):
@@ -77,17 +100,17 @@ def test_scenario_rebuilt_from_a_run_has_its_digest():
 
 
 def test_remedies_that_help_only_together_are_found_without_the_useless_one():
-    contacts = both_ways("a", "b", 500, 505)
+    contacts = both_ways("a", "b", 500, 505) + both_ways("a", "b", 2000, 2001)
     run_config = make_run_config(contacts, [make_flow("a", "b", size=900_000, lifetime=100)])
     changes = [
         Change("mild", ("flows.*.lifetime=200s",), "lifetime"),
         Change("long", ("flows.*.lifetime=600s",), "lifetime"),
         Change("useless", ("timers.margin=3s",)),
-        Change("rate", links=(0,), rate_increase=1),
+        Change("pass", added_contacts=(AddedContact(0, 505 * SECOND, 510 * SECOND, 500 * SECOND),)),
     ]
     report = try_remedies(run_config, changes, 600, executor=InlineExecutor())
     assert (report.baseline.undelivered_counts, report.best.undelivered_counts) == ([1], [0])
-    assert [change.description for change in report.best.changes] == ["long", "rate"]
+    assert [change.description for change in report.best.changes] == ["long", "pass"]
     assert (report.attempts[0], report.untried) == (report.best, [])
     report = try_remedies(run_config, changes, 0, executor=InlineExecutor())
     assert (report.baseline, report.best, report.untried) == (None, None, changes)

@@ -6,6 +6,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.trials.log import claim_directory
+from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.runner import Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial
@@ -38,13 +39,16 @@ def test_tuned_settings_are_confirmed_and_the_run_teaches_the_delay(tmp_path, ru
     summary = replay_scenario(SCENARIO, load_settings(directory / "settings.toml"))
     confirmation = json.loads((directory / "tuning.json").read_text())["confirmation"]
     assert confirmation["summary"]["digest"] == summary.digest
+    assert confirmation["run_directory"] == str(directory / "confirmation")
+    assert "Confirming on" not in run_tune("--jobs", 1)
     output = run_tune("--plan-only", "--from-run", confirmation["run_directory"])
     assert "the light time is 20 s, planned 10 s" in output
+    assert not (directory / "confirmation").exists()
 
 
 def test_exhausted_budget_writes_unvalidated_settings(tmp_path, run_tune):
-    assert "No replay finished" in run_tune("--budget", "1ns", expected_status=1)
-    assert "No replay finished" in (tmp_path / "out" / "settings.toml").read_text()
+    assert "The budget ended" in run_tune("--budget", "1ns", expected_status=1)
+    assert "The budget ended" in (tmp_path / "out" / "settings.toml").read_text()
 
 
 def test_existing_files_are_never_overwritten(tmp_path, run_tune):
@@ -71,11 +75,23 @@ def test_existing_files_are_never_overwritten(tmp_path, run_tune):
         (["--hosts", "missing.toml"], "missing.toml"),
         (["--fix", "timers.polcy"], "did you mean 'timers.policy'"),
         (["--fix", "timers.policy=plan"], "expected only a key"),
+        (["--tolerate", "relay"], "expected one of node, station, pass"),
         (["--target", "dtn7"], "dtn7"),
     ],
 )
 def test_bad_input_is_refused(run_tune, options, message):
     assert message in run_tune(*options, expected_status=2)
+
+
+def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
+    scenario, trial = make_relay_scenario(0.01), Trial(Settings(), Sample(1))
+    runner = create_runner(scenario)
+    runner.select_driver(trial, tmp_path, max_seconds=0)
+    assert isinstance(runner._workers[0], ProcessDriver)
+    assert (
+        runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
+    )
+    assert not list(tmp_path.iterdir())
 
 
 def test_trial_on_a_host_equals_the_local_one(tmp_path):

@@ -33,7 +33,7 @@ def compare_command(
     comparison = Comparison([FinishedRun(directory) for directory in run_directories])
     if changes := comparison.list_changes():
         run = comparison.replayed_run
-        comparison.replays = replay_changes(run, changes, seconds, tries_defaults=False)
+        comparison.replays = replay_changes(run, changes, seconds)
     print(comparison.format_text())
     if output:
         from lighttime.analysis.report.comparison_page import build_comparison_page

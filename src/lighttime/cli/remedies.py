@@ -19,6 +19,7 @@ BudgetOption = Annotated[
 ]
 DEFAULT_BUDGET: Final = "2m"
 _CACHE_NAME: Final = "remedies.json"
+_MIN_MEASURING_SECONDS: Final = 20  # smaller runs get untested advice whatever the budget
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
 
 
@@ -26,9 +27,7 @@ def parse_budget(text: str) -> float:
     return parse_duration(text) / SECOND
 
 
-def replay_changes(
-    run: "FinishedRun", changes: "list[Change]", seconds: float, *, tries_defaults: bool
-) -> "RemedyReport":
+def replay_changes(run: "FinishedRun", changes: "list[Change]", seconds: float) -> "RemedyReport":
     from lighttime.scenario.changes import RemedyReport
 
     if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
@@ -43,16 +42,16 @@ def replay_changes(
         run.run_config,
         changes,
         seconds,
-        tries_defaults=tries_defaults,
         measure_baseline=partial(measure_run, run) if is_complete else None,
     )
 
 
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
-    from lighttime.analysis.explain.candidates import is_improvable, list_candidate_changes
+    from lighttime.analysis.explain.remedies import ADVICE_NAME, is_improvable
     from lighttime.plan.file_system import replace_file
-    from lighttime.scenario.changes import RemedyReport
+    from lighttime.plan.settings_file import format_settings
+    from lighttime.scenario.changes import RemedyReport, change_settings
 
     if not is_improvable(run):
         return None
@@ -64,8 +63,21 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
         is_usable = report.baseline is not None or not report.attempts
         if is_usable and digest == run.summary.digest and cached_seconds >= seconds:
             return report
-    report = replay_changes(run, list_candidate_changes(run), seconds, tries_defaults=True)
-    # The run directory may be read-only.
-    with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
-        temporary_path.write_bytes(msgspec.json.encode((run.summary.digest, seconds, report)))
+    if run.summary.record_count > max(seconds, _MIN_MEASURING_SECONDS) * _MAX_RECORDS_PER_SECOND:
+        typer.echo("The run is too large to test changes within --budget.", err=True)
+        return None
+
+    from lighttime.analysis.trial.recorded import measure_run
+    from lighttime.tuner.remedies.replay import list_candidate_changes
+
+    report = replay_changes(run, list_candidate_changes(run.run_config, measure_run(run)), seconds)
+    files = {path: msgspec.json.encode((run.summary.digest, seconds, report))}
+    if report.best and any(change.assignments for change in report.best.changes):
+        settings = change_settings(run.run_config.settings, report.best.changes)
+        header = "This run's settings, with the changes that did best in its replays."
+        files[run.directory / ADVICE_NAME] = format_settings(settings, header=header).encode()
+    for path, content in files.items():
+        # The run directory may be read-only.
+        with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
+            temporary_path.write_bytes(content)
     return report

@@ -1,5 +1,6 @@
 """`lighttime sweep`."""
 
+from dataclasses import replace
 from typing import Annotated
 
 import typer
@@ -75,7 +76,8 @@ def sweep_command(
         hosts_path=hosts_path,
         job_count=job_count,
     )
-    scenario = load_with_settings(scenario_path, settings_path)
+    scenario, settings = load_with_settings(scenario_path, settings_path)
+    scenario = replace(scenario, settings=settings)
     with observe_trials() as observer:
         result = sweep_scenario(scenario, output_directory, options, observer)
     typer.echo(format_sweep(result))

@@ -5,7 +5,6 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import BrokenExecutor
-from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -15,7 +14,8 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedCo
 
 from lighttime.cli.launching import EXIT_INCOMPLETE
 from lighttime.cluster.manifest import RunError
-from lighttime.plan.settings_file import load_settings
+from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.trials.runner import Observer
@@ -53,12 +53,17 @@ class ConsoleObserver(Observer):
         self._progress.console.out(text, highlight=False)
 
 
-def load_with_settings(scenario_path: Path, settings_path: Path | None) -> Scenario:
+def load_with_settings(
+    scenario_path: Path, settings_path: Path | None
+) -> tuple[Scenario, Settings]:
+    """Return the scenario, and its settings with the file at `settings_path` applied."""
     scenario = load_scenario(scenario_path)
     for warning in scenario.warnings:
         typer.echo(f"warning: {warning}", err=True)
     settings = load_settings(settings_path, base=scenario.settings, plan=scenario.plan)
-    return replace(scenario, settings=settings)
+    for warning in describe_unused_patterns(settings, scenario.plan):
+        typer.echo(f"warning: {warning}", err=True)
+    return scenario, settings
 
 
 @contextlib.contextmanager

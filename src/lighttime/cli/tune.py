@@ -1,7 +1,7 @@
 """`lighttime tune`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, cast
 
 import typer
 
@@ -18,6 +18,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.units import parse_duration
 from lighttime.tuner.output.directory import PAGE_NAME, REPORT_NAME, SETTINGS_NAME
 from lighttime.tuner.output.text import format_report
+from lighttime.tuner.remedies.contingencies import LossKind
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.tuning import tune_scenario
@@ -47,6 +48,14 @@ def tune_command(
     margin: Annotated[
         int, typer.Option(min=0, max=1000, help="Percent added to derived lifetimes and storage.")
     ] = 50,
+    tolerated_losses: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--tolerate",
+            metavar="node|station|pass",
+            help="Also survive any one such silent loss; repeatable.",
+        ),
+    ] = None,
     duration: DurationOption = None,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the samples.")] = 0,
     job_count: JobsOption = None,
@@ -58,6 +67,7 @@ def tune_command(
     budget_seconds = parse_duration(budget) / SECOND
     if not budget_seconds:
         raise InputError(f"--budget {budget}: must be positive; --plan-only skips all replays")
+    scenario, settings = load_with_settings(scenario_path, settings_path)
     options = TuningOptions(
         budget_seconds=budget_seconds,
         target=target,
@@ -69,8 +79,9 @@ def tune_command(
         job_count=job_count,
         fixed_keys=tuple(fixed_keys or ()),
         is_plan_only=is_plan_only,
+        settings=settings,
+        tolerated_losses=cast(list[LossKind], tolerated_losses or []),
     )
-    scenario = load_with_settings(scenario_path, settings_path)
     with observe_trials() as observer:
         result = tune_scenario(scenario, output_directory, options, observer)
     typer.echo(format_report(scenario.plan, result, is_detailed=False))

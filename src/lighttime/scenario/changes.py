@@ -2,35 +2,53 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec import structs
 
-from lighttime.plan.constants import NEVER, SECOND
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, Flow, Plan
 from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings, split_assignment
-from lighttime.scenario.intervals import find_passes
-from lighttime.scenario.model import LinkFault, Scenario
-from lighttime.scenario.resolve import resolve_plan
+from lighttime.plan.submissions import attach_submissions, scale_traffic
+from lighttime.scenario.faults import build_pass_faults
+from lighttime.scenario.intervals import (
+    find_passes,
+    overlay_contacts,
+    select_rows,
+    subtract_contacts,
+)
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.run_config import Crash
+from lighttime.scenario.schema import FaultTable
+
+
+class AddedContact(NamedTuple):
+    """Contact time on `link`, with the values of its planned contact at `template_time`."""
+
+    link: int
+    start: int
+    end: int
+    template_time: int
 
 
 class Change(msgspec.Struct, frozen=True):
     description: str
-    assignments: tuple[str, ...] = ()  # "KEY=VALUE", as for `--set`
+    assignments: tuple[str, ...] = ()  # "KEY=VALUE", as for `--set`; "KEY=" removes an override
     group: str = ""  # the changes of one group are alternatives, listed mildest first
-    links: tuple[int, ...] = ()  # to which the next four fields apply
-    pass_extension: float = 0  # fraction of each pass's duration, added at its end
-    rate_increase: float = 0  # fraction of the rate
-    outage: tuple[int, int] | None = None  # start and end
-    is_announced: bool = False
+    added_contacts: tuple[AddedContact, ...] = ()
+    kept_counts: tuple[tuple[int, int], ...] = ()  # flows, and how many submissions each keeps
     load: float = 1
-    traffic_end: int = NEVER
+    lost_pass: tuple[tuple[int, ...], int] | None = None  # its links, and a time within it
+    crash: Crash | None = None
+    details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
 
     @property
     def affects_plan(self) -> bool:
-        return bool(self.links) or self.load != 1 or self.traffic_end < NEVER
+        parts = self.added_contacts, self.kept_counts, self.lost_pass, self.crash
+        return any(parts) or self.load != 1
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -64,47 +82,93 @@ def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:
                 yield f"{table}.{name}.{field}={value}"
 
 
+def _remove_override(settings: Settings, key: str) -> Settings:
+    table, _, rest = key.partition(".")
+    name, _, field = rest.rpartition(".")
+    section = getattr(settings, table)
+    if not name:
+        return structs.replace(settings, **{table: structs.replace(section, **{field: None})})
+    entries = dict(section)
+    if name in entries:
+        entries[name] = structs.replace(entries[name], **{field: None})
+        if entries[name] == type(entries[name])():
+            del entries[name]
+    return structs.replace(settings, **{table: entries})
+
+
 def change_settings(settings: Settings, changes: Iterable[Change]) -> Settings:
-    """Apply the assignments. A pattern also replaces the more specific keys of `settings`."""
-    assignments = [
-        expanded
-        for change in changes
-        for assignment in change.assignments
-        for expanded in _expand_assignment(settings, assignment)
+    """Apply all removals, then the other assignments.
+
+    An assignment to a pattern also replaces the more specific keys of `settings`.
+    """
+    assignments = [assignment for change in changes for assignment in change.assignments]
+    for key, value in map(split_assignment, assignments):
+        if not value:
+            settings = _remove_override(settings, key)
+    expanded = [
+        item
+        for assignment in assignments
+        if split_assignment(assignment)[1]
+        for item in _expand_assignment(settings, assignment)
     ]
-    return load_settings(assignments=assignments, base=settings)
+    return load_settings(assignments=expanded, base=settings)
 
 
-def _change_contacts(plan: Plan, table: ContactTable, change: Change) -> ContactTable:
-    """Scale the rates of `table`, and extend its rows that end with a planned pass."""
-    passes = find_passes(plan.contacts)
-    end, rate = table.end.copy(), table.rate.copy()
-    for link in change.links:
-        rows, pass_rows = (slice(*item.offsets[link : link + 2]) for item in (table, passes))
-        pass_start, pass_end = passes.start[pass_rows], passes.end[pass_rows]
-        seconds = np.ceil((pass_end - pass_start) * change.pass_extension / SECOND)
-        new_end = np.minimum(
-            pass_end + seconds.astype(np.int64) * SECOND, np.append(pass_start, plan.end)[1:]
-        )
-        _, indexes, pass_indexes = np.intersect1d(end[rows], pass_end, return_indices=True)
-        end[rows][indexes] = new_end[pass_indexes]
-        end[rows] = np.minimum(end[rows], np.append(table.start[rows], NEVER)[1:])
-        rate[rows] = np.ceil(rate[rows] * (1 + change.rate_increase))
-    return replace(table, end=end, rate=rate)
+def _tabulate_added_time(table: ContactTable, contacts: Iterable[AddedContact]) -> ContactTable:
+    """Return the time of `contacts`, which may overlap, that `table` lacks."""
+    columns: list[tuple[int, int, int]] = []
+    last_ends: dict[int, int] = {}
+    for link, start, end, template_time in sorted(contacts):
+        first, last = table.offsets[link : link + 2]
+        row = first + table.end[first:last].searchsorted(template_time, "right")
+        if (start := max(start, last_ends.get(link, 0))) < end:
+            columns.append((row, start, end))
+            last_ends[link] = end
+    rows, starts, ends = np.array(columns, np.int64).reshape(-1, 3).T
+    added = select_rows(table, rows, start=starts.copy(), end=ends.copy())
+    offsets = table.link[rows].searchsorted(np.arange(len(table.offsets)))
+    return subtract_contacts(replace(added, offsets=offsets), table)
+
+
+def list_kept_rows(count: int, kept_count: int) -> list[int]:
+    """Return `kept_count` evenly spaced indexes below `count`."""
+    return [index * count // kept_count for index in range(kept_count)]
+
+
+def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
+    """Keep `kept_count` submissions of unchanged size, spread over the same period."""
+    count = flow.count_submissions(plan.end)
+    if not kept_count:
+        return flow.select_period(0, 0)
+    if flow.submissions:
+        rows = np.array(list_kept_rows(count, kept_count))
+        return attach_submissions(flow, flow.submissions.select_rows(rows))
+    return structs.replace(flow, interval=-(-count * flow.interval // kept_count))
 
 
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except its assignments."""
-    plan, actual, faults = scenario.plan, scenario.actual, scenario.faults
-    revisions = scenario.revisions
-    if change.pass_extension or change.rate_increase:
+    plan = scenario.plan
+    if change.added_contacts:
+        added = _tabulate_added_time(plan.contacts, change.added_contacts)
+        plan = replace(plan, contacts=overlay_contacts(plan.contacts, added))
         revisions = [
-            msgspec.structs.replace(item, contacts=_change_contacts(plan, item.contacts, change))
-            for item in revisions
+            structs.replace(item, contacts=overlay_contacts(item.contacts, added))
+            for item in scenario.revisions
         ]
-        actual = actual and _change_contacts(plan, actual, change)
-        plan = replace(plan, contacts=_change_contacts(plan, plan.contacts, change))
-    if change.outage:
-        faults = [*faults, LinkFault([*change.links], *change.outage, True, change.is_announced)]
-    plan = resolve_plan(plan, Settings(), change.traffic_end, change.load)
-    return replace(scenario, plan=plan, actual=actual, faults=faults, revisions=revisions)
+        actual = scenario.actual and overlay_contacts(scenario.actual, added)
+        scenario = replace(scenario, actual=actual, revisions=revisions)
+    flows = list(plan.flows)
+    for index, kept_count in change.kept_counts:
+        flows[index] = _thin_flow(plan, flows[index], kept_count)
+    faults = scenario.faults
+    if change.lost_pass:
+        links, time = change.lost_pass
+        table = FaultTable("lost", at=time)
+        faults = faults + build_pass_faults(table, list(links), find_passes(plan.contacts))
+    return replace(
+        scenario,
+        plan=scale_traffic(replace(plan, flows=flows), change.load),
+        faults=faults,
+        crashes=[*scenario.crashes, *filter(None, [change.crash])],
+    )

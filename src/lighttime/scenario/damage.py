@@ -1,11 +1,14 @@
 """Seeded random damage and scripted faults, applied to contact tables."""
 
 import numpy as np
+import xxhash
 
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
+from lighttime.plan.overrides import matches_pattern
 from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
 from lighttime.scenario.model import ErrorModel, LinkFault
+from lighttime.scenario.run_config import Crash
 
 
 def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
@@ -46,6 +49,20 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
     rows = np.flatnonzero(~is_intact & (duration < plan.permanent_duration) & (length > 0))
     offsets = rows.searchsorted(passes.offsets)
     return remove_windows(plan.contacts, offsets, start[rows], (start + length)[rows])
+
+
+def sample_crashes(plan: Plan, model: ErrorModel, seed: int) -> list[Crash]:
+    """Return the crashes that `model` draws for `seed`. Each key and node has its own stream."""
+    crashes = []
+    for pattern, crash_model in model.crashes.items():
+        for index, node in enumerate(plan.nodes):
+            if matches_pattern(pattern, node.name):
+                stream = xxhash.xxh3_64_intdigest(f"{pattern} {node.name}".encode())
+                generator = np.random.default_rng([seed, stream])
+                count = generator.poisson(plan.end / crash_model.mean_interval)
+                times = _floor_to_milliseconds(generator.uniform(0, plan.end, count))
+                crashes += [Crash(index, time, crash_model.duration) for time in times.tolist()]
+    return crashes
 
 
 def _floor_to_milliseconds(duration: FloatArray) -> IntArray:

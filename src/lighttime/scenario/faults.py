@@ -65,9 +65,7 @@ def _find_links(table: FaultTable, plan: Plan, resolver: NodeResolver) -> list[i
     return links
 
 
-def _build_pass_faults(
-    table: FaultTable, links: list[int], passes: ContactTable
-) -> list[LinkFault]:
+def build_pass_faults(table: FaultTable, links: list[int], passes: ContactTable) -> list[LinkFault]:
     """Damage the pass of each link that is in progress at `table.at`."""
     time, duration = table.at or 0, table.duration or 0
     faults = []
@@ -127,7 +125,7 @@ def build_faults(
                 )
                 faults.append(fault)
             else:
-                faults += _build_pass_faults(table, _find_links(table, plan, resolver), passes)
+                faults += build_pass_faults(table, _find_links(table, plan, resolver), passes)
         except InputError as error:
             for problem in error.problems:
                 entry.report_problem("", problem)

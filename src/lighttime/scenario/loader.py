@@ -14,6 +14,7 @@ from lighttime.plan.constants import DAY, DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.model import ContactTable, Node, Plan
+from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
@@ -53,6 +54,7 @@ from lighttime.scenario.schema import Entry
 from lighttime.scenario.traffic import build_flows, build_policies
 
 ResultT = TypeVar("ResultT")
+_MAX_CRASH_COUNT: Final = 100_000  # expected, per key of `error_model.crashes`
 _TIME_KEYS: Final = ("at", "start", "end", "start_time", "end_time")
 
 
@@ -257,6 +259,16 @@ class _ScenarioLoader:
             self.document.report_problem(key_path, "min_fraction exceeds max_fraction")
         return model
 
+    def _check_crash_models(self, model: ErrorModel, plan: Plan) -> None:
+        for pattern, crash_model in model.crashes.items():
+            key_path = ("error_model", "crashes", pattern)
+            node_count = sum(matches_pattern(pattern, node.name) for node in plan.nodes)
+            if not node_count:
+                self.document.report_problem(key_path, f"{pattern!r} matches no node")
+            if node_count * plan.end > _MAX_CRASH_COUNT * crash_model.mean_interval:
+                message = f"mean_interval gives more than {_MAX_CRASH_COUNT:,} crashes"
+                self.document.report_problem((*key_path, "mean_interval"), message)
+
     def _read_settings(self, plan: Plan) -> Settings:
         base = self._read_file(
             self.table.files.settings, lambda path: load_settings(path, plan=plan)
@@ -333,6 +345,7 @@ class _ScenarioLoader:
         plan, flow_locations = self._add_traffic(plan, flow_entries)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan)
+        self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
         actual_table = self._build_actual(actual, plan, revisions) if actual else None
         self.warnings += [f"{planned.path}: {conflict}" for conflict in check_antennas(plan)]

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, Flow, Plan
-from lighttime.plan.settings import Settings
+from lighttime.plan.settings import PositiveDuration, Settings
 from lighttime.scenario.run_config import Crash, PlanRevision
 
 Probability = Annotated[float, Meta(ge=0, le=1, extra={"unit": "probability"})]
@@ -29,6 +29,13 @@ class LinkFault(msgspec.Struct, frozen=True):
     burst: int | None = None
 
 
+class CrashModel(msgspec.Struct, frozen=True):
+    """Silent downtimes of one node, which begin as a Poisson process."""
+
+    mean_interval: PositiveDuration
+    duration: PositiveDuration
+
+
 class ErrorModel(msgspec.Struct, frozen=True):
     """Probabilities that a pass is silently damaged, each in one of four exclusive ways.
 
@@ -42,6 +49,7 @@ class ErrorModel(msgspec.Struct, frozen=True):
     interrupted: Probability = 0.0
     min_fraction: Probability = 0.1
     max_fraction: Probability = 0.5
+    crashes: dict[str, CrashModel] = {}  # keyed by node name, which may contain `*`
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
-from lighttime.scenario.damage import apply_fault, sample_actual_contacts
+from lighttime.scenario.damage import apply_fault, sample_actual_contacts, sample_crashes
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
@@ -136,7 +136,9 @@ def build_run_config(
         plan=replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables)),
         radio=radio,
         actual=actual,
-        crashes=_merge_crashes(scenario.crashes, plan.end),
+        crashes=_merge_crashes(
+            scenario.crashes + sample_crashes(plan, scenario.error_model, seed), plan.end
+        ),
         settings=settings,
         seed=seed,
         payload_mode=payload_mode,

@@ -1,14 +1,18 @@
 """Formatting a scenario as CCSDS files plus a `scenario.toml`, and writing them."""
 
+import csv
+import io
 import json
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 import msgspec
+import numpy as np
 
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
+from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import stage_output
@@ -18,11 +22,17 @@ from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.contact_list import list_table_contacts
-from lighttime.scenario.damage import sample_actual_contacts
 from lighttime.scenario.faults import CHANGE_KEYS
 from lighttime.scenario.formats.csv_plan import format_csv
+from lighttime.scenario.formats.times import format_decimal, format_timestamp
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint
+from lighttime.scenario.run_config import PlanRevision
+
+_SUBMISSION_TITLES: Final = (
+    "time (s)", "source", "destination", "size (B)", "priority", "lifetime (s)", "flow",
+    "deadline (s)", "name",
+)  # fmt: skip
 
 
 def _build_flow_table(plan: Plan, flow: Flow) -> schema.FlowTable:
@@ -99,10 +109,32 @@ def _format_json(tables: Sequence[msgspec.Struct]) -> str:
     return json.dumps([_build_json_object(table) for table in tables], indent=2) + "\n"
 
 
+def _format_submissions(plan: Plan, flows: list[Flow]) -> str:
+    """Return the rows of the listed `flows`. A lifetime or deadline of -1 is unstated."""
+    text = io.StringIO()
+    writer = csv.writer(text, lineterminator="\n")
+    writer.writerow(_SUBMISSION_TITLES)
+    for flow in flows:
+        ends = [format_endpoint(plan.nodes, end) for end in (flow.source, flow.destination)]
+        rows = np.arange(flow.count_submissions(plan.end))
+        for row, deadline in enumerate(flow.get_deadlines(rows).tolist()):
+            time, lifetime = format_decimal(flow.get_time(row)), flow.get_lifetime(row)
+            is_stated = (lifetime, deadline) != (plan.end + SECOND, NEVER)
+            writer.writerow(
+                [
+                    *(time, *ends, flow.get_size(row), PRIORITY_NAMES[flow.priority]),
+                    format_decimal(lifetime) if is_stated else -1,
+                    escape_formula(flow.class_name),
+                    format_decimal(deadline) if deadline < NEVER else -1,
+                    escape_formula(flow.get_submission_name(row)),
+                ]
+            )
+    return text.getvalue()
+
+
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
-    plan = scenario.plan
-    actual = scenario.actual or sample_actual_contacts(plan, scenario.error_model, scenario.seed)
+    plan, names = scenario.plan, schema.CCSDS_FILES
     nodes = [
         schema.NodeTable(
             node.name,
@@ -114,28 +146,44 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         )
         for node in plan.nodes
     ]
+    periodic_flows = [flow for flow in plan.flows if not flow.submissions]
     texts = {
-        "planned_contacts": format_csv(list_table_contacts(plan, plan.contacts)),
-        "actual_contacts": format_csv(list_table_contacts(plan, actual)),
         "nodes": _format_json(nodes),
-        "traffic": _format_json([_build_flow_table(plan, flow) for flow in plan.flows]),
+        "traffic": _format_json([_build_flow_table(plan, flow) for flow in periodic_flows]),
         "policy": _format_json([_build_policy_table(plan, policy) for policy in plan.policies]),
     }
+    files = {getattr(names, key): text for key, text in texts.items()}
+    if listed_flows := [flow for flow in plan.flows if flow.submissions]:
+        names = msgspec.structs.replace(names, submissions=schema.SUBMISSIONS_FILE_NAME)
+        files[schema.SUBMISSIONS_FILE_NAME] = _format_submissions(plan, listed_flows)
+    original, *revisions = scenario.revisions or [PlanRevision(0, None, plan.contacts)]
+    tables, updates = {names.planned_contacts: original.contacts}, []
+    for number, revision in enumerate(revisions, 1):
+        tables[name := f"plan_update{number}.csv"] = revision.contacts
+        node_names = [plan.nodes[node].name for node in revision.nodes or ()]
+        updates.append(schema.PlanUpdateTable(revision.time, name, [*node_names] or None))
+    comments = {}
+    if scenario.actual and names.actual_contacts:
+        tables[names.actual_contacts] = scenario.actual
+        comments["error_model"] = (
+            "The probabilities of silent damage per pass that produced actual_contacts.csv. "
+            "The tuner draws fresh samples from them."
+        )
+    else:
+        names = msgspec.structs.replace(names, actual_contacts=None)
+    files |= {name: format_csv(list_table_contacts(plan, item)) for name, item in tables.items()}
     table = schema.ScenarioTable(
         format_version=1,
         name=scenario.name,
         seed=scenario.seed,
+        epoch=format_timestamp(plan.start_unix_time) if plan.has_epoch else None,
         end=format_duration(plan.end),
-        files=schema.CCSDS_FILES,
+        files=names,
         error_model=scenario.error_model,
         settings=scenario.settings,
         faults=_build_fault_tables(scenario),
+        plan_updates=updates,
     )
-    comments = {
-        "error_model": "The probabilities of silent damage per pass that produced "
-        "actual_contacts.csv. The tuner draws fresh samples from them."
-    }
-    files = {getattr(schema.CCSDS_FILES, key): text for key, text in texts.items()}
     return files | {schema.SCENARIO_FILE_NAME: format_toml(table, comments, header, defaults=False)}
 
 

@@ -4,30 +4,28 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Final, get_args
+from typing import get_args
 
 from lighttime.analysis.summary import EXIT_AUDIT_FAILED, EXIT_UNDELIVERED
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
-from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.changes import change_settings
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.learning.corrections import Findings
-from lighttime.tuner.remedies.contingencies import Contingency
+from lighttime.tuner.remedies.contingencies import Contingency, LossKind
 from lighttime.tuner.remedies.diagnosis import Diagnosis
-from lighttime.tuner.search.limits import Limit
+from lighttime.tuner.search.sizing import Sizing
 from lighttime.tuner.search.stages import MeasuredChange
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.search.validation import Validation
 from lighttime.tuner.trials.runner import check_worker_options
 
-DEFAULT_BUDGET_SECONDS: Final = 600
-
 
 @dataclass(frozen=True)
 class TuningOptions:
-    budget_seconds: float = DEFAULT_BUDGET_SECONDS
+    budget_seconds: float = 600
     target: Target = "lighttime"
     margin: float = 0.5  # fraction added to the estimated worst latencies and storage peaks
     seed: int = 0  # of the samples
@@ -38,6 +36,8 @@ class TuningOptions:
     is_plan_only: bool = False
     fixed_keys: Sequence[str] = ()  # patterns of the settings that must not change
     executor: Executor | None = None  # runs the trials, `job_count` at a time
+    settings: Settings | None = None  # to start from, instead of the scenario's
+    tolerated_losses: Sequence[LossKind] = ()
 
     def __post_init__(self) -> None:
         if not (isinstance(self.budget_seconds, int | float) and self.budget_seconds > 0):
@@ -46,9 +46,13 @@ class TuningOptions:
             raise InputError(describe_unknown_name("target", self.target, get_args(Target)))
         if not 0 <= self.margin <= 10:
             raise InputError(f"margin must be from 0 to 10, where 0.5 is 50%: {self.margin!r}")
-        for name in "run_directories", "fixed_keys":
+        for name in "run_directories", "fixed_keys", "tolerated_losses":
             if isinstance(getattr(self, name), Path | str):
                 raise InputError(f"{name} must be a list: {getattr(self, name)!r}")
+        for kind in set(self.tolerated_losses) - set(get_args(LossKind)):
+            raise InputError(describe_unknown_name("kind of loss", kind, get_args(LossKind)))
+        if self.tolerated_losses and self.is_plan_only:
+            raise InputError("--tolerate needs replays, which --plan-only skips")
         check_worker_options(self.job_count, self.hosts_path, self.executor)
 
 
@@ -59,37 +63,32 @@ class TuningResult:
     settings: Settings
     starting_settings: Settings
     findings: Findings
-    format_version: int = 2
+    format_version: int = 3
     changes: list[MeasuredChange] = field(default_factory=list)
     tradeoffs: list[MeasuredChange] = field(default_factory=list)  # not adopted
-    limits: list[Limit] = field(default_factory=list)
-    reasons: dict[str, str] = field(default_factory=dict)  # by dotted key, as is `safe_ranges`
-    safe_ranges: dict[str, str] = field(default_factory=dict)
+    reasons: dict[str, str] = field(default_factory=dict)  # by dotted key
     tried_count: int = 0  # combinations of changes that the search replayed
-    period_count: int = 1  # each sample has the traffic of one of this many periods
+    is_search_finished: bool = False
     before: Validation | None = None  # of the starting settings
     validation: Validation | None = None
     confirmation: Confirmation | None = None
-    starting_run: Confirmation | None = None  # a whole run, if the samples are periods
+    sizing: Sizing | None = None  # the content of `sized.toml`
     contingencies: list[Contingency] = field(default_factory=list)  # worst first
+    tolerance: list[str] = field(default_factory=list)  # the tolerated losses that all survive
     diagnosis: Diagnosis | None = None
-    refusals: list[str] = field(default_factory=list)  # requirements that the target cannot meet
+    refusals: list[str] = field(default_factory=list)  # requirements that cannot be met
     notes: list[str] = field(default_factory=list)
     is_incomplete: bool = False  # the budget ended before a verdict, or a trial failed
     replay_count: int = 0  # excludes trials that were read from the log
     wall_time_s: float = 0
 
-    def set_changes(self, changes: Sequence[MeasuredChange], limits: Sequence[Limit] = ()) -> None:
-        """Make `settings` the starting settings with `changes` and `limits`."""
-        self.changes, self.limits = list(changes), list(limits)
-        self.settings, self.reasons = self.starting_settings, {}
-        steps: list[Change] = [item.change for item in changes] + [item.change for item in limits]
-        for step in steps:
-            self.settings = change_settings(self.settings, [step])
-            self.reasons |= {
-                split_assignment(item)[0]: step.description for item in step.assignments
-            }
-        self.safe_ranges = {item.key: f"{item.value} to {item.stated_value}" for item in limits}
+    def set_changes(self, changes: Sequence[MeasuredChange]) -> None:
+        """Make `settings` the starting settings with `changes`."""
+        self.changes, self.settings, self.reasons = list(changes), self.starting_settings, {}
+        for change in (item.change for item in changes):
+            self.settings = change_settings(self.settings, [change])
+            keys = (split_assignment(item)[0] for item in change.assignments)
+            self.reasons |= dict.fromkeys(keys, change.description)
 
     @property
     def has_misses(self) -> bool:

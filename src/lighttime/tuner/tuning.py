@@ -13,7 +13,7 @@ from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner.confirmation import Confirmer, run_confirmation
+from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.export.checks import check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
@@ -22,16 +22,20 @@ from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import forecast_limits
-from lighttime.tuner.search.proposals import HopClasses
-from lighttime.tuner.search.stages import MeasuredChange
+from lighttime.tuner.search.sizing import apply_limits, select_unfixed
+from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
 from lighttime.tuner.search.targets import TARGET_MODELS, list_target_changes
 from lighttime.tuner.session import TuningSession
 from lighttime.tuner.trials.log import claim_directory
 from lighttime.tuner.trials.runner import Observer, open_runner
 from lighttime.tuner.trials.samples import SampleModel
+from lighttime.tuner.trials.worker import Trial
 
 REPLAY_SHARE: Final = 0.97  # of the budget; the rest is for start-up and the output files
-PILOT_SHARE: Final = 0.01  # of the budget
+# Trials run on node processes if the plan has this many nodes, and an in-process replay would
+# take more than this share of the budget.
+MIN_PROCESS_NODE_COUNT: Final = 50
+MAX_TRIAL_SHARE: Final = 0.25
 
 
 def prepare_scenario(scenario: Scenario | Path | str, duration: str | None, verb: str) -> Scenario:
@@ -55,7 +59,7 @@ def _build_model(
     differs_from_plan = scenario.faults or (scenario.actual and not model.has_random_outages())
     if differs_from_plan and not runs and not options.is_plan_only:
         observer.show_progress("Measuring a pilot run", 0, 1)
-        run = measure_pilot_run(scenario, PILOT_SHARE * options.budget_seconds)
+        run = measure_pilot_run(scenario)
         learned_model, findings = learn_from_runs(scenario, [run])
         # Every sample repeats the pilot run's outages anyway.
         model = SampleModel(scenario, learned_model.contacts)
@@ -71,13 +75,11 @@ def _derive_from_plan(model: SampleModel, options: TuningOptions, result: Tuning
         changes = list_target_changes(plan, settings, target)
         if any(map(fixed_keys.is_fixed, TARGET_MODELS[target].fixed_keys)):
             result.notes.append(f"--fix pins keys that the model of {target.upper()} sets.")
-    elif options.is_plan_only:
-        changes += map(HopClasses(plan, settings).derive_change, ("round_trip", "custody_timeout"))
     result.set_changes([MeasuredChange(change) for change in fixed_keys.filter_changes(changes)])
     if options.is_plan_only:
-        limits = [] if target in TARGET_MODELS else forecast_limits(plan, result.settings)
-        limits = [limit for limit in limits if not fixed_keys.is_fixed(limit.key)]
-        result.set_changes(result.changes, limits)
+        if target not in TARGET_MODELS:
+            limits = select_unfixed(forecast_limits(plan, settings), fixed_keys)
+            result.sizing = apply_limits(settings, limits)
         result.notes.append("These settings come from the plan alone; no replay checked them.")
 
 
@@ -95,7 +97,9 @@ def tune_scenario(
     options, observer = options or TuningOptions(), observer or Observer()
     directory = Path(output_directory)
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
-    stated = scenario = prepare_scenario(scenario, options.duration, "tune")
+    scenario = prepare_scenario(scenario, options.duration, "tune")
+    base = scenario.settings
+    stated = scenario = replace(scenario, settings=options.settings or base)
     patterns = list(options.fixed_keys)
     if target_model := TARGET_MODELS.get(options.target):
         scenario = restrict_scenario(stated, target_model.has_priorities)
@@ -106,13 +110,19 @@ def tune_scenario(
     with claim_directory(directory, "tune", OUTPUT_NAMES):
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
-            confirmer = Confirmer(
-                partial(run_confirmation, scenario, options.target, directory, observer, deadline)
+            confirm = partial(
+                run_confirmation, scenario, options.target, directory, observer, deadline
             )
             with open_runner(
                 model, directory, observer, options.job_count, options.hosts_path, options.executor
             ) as runner:
-                TuningSession(runner, options, fixed_keys, result, confirmer, deadline).run_stages()
+                runner.deadline = deadline
+                is_local = not (options.hosts_path or options.executor or options.job_count)
+                if is_local and len(scenario.plan.nodes) >= MIN_PROCESS_NODE_COUNT:
+                    trial = Trial(result.settings, model.own_sample)
+                    runner.select_driver(trial, directory, MAX_TRIAL_SHARE * options.budget_seconds)
+                search = SettingsSearch(runner, result.settings, base, fixed_keys)
+                TuningSession(search, options, result, confirm).run_stages()
             result.replay_count = runner.replay_count
         if target_model:
             check_target_result(stated, scenario, options, result, deadline)

@@ -4,16 +4,27 @@ import shlex
 from collections.abc import Iterable
 from typing import Final
 
-from lighttime.analysis.explain.candidates import join_names
 from lighttime.analysis.explain.impact import list_flow_losses
+from lighttime.analysis.explain.timers import find_timer_storms
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
 from lighttime.scenario.changes import Attempt, Change, RemedyReport
 
+ADVICE_NAME: Final = "advice.toml"
 _MAX_FLOW_COUNT: Final = 3
 _MAX_LINE_COUNT: Final = 6  # of each kind; the report's table has all
 _MIN_AIRTIME_SAVING: Final = 0.5
+
+
+def is_improvable(run: FinishedRun) -> bool:
+    """Return whether `run` has a failure that a replay of its flows would reproduce."""
+    if not run.summary.has_passed or run.summary.is_stopped:
+        return False
+    counts = (run.flow_summaries[stream].bundles for stream in range(len(run.plan.flows)))
+    has_losses = any(item.delivered < item.offered for item in counts)
+    return has_losses or bool(run.plan.flows and find_timer_storms(run))
 
 
 def _describe_change(change: Change) -> str:
@@ -24,9 +35,12 @@ def _describe_changes(attempt: Attempt) -> str:
     return ", and ".join(map(_describe_change, attempt.changes))
 
 
-def format_options(attempt: Attempt) -> str:
+def format_options(run: FinishedRun, attempt: Attempt) -> str:
     """Return the options of `lighttime run` that make the settings changes of `attempt`."""
-    assignments = (item for change in attempt.changes for item in change.assignments)
+    assignments = [item for change in attempt.changes for item in change.assignments]
+    path = run.directory / ADVICE_NAME
+    if len(assignments) > _MAX_LINE_COUNT and path.exists():
+        return shlex.join(["--settings", str(path)])
     return shlex.join(word for assignment in assignments for word in ("--set", assignment))
 
 
@@ -72,6 +86,8 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport) -> list[str]:
         label = "Best" if attempt == report.best else "Tested"
         effect = describe_effect(run, report.baseline, attempt)
         lines.append(f"{label}: {_describe_changes(attempt)}. That {effect}.")
+        if attempt == report.best and (options := format_options(run, attempt)):
+            lines.append(f"Its options for lighttime run: {options}")
     return lines
 
 

@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.ledger.schema import (
@@ -23,7 +24,7 @@ from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import RunConfig
 
-CRITICAL_PASSES_PER_PRIORITY: Final = 4
+CRITICAL_PASSES_PER_PRIORITY: Final = 64
 _BUCKET_WIDTH: Final = 0.01  # of the logarithm of a latency
 _BUCKET_COUNT: Final = math.ceil(math.log(NEVER) / _BUCKET_WIDTH)
 _BUCKET_VALUES: Final = np.exp((np.arange(_BUCKET_COUNT) + 0.5) * _BUCKET_WIDTH)
@@ -61,14 +62,15 @@ class OutcomeMeter:
         self._max_deadline_share = np.zeros(len(self._classes))
         self._airtime = np.zeros(len(plan.link_source), np.int64)
         self._wasted_airtime = 0
+        self._burst_count = 0
         self._peak_storage = np.zeros(len(plan.nodes), np.int64)
         self._passes = find_passes(plan.contacts)
         self._pass_keys = self._passes.link + self._passes.start / (plan.end + 1)
         self._pass_bytes = np.zeros((len(PRIORITY_NAMES), len(self._pass_keys)), np.int64)
         self._uncommitted = {crash.node: b"" for crash in run_config.crashes}
 
-    def add_rows(self, ledgers: list[bytes]) -> None:
-        """Add each node's next rows."""
+    def add_rows(self, ledgers: list[bytes]) -> int:
+        """Add each node's next rows. Return the number of bursts so far."""
         rows, nodes = stack_rows(
             [
                 self._select_committed(node, ledger) if node in self._uncommitted else ledger
@@ -79,6 +81,7 @@ class OutcomeMeter:
         self._add_bursts(select_records(rows, nodes, TRANSMIT))
         ends = select_records(rows, nodes, END)
         np.maximum.at(self._peak_storage, ends["node"], ends["peak_storage"])
+        return self._burst_count
 
     def _select_committed(self, node: int, ledger: bytes) -> bytes:
         """Defer the rows after the last commit, and drop the deliveries that a crash discarded."""
@@ -108,6 +111,7 @@ class OutcomeMeter:
 
     def _add_bursts(self, records: dict[str, IntArray]) -> None:
         airtime, is_first = records["end"] - records["start"], records["use"] == USE_FIRST
+        self._burst_count += len(airtime)
         np.add.at(self._airtime, records["link"], airtime)
         self._wasted_airtime += int(airtime[~is_first].sum())
         is_data = is_first & (records["priority"] < len(PRIORITY_NAMES))
@@ -116,11 +120,10 @@ class OutcomeMeter:
         priorities, sizes = records["priority"][is_data], records["data_size"][is_data]
         np.add.at(self._pass_bytes, (priorities, passes), sizes)
 
-    def _find_critical_passes(self) -> list[Pass]:
+    def _find_critical_passes(self, is_scheduled: NDArray[np.bool_]) -> list[Pass]:
         """Rank the passes by their bytes times the wait for the sender's next used pass."""
         plan, passes = self._plan, self._passes
         senders = plan.link_source[passes.link]
-        is_scheduled = passes.end - passes.start < plan.permanent_duration
         ranks: list[tuple[int, int]] = []
         for sizes in self._pass_bytes:
             rows = np.flatnonzero((sizes > 0) & is_scheduled)
@@ -148,6 +151,7 @@ class OutcomeMeter:
         plan, classes = self._plan, list(enumerate(self._classes))
         sent_bytes = np.zeros(len(plan.nodes), np.int64)
         np.add.at(sent_bytes, plan.link_source[self._passes.link], self._pass_bytes.sum(axis=0))
+        is_scheduled = self._passes.end - self._passes.start < plan.permanent_duration
         return Outcome(
             priorities=[
                 self._summarize_classes(
@@ -161,5 +165,7 @@ class OutcomeMeter:
             wasted_airtime=self._wasted_airtime,
             sent_bytes=sent_bytes.tolist(),
             peak_storage=self._peak_storage.tolist(),
-            critical_passes=self._find_critical_passes(),
+            critical_passes=self._find_critical_passes(is_scheduled),
+            used_pass_count=int((self._pass_bytes.any(axis=0) & is_scheduled).sum()),
+            burst_count=self._burst_count,
         )

@@ -11,6 +11,7 @@ import msgspec
 from lighttime.analysis.trial.meter import OutcomeMeter
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.emulator.in_process import Simulation
+from lighttime.plan.constants import UNLIMITED
 from lighttime.scenario.run_config import RunConfig
 
 MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
@@ -21,13 +22,14 @@ DRAIN_INTERVAL: Final = 0.25  # seconds
 class ReplayLimits(msgspec.Struct, frozen=True):
     seconds: float = MAX_TIMEOUT
     memory_bytes: int | None = None  # resident in the whole process
+    burst_count: int = UNLIMITED  # see `Outcome.burst_count`
 
 
 class TrialResult(msgspec.Struct, frozen=True):
     """With neither `outcome` nor `error`, the trial reached one of its limits."""
 
     seconds: float = 0  # of event processing
-    setup_seconds: float = 0
+    burst_count: int = 0
     plan_time: int = 0  # that the replay reached
     is_out_of_memory: bool = False
     outcome: Outcome | None = None
@@ -41,32 +43,36 @@ def _exceeds_memory(limit: int | None) -> bool:
 
 
 def stream_replay(
-    run_config: RunConfig, limits: ReplayLimits, add_rows: Callable[[list[bytes]], None]
+    run_config: RunConfig,
+    limits: ReplayLimits,
+    add_rows: Callable[[list[bytes]], int],
+    drain_interval: float,
 ) -> TrialResult:
     """Pass each node's new ledger rows to `add_rows` until the plan ends or a limit is reached.
 
+    `add_rows` returns the number of bursts so far. With a `drain_interval` of 0, the plan time at
+    which that number ends the replay is deterministic.
     The limits are polled, because an exception from a signal handler aborts code compiled by mypyc.
     """
-    setup_time = time.monotonic()
+    end_time = time.monotonic() + limits.seconds
     simulation = Simulation(run_config)
     start_time = drain_time = time.monotonic()
-    is_out_of_memory = False
+    burst_count, is_out_of_memory = 0, False
     for step in range(1, STEP_COUNT + 1):
         now = time.monotonic()
-        if now > drain_time + DRAIN_INTERVAL:
-            add_rows([store.take_ledger_rows() for store in simulation.stores])
+        if now >= drain_time + drain_interval:
+            burst_count = add_rows([store.take_ledger_rows() for store in simulation.stores])
             drain_time, is_out_of_memory = time.monotonic(), _exceeds_memory(limits.memory_bytes)
-        if is_out_of_memory or now > start_time + limits.seconds:
+        if is_out_of_memory or now > end_time or burst_count > limits.burst_count:
             break
         simulation.run_until(run_config.plan.end * step // STEP_COUNT)
-    add_rows(simulation.close())
-    seconds = time.monotonic() - start_time
-    return TrialResult(seconds, start_time - setup_time, simulation.now, is_out_of_memory)
+    burst_count = add_rows(simulation.close())
+    return TrialResult(time.monotonic() - start_time, burst_count, simulation.now, is_out_of_memory)
 
 
 def measure_replay(run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
     meter = OutcomeMeter(run_config)
-    result = stream_replay(run_config, limits, meter.add_rows)
+    result = stream_replay(run_config, limits, meter.add_rows, DRAIN_INTERVAL)
     if result.plan_time < run_config.plan.end:
         return result
     return msgspec.structs.replace(result, outcome=meter.build_outcome())

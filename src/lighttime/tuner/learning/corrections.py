@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import Final
 
+import msgspec
 import numpy as np
 import polars as pl
 
@@ -167,7 +168,7 @@ def _estimate_error_models(
             )
             if fractions := [fraction for kind, fraction in damage if kind != "lost"]:
                 measured |= {"min_fraction": min(fractions), "max_fraction": max(fractions)}
-            models.append((links, ErrorModel(**measured)))
+            models.append((links, msgspec.convert(measured, ErrorModel)))
     headers = "Links", "Used passes", "Declared damage", "Lost", "Late", "Cut short", "Interrupted"
     findings.tables.append(
         TextTable("Reliability of passes, without scripted faults", headers, rows)

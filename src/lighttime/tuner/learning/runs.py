@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Final
 
 import numpy as np
 
@@ -18,6 +19,8 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config
+
+PILOT_BURST_COUNT: Final = 30_000
 
 # Returns all records of one kind as columns: "node", "time" and the kind's fields.
 RecordReader = Callable[[int], Mapping[str, IntArray]]
@@ -46,17 +49,22 @@ def load_measured_run(run_directory: Path) -> MeasuredRun:
     return MeasuredRun(str(run_directory), run_config.plan, run_config.settings, read_records)
 
 
-def measure_pilot_run(scenario: Scenario, seconds: float) -> MeasuredRun:
-    """Replay as much of `scenario` as fits in `seconds`, and keep the records about its links."""
+def measure_pilot_run(scenario: Scenario) -> MeasuredRun:
+    """Replay the first `PILOT_BURST_COUNT` bursts, and keep the records about the links."""
     run_config = build_run_config(scenario, payload_mode="virtual")
     parts = []
+    burst_count = 0
 
-    def add_rows(ledgers: list[bytes]) -> None:
-        rows, nodes = stack_rows(ledgers)
-        is_kept = np.isin(rows[:, 1], (TRANSMIT, RECEIVE, FEEDBACK, END))
-        parts.append((rows[is_kept], nodes[is_kept]))
+    def add_rows(ledgers: list[bytes]) -> int:
+        nonlocal burst_count
+        if any(ledgers):
+            rows, nodes = stack_rows(ledgers)
+            is_kept = np.isin(rows[:, 1], (TRANSMIT, RECEIVE, FEEDBACK, END))
+            parts.append((rows[is_kept], nodes[is_kept]))
+            burst_count += int((rows[:, 1] == TRANSMIT).sum())
+        return burst_count
 
-    stream_replay(run_config, ReplayLimits(seconds), add_rows)
+    stream_replay(run_config, ReplayLimits(burst_count=PILOT_BURST_COUNT), add_rows, 0)
     rows, nodes = map(np.concatenate, zip(*parts, strict=True))
     read_records = partial(select_records, rows, nodes)
     return MeasuredRun("the pilot run", run_config.plan, run_config.settings, read_records)

@@ -1,31 +1,49 @@
 """The tuner's output directory."""
 
+from dataclasses import replace
+from functools import reduce
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from lighttime.analysis.report.page import render_page
+from lighttime.analysis.text_table import escape_controls
+from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
+from lighttime.scenario.changes import change_scenario, change_settings
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.writer import write_files
+from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.tuner.confirmation import CONFIRMATION_NAME
 from lighttime.tuner.export.hdtn import export_hdtn
 from lighttime.tuner.export.ion import export_ion
 from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.output.page import build_tuning_page
-from lighttime.tuner.output.text import RELAXED_NAME, format_report, list_verdicts
+from lighttime.tuner.output.text import (
+    RELAXED_NAME,
+    SIZED_NAME,
+    describe_sizing,
+    format_report,
+    list_verdicts,
+)
+from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.trials.log import archive_outputs
 
 SETTINGS_NAME: Final = "settings.toml"
+REMEDIES_NAME: Final = "remedies"
+REQUEST_NAME: Final = "request.txt"
 REPORT_NAME: Final = "report.txt"
 PAGE_NAME: Final = "report.html"
 RESULT_NAME: Final = "tuning.json"
 _EXPORTERS: Final = {"ion": export_ion, "hdtn": export_hdtn}
 OUTPUT_NAMES: Final = (
     SETTINGS_NAME,
+    SIZED_NAME,
     RELAXED_NAME,
+    REMEDIES_NAME,
+    CONFIRMATION_NAME,
     REPORT_NAME,
     PAGE_NAME,
     RESULT_NAME,
@@ -33,10 +51,30 @@ OUTPUT_NAMES: Final = (
 )
 
 
+def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> dict[str, str]:
+    changed = reduce(change_scenario, remedy.changes, scenario)
+    changed = replace(changed, settings=change_settings(settings, remedy.changes))
+    lines = [line for change in remedy.changes for line in change.details or change.assignments]
+    return format_scenario(changed, remedy.describe_result()) | {
+        REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)
+    }
+
+
+def _replace_confirmation(directory: Path, result: TuningResult) -> None:
+    """Archive the earlier outputs, and give the result's run its final name."""
+    path = directory / CONFIRMATION_NAME
+    run_directory = Path(result.confirmation.run_directory) if result.confirmation else None
+    archive_outputs(directory, [name for name in OUTPUT_NAMES if directory / name != run_directory])
+    if result.confirmation and run_directory:
+        result.confirmation = replace(
+            result.confirmation, run_directory=str(run_directory.rename(path))
+        )
+
+
 def write_outputs(
     directory: Path, scenario: Scenario, target: Target, result: TuningResult
 ) -> None:
-    archive_outputs(directory, OUTPUT_NAMES)
+    _replace_confirmation(directory, result)
     header = "\n".join([f"Tuned for {scenario.name}.", *list_verdicts(result), *result.notes])
     if target in _EXPORTERS:
         export = _EXPORTERS[target](ExportModel(scenario.plan, result.settings))
@@ -54,4 +92,11 @@ def write_outputs(
     if result.diagnosis and (relaxed := result.diagnosis.relaxed_settings):
         header = f"{SETTINGS_NAME} with lifetimes LONGER than {scenario.name} requires."
         files[RELAXED_NAME] = format_settings(relaxed, header=header)
+    if sizing := result.sizing:
+        comments |= {limit.key: f"{limit.reason}." for limit in sizing.limits}
+        header = "\n".join([f"Sized for {scenario.name}.", *describe_sizing(result)])
+        files[SIZED_NAME] = format_settings(sizing.settings, comments, header)
+    for remedy in result.diagnosis.requests if result.diagnosis else ():
+        texts = _format_remedy(scenario, result.settings, remedy)
+        files |= {f"{REMEDIES_NAME}/{remedy.name}/{name}": text for name, text in texts.items()}
     write_files(directory, files)

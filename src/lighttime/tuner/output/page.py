@@ -8,7 +8,7 @@ from lighttime.plan.constants import MINUTE
 from lighttime.plan.units import format_count
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.output import tables
-from lighttime.tuner.output.text import list_verdicts
+from lighttime.tuner.output.text import SIZED_NAME, describe_sizing, list_verdicts
 from lighttime.tuner.result import TuningResult
 
 
@@ -46,11 +46,15 @@ def build_tuning_page(scenario: Scenario, result: TuningResult) -> Page:
     verdict, level = _get_verdict(result)
     texts: list[tuple[str, list[str], Level]] = [
         ("Result", list_verdicts(result), level),
+        (SIZED_NAME, describe_sizing(result), "neutral"),
         ("Measurements that contradict the plan", result.findings.contradictions, "warning"),
         ("Notes", [note.removeprefix("- ") for note in result.notes], "warning"),
     ]
     section_tables = {
-        "Settings": [tables.tabulate_changes(result), tables.tabulate_limits(result)],
+        "Settings": [
+            tables.tabulate_changes(scenario.plan, result),
+            tables.tabulate_limits(result),
+        ],
         "Margins": [
             tables.tabulate_latency_margins(result),
             tables.tabulate_storage_margins(scenario.plan, result),

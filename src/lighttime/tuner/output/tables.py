@@ -1,19 +1,22 @@
 """The tables of the tuning report."""
 
+from collections import defaultdict
 from statistics import fmean
 
 import numpy as np
 
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import classify_names
+from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.result import TuningResult
-from lighttime.tuner.search.keys import flatten_settings
+from lighttime.tuner.search.keys import list_effective_values
 
 
 def describe_latency(latencies: list[int]) -> str:
@@ -55,38 +58,40 @@ def tabulate_comparison(result: TuningResult) -> TextTable:
     if after and not (result.has_misses and all(item.is_on_time for item in after)):
         old_values = summarize_outcomes(before)
         rows = [(name, old_values[name], new) for name, new in summarize_outcomes(after).items()]
-    unit = (
-        "samples"
-        if result.period_count == 1
-        else f"periods (1/{result.period_count} of the traffic)"
-    )
-    if rows and result.period_count > 1:
-        runs = result.starting_run, result.confirmation
-        old, new = (f"{run.missed_count:,}" if run else "not run" for run in runs)
-        rows = [
-            ("Missed in a whole run", old, new),
-            *((f"{name} per period", old, new) for name, old, new in rows),
-        ]
-    title = f"Means over the unseen {unit} that both settings replayed ({len(after)})"
+    title = f"Means over the unseen samples that both settings replayed ({len(after)})"
     return TextTable(title, ("", "Before", "After"), rows)
 
 
-def tabulate_changes(result: TuningResult) -> TextTable:
-    old_values = dict(flatten_settings(result.starting_settings))
-    rows = {}
+def _describe_values(plan: Plan, settings: Settings, keys: list[str]) -> str:
+    values = {value for key in keys for value in list_effective_values(plan, settings, key)}
+    return join_names(sorted(value or "not set" for value in values))
+
+
+def tabulate_changes(plan: Plan, result: TuningResult) -> TextTable:
+    """Each change has one row per field that it sets, with the values that take effect."""
+    rows = []
     for item in result.changes:
-        details = item.change.description, item.gain or NO_VALUE, item.cost or NO_VALUE
-        for key, value in map(split_assignment, item.change.assignments):
-            if old_values.get(key) != value:
-                rows[key] = (key, old_values.get(key) or "not set", value, *details)
-    headers = "Setting", "Before", "After", "Reason", "Gain", "Cost"
-    return TextTable("Changes", headers, list(rows.values()))
+        keys_by_field = defaultdict[str, list[str]](list)
+        for key, _ in map(split_assignment, item.change.assignments):
+            keys_by_field[key.rpartition(".")[2]].append(key)
+        details = [item.gain, item.cost, f"{item.sample_count or ''}", item.change.description]
+        for keys in keys_by_field.values():
+            old, new = (
+                _describe_values(plan, side, keys)
+                for side in (result.starting_settings, result.settings)
+            )
+            if old != new:
+                rows.append((join_names(keys), old, new, *(text or NO_VALUE for text in details)))
+                details = ["see above", "", "", ""] if item.gain else details
+    headers = "Setting", "Before", "After", "Gain per sample", "Cost", "Samples", "Reason"
+    return TextTable("Changes in settings.toml", headers, rows)
 
 
 def tabulate_limits(result: TuningResult) -> TextTable:
-    rows = [(item.key, item.stated_value, item.value, item.reason) for item in result.limits]
-    headers = "Setting", "Stated", "Recommended", "Reason"
-    return TextTable("Lifetimes and storage budgets", headers, rows)
+    limits = result.sizing.limits if result.sizing else []
+    rows = [(item.key, item.stated_value or NO_VALUE, item.value, item.reason) for item in limits]
+    headers = "Setting", "Stated", "Sized", "Reason and margin"
+    return TextTable("Further values in sized.toml", headers, rows)
 
 
 def tabulate_latency_margins(result: TuningResult) -> TextTable:
@@ -136,4 +141,4 @@ def tabulate_contingencies(result: TuningResult) -> TextTable:
         for item in result.contingencies
     ]
     headers = "Without", "Missed", "Missed bytes", "Worst latency", "Largest rise in a class"
-    return TextTable("Single losses, on one sample", headers, rows)
+    return TextTable("Single silent losses in the scenario itself", headers, rows)

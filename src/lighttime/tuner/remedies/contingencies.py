@@ -1,73 +1,212 @@
-"""The single lost pass, relay or station that hurts most."""
+"""Silent losses of one pass, relay or station, and other stresses on the scenario itself."""
 
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, Literal
 
-from lighttime.analysis.trial.outcome import Outcome
-from lighttime.plan.constants import NEVER, SECOND
+import numpy as np
+from msgspec import structs
+
+from lighttime.analysis.formatting import join_names
+from lighttime.analysis.trial.outcome import Outcome, Pass
+from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE
 from lighttime.plan.model import Plan
-from lighttime.plan.units import format_duration
+from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_size, format_duration
 from lighttime.scenario.changes import Change
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.run_config import Crash
+from lighttime.tuner.search.stages import Outcomes, measure_samples
+from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import Trial
 
-MAX_PASS_COUNT: Final = 8
-MAX_NODE_COUNT: Final = 8
+LossKind = Literal["node", "station", "pass"]
+REPORTED_LOSS_COUNT: Final = 8  # per kind that need not be tolerated
+STRESS_LOADS: Final = (1.5, 2, 3, 4, 8)
+OUTAGE_DIVISORS: Final = (32, 16, 8, 4, 2)  # of the plan's duration
+_LABEL: Final = "Replaying single losses"
 
 
 @dataclass(frozen=True)
 class Contingency:
     kind: str  # "pass" or "node"
     description: str
-    missed_count: int  # beyond that of the same sample without this loss, as is `missed_bytes`
+    missed_count: int
     missed_bytes: int
     max_latency: int
     latency_ratio: float  # the largest ratio of a class's worst latency to that without this loss
 
 
-def list_losses(plan: Plan, outcome: Outcome) -> list[Change]:
-    """Return silent losses of the critical passes, and announced ones of the busiest relays."""
-    changes = {}
+def list_link_pair(plan: Plan, link: int) -> tuple[int, ...]:
+    """Return the links between the two nodes of `link`, in both directions."""
+    node, peer = plan.link_source.item(link), plan.link_destination.item(link)
+    return tuple(sorted([*plan.find_links(node, peer), *plan.find_links(peer, node)]))
+
+
+def describe_pass(plan: Plan, item: Pass) -> str:
+    ends = plan.link_source.item(item.link), plan.link_destination.item(item.link)
+    names = "<->".join(plan.nodes[node].name for node in sorted(ends))
+    return f"{names} at {describe_plan_time(plan, item.start)}"
+
+
+def _list_lost_passes(plan: Plan, outcome: Outcome) -> list[Change]:
+    changes: dict[object, Change] = {}
     for item in outcome.critical_passes:
-        node, peer = plan.link_source.item(item.link), plan.link_destination.item(item.link)
-        links = tuple(sorted([item.link, *plan.find_links(peer, node)]))
-        start = format_duration(item.start // SECOND * SECOND)
-        text = f"the pass between {plan.nodes[node].name} and {plan.nodes[peer].name} at {start}"
-        changes[links, item.start] = Change(text, (), "pass", links, outage=(item.start, item.end))
-    losses = list(changes.values())[:MAX_PASS_COUNT]
-    # Without a flow's own source or destination, the result needs no replay.
-    endpoints = {end.node for flow in plan.flows for end in (flow.source, flow.destination)}
-    own_bytes = [0] * len(plan.nodes)
+        lost_pass = list_link_pair(plan, item.link), item.start
+        text = f"the pass {describe_pass(plan, item)}"
+        changes.setdefault(lost_pass, Change(text, group="pass", lost_pass=lost_pass))
+    return list(changes.values())
+
+
+def _find_stations(plan: Plan) -> set[int]:
+    """Return the nodes with both scheduled passes and a permanent link of short delay."""
+    passes = find_passes(plan.contacts)
+    is_permanent = passes.end - passes.start >= plan.permanent_duration
+    wired, scheduled = (
+        {*plan.link_source[links].tolist(), *plan.link_destination[links].tolist()}
+        for mask in (is_permanent & (passes.delay <= MAX_SHORT_DELAY), ~is_permanent)
+        for links in [np.unique(passes.link[mask])]
+    )
+    return wired & scheduled
+
+
+def _rank_relays(plan: Plan, outcome: Outcome) -> list[int]:
+    """Return the nodes that can forward another node's flow, those that relayed most first."""
+    relayed = list(outcome.sent_bytes)
     for flow in plan.flows:
-        own_bytes[flow.source.node] += flow.count_bytes(plan.end)
-    share = outcome.offered_bytes / max(1, sum(own_bytes))
-    relayed = [
-        sent - 2 * share * own for sent, own in zip(outcome.sent_bytes, own_bytes, strict=True)
+        relayed[flow.source.node] -= flow.count_bytes(plan.end)
+    ends = [(flow.source.node, flow.destination.node) for flow in plan.flows]
+    relays = [
+        index
+        for index, node in enumerate(plan.nodes)
+        if node.transit
+        and len(plan.get_neighbors(index)) > 1
+        and any(index not in pair for pair in ends)
     ]
-    relays = [node for node, size in enumerate(relayed) if size > 0]
-    relays = [node for node in relays if node not in endpoints] or relays
-    for node in sorted(relays, key=lambda node: -relayed[node])[:MAX_NODE_COUNT]:
-        links = (*plan.get_outbound_links(node), *plan.get_inbound_links(node))
-        name = plan.nodes[node].name
-        losses.append(Change(name, (), "node", links, outage=(0, NEVER), is_announced=True))
+    return sorted(relays, key=lambda node: -relayed[node])
+
+
+def _crash_node(plan: Plan, crash: Crash, text: str) -> Change:
+    """A node's own flows cannot survive its loss, so they are removed."""
+    own_flows = tuple(
+        (index, 0)
+        for index, flow in enumerate(plan.flows)
+        if crash.node in (flow.source.node, flow.destination.node)
+    )
+    text += " (and its own flows)" * bool(own_flows)
+    return Change(text, group="node", kept_counts=own_flows, crash=crash)
+
+
+def _list_losses(plan: Plan, outcome: Outcome, kinds: Collection[LossKind]) -> list[Change]:
+    """Return the losses of `kinds`, those that `outcome` depends on most first."""
+    losses = _list_lost_passes(plan, outcome) if "pass" in kinds else []
+    stations = _find_stations(plan)
+    for node in _rank_relays(plan, outcome):
+        if "node" in kinds or ("station" in kinds and node in stations):
+            losses.append(_crash_node(plan, Crash(node, 0, plan.end), plan.nodes[node].name))
     return losses
 
 
-def rank_contingencies(
-    baseline: Outcome, losses: list[Change], outcomes: list[Outcome | None]
-) -> list[Contingency]:
-    """Return the finished replays of `losses`, worst first."""
-    contingencies = [
-        Contingency(
-            loss.group,
-            loss.description,
-            max(0, outcome.missed_count - baseline.missed_count),
-            max(0, outcome.missed_bytes - baseline.missed_bytes),
-            outcome.max_latency,
-            max(
-                after.max_latency / before.max_latency if before.max_latency else 1
-                for before, after in zip(baseline.classes, outcome.classes, strict=True)
-            ),
+def _list_outages(plan: Plan, outcome: Outcome) -> list[Change]:
+    """Return ever longer crashes of the busiest relay, from a quarter of the traffic's period."""
+    traffic_end = max(min(flow.end, plan.end) for flow in plan.flows)
+    start = traffic_end // 4 // MINUTE * MINUTE
+    return [
+        _crash_node(
+            plan,
+            Crash(node, start, downtime),
+            f"{plan.nodes[node].name} down for {format_duration(downtime)} from "
+            f"{describe_plan_time(plan, start)}",
         )
-        for loss, outcome in zip(losses, outcomes, strict=True)
-        if outcome
+        for node in _rank_relays(plan, outcome)[:1]
+        for divisor in OUTAGE_DIVISORS
+        if (downtime := plan.end // divisor // MINUTE * MINUTE)
     ]
-    return sorted(contingencies, key=lambda item: (-item.missed_bytes, -item.latency_ratio))
+
+
+@dataclass(frozen=True)
+class SingleLosses:
+    """Stresses the scenario itself, where a replay of the given settings shows it to depend."""
+
+    runner: TrialRunner
+    tolerated_kinds: Collection[LossKind]
+
+    def _replay_scenario(self, settings: Settings) -> Outcome | None:
+        trial = Trial(settings, self.runner.model.own_sample)
+        return self.runner.get_result(trial).outcome or self.runner.run_trials(_LABEL, [trial])[0]
+
+    def _create_samples(self, stresses: Iterable[Change]) -> list[Sample]:
+        return [structs.replace(self.runner.model.own_sample, stress=item) for item in stresses]
+
+    def _list_samples(self, settings: Settings, kinds: Collection[LossKind]) -> list[Sample]:
+        plan = self.runner.model.scenario.plan
+        outcome = self._replay_scenario(settings) if kinds else None
+        return self._create_samples(_list_losses(plan, outcome, kinds) if outcome else [])
+
+    def list_tolerated(self, settings: Settings) -> list[Sample]:
+        return self._list_samples(settings, self.tolerated_kinds)
+
+    def _list_reported(self, settings: Settings) -> list[Sample]:
+        passes, nodes = (
+            self._list_samples(settings, ["pass"]),
+            self._list_samples(settings, ["node"]),
+        )
+        return passes[:REPORTED_LOSS_COUNT] + nodes[:REPORTED_LOSS_COUNT]
+
+    def _list_loads(self) -> list[Sample]:
+        loads = (Change(f"{load:g} times the traffic", load=load) for load in STRESS_LOADS)
+        return self._create_samples(loads)
+
+    def list_stresses(self, settings: Settings) -> dict[str, list[Sample]]:
+        """Return, by description, the conditions under which a change must be no worse."""
+        return {
+            f"{STRESS_LOADS[0]:g} times the traffic": self._list_loads()[:1],
+            "a single loss": self._list_reported(settings),
+        }
+
+    def list_increasing_stresses(self, settings: Settings) -> list[list[Sample]]:
+        plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
+        outages = self._create_samples(_list_outages(plan, outcome) if outcome else [])
+        return list(filter(None, [outages, self._list_loads()]))
+
+    def replay_tolerated(self, settings: Settings) -> tuple[Outcomes, str]:
+        """Return the outcome of each loss of `tolerated_kinds`, and the verdict."""
+        outcomes = measure_samples(self.runner, _LABEL, settings, self.list_tolerated(settings))
+        if not outcomes or not (baseline := self._replay_scenario(settings)):
+            return {}, "The plan has nothing of the kinds in --tolerate to lose."
+        scope = f"{len(outcomes):,} single losses"
+        if "pass" in self.tolerated_kinds and baseline.used_pass_count > len(
+            baseline.critical_passes
+        ):
+            scope += ", which include only the most critical passes"
+        if failures := [
+            f"{sample.stress.description} ({describe_size(outcome.missed_bytes)} missed)"
+            for sample, outcome in sorted(outcomes.items(), key=lambda item: -item[1].missed_bytes)
+            if sample.stress and not outcome.is_on_time
+        ]:
+            return outcomes, f"NOT survived, {len(failures):,} of {scope}: {join_names(failures)}."
+        return outcomes, f"Everything is on time after each of {scope}."
+
+    def rank_losses(self, settings: Settings) -> list[Contingency]:
+        """Return the effect of each loss, worst first, unless the scenario misses anything."""
+        if not (baseline := self._replay_scenario(settings)) or not baseline.is_on_time:
+            return []
+        samples = self._list_reported(settings) + self.list_tolerated(settings)
+        contingencies = [
+            Contingency(
+                sample.stress.group,
+                sample.stress.description,
+                outcome.missed_count,
+                outcome.missed_bytes,
+                outcome.max_latency,
+                max(
+                    after.max_latency / before.max_latency if before.max_latency else 1
+                    for before, after in zip(baseline.classes, outcome.classes, strict=True)
+                ),
+            )
+            for sample, outcome in measure_samples(self.runner, _LABEL, settings, samples).items()
+            if sample.stress
+        ]
+        return sorted(contingencies, key=lambda item: (-item.missed_bytes, -item.latency_ratio))

@@ -1,21 +1,28 @@
 """Tests remedies for a finished run by replaying its contacts, crashes and seed."""
 
+import contextlib
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
+from dataclasses import replace
+from typing import Final
 
 import numpy as np
 
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.scenario.changes import Attempt, Change, RemedyReport
-from lighttime.scenario.intervals import find_passes, remove_windows
+from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
+from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_windows
 from lighttime.scenario.model import LinkFault, Scenario
 from lighttime.scenario.run_config import RunConfig
+from lighttime.tuner.remedies.plan_changes import DEFERRAL_GROUP, list_remedy_series
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
-from lighttime.tuner.search.proposals import HopClasses, list_corrections
-from lighttime.tuner.search.ranking import MIN_DELIVERY_GAIN, Comparison
-from lighttime.tuner.trials.runner import Observer, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
+from lighttime.tuner.search.ranking import compute_miss_score
+from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
+from lighttime.tuner.trials.samples import SampleModel
+
+_STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
+_PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
 
 
 def rebuild_scenario(run_config: RunConfig) -> Scenario:
@@ -37,21 +44,24 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
     )
 
 
-def _measure_misses(outcomes: Sequence[Outcome]) -> tuple[float, int]:
-    """Return the sum of the classes' undelivered shares, and the number of late submissions."""
-    classes = [item for outcome in outcomes for item in outcome.classes if item.offered_count]
-    shares = sum(1 - item.delivered_count / item.offered_count for item in classes)
-    return shares, sum(item.late_count for item in classes)
-
-
-def recovers_more(comparison: Comparison) -> bool:
-    """Rank remedies. A late delivery is better than none."""
-    for before, after in zip(
-        *map(_measure_misses, (comparison.before, comparison.after)), strict=True
-    ):
-        if abs(after - before) > MIN_DELIVERY_GAIN * before:
-            return bool(after < before)
-    return False
+def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> list[Change]:
+    """Return what `tune` would try for a run with `outcome`, in three sizes of each remedy."""
+    plan, settings = run_config.plan, run_config.settings
+    measured = replace(plan, contacts=overlay_contacts(plan.contacts, run_config.actual))
+    hops = HopClasses(measured, settings)
+    changes = list(list_corrections(hops, settings, settings))
+    if not outcome.is_on_time:
+        series = list_remedy_series(plan, [outcome], None)
+        series.sort(key=lambda steps: steps[0].affects_plan)
+        changes += list_delivery_changes(hops, settings)
+        for steps in series:
+            if steps[0].group != DEFERRAL_GROUP:  # it delivers none of the missed submissions
+                changes += map(steps.__getitem__, _PASS_STEPS if steps[0].affects_plan else _STEPS)
+    return [
+        change
+        for change in dict.fromkeys(changes)
+        if change.affects_plan or change_settings(settings, [change]) != settings
+    ]
 
 
 def _summarize_attempt(changes: Combination, outcome: Outcome) -> Attempt:
@@ -73,47 +83,38 @@ def try_remedies(
     seconds: float,
     job_count: int | None = None,
     *,
-    tries_defaults: bool = True,
     executor: Executor | None = None,
     measure_baseline: Callable[[], Outcome] | None = None,
 ) -> RemedyReport:
     """Replay `changes`, singly and combined, for at most `seconds`.
 
-    `tries_defaults` adds the default of each overridden protocol key.
     Client bundles are not replayed. The replay without changes starts after the first round's
     others; if it does not finish, `measure_baseline` supplies the run's own outcome.
     """
-    deadline, settings = time.monotonic() + seconds, run_config.settings
-    if tries_defaults:
-        known = {change.assignments for change in changes}
-        corrections = list_corrections(HopClasses(run_config.plan, settings), settings)
-        changes = [*(item for item in corrections if item.assignments not in known), *changes]
-    model = SampleModel(rebuild_scenario(run_config))
-    samples = [Sample(run_config.seed, is_recorded=True)]
+    deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run_config))
     with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
-        experiment = Experiment(runner, "Replaying remedies", settings, samples, deadline)
-        first_round = [combine_mildest(changes), *zip(changes)]
-        if measure_baseline:
-            experiment.replay_combinations([*first_round, ()])
-            if experiment.results and () not in experiment.results:
-                experiment.results[()] = [measure_baseline()]
-
-        def has_misses() -> bool:
-            return not experiment.results[()][0].is_on_time
-
-        best = experiment.find_best_combination(
-            changes,
-            lambda comparison: recovers_more(comparison) if has_misses() else comparison.is_better,
-            lambda outcomes: has_misses() and outcomes[0].is_on_time,
-            first_round,
+        runner.deadline = deadline
+        experiment = Experiment(
+            runner, "Replaying remedies", run_config.settings, [model.own_sample]
         )
+        with contextlib.suppress(OutOfTimeError):
+            experiment.replay_combinations([*zip(changes), combine_mildest(changes), ()])
+        if measure_baseline and experiment.results and () not in experiment.results:
+            experiment.results[()] = [measure_baseline()]
+        experiment.seeks_delivery = any(
+            not item.is_on_time for item in experiment.results.get((), [])
+        )
+        try:
+            best = experiment.find_best_combination(changes)
+        except OutOfTimeError:
+            best = experiment.select_best_combination()
     attempts = {key: _summarize_attempt(key, item) for key, (item,) in experiment.results.items()}
     baseline = attempts.pop((), None)
     ranked = sorted(
         attempts.values(),
         key=lambda item: (
             item.changes != best,
-            _measure_misses(experiment.results[item.changes]),
+            compute_miss_score(experiment.results[item.changes]),
             len(item.changes),
         ),
     )

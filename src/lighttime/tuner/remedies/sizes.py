@@ -1,101 +1,112 @@
-"""Finds the smallest change of each kind with which everything arrives."""
+"""Finds the smallest remedy of each kind that delivers the failing samples, and validates it."""
 
-from bisect import bisect_left
-from collections.abc import Sequence
-from functools import partial, reduce
+from dataclasses import dataclass
+from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.plan.model import Plan
-from lighttime.plan.settings import Settings
-from lighttime.scenario.changes import Change, change_scenario, change_settings
-from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import resolve_plan
-from lighttime.solvers.capacity import CapacityBound, compute_submission_bound
 from lighttime.tuner.remedies.plan_changes import (
-    CHANGE_FRACTIONS,
+    DEFERRAL_GROUP,
+    EXPIRY_GROUP,
     LIFETIME_GROUP,
-    TRAFFIC_GROUPS,
+    STEP_COUNT,
+    Series,
 )
-from lighttime.tuner.remedies.replay import recovers_more
 from lighttime.tuner.search.combinations import Combination, Experiment
+from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validation, validate_trials
 from lighttime.tuner.trials.bracket import Bracket
+from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import list_trials
 
-Series = list[Combination]  # one per element of `CHANGE_FRACTIONS`
+PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
+MAX_VALIDATION_COUNT: Final = 4  # per kind
+
+Steps = list[Combination]
 
 
-def prove_impossible(plan: Plan, settings: Settings) -> CapacityBound | None:
-    """Return the capacity bound of `plan` if it is below the offered bytes."""
-    bound = compute_submission_bound(resolve_plan(plan, settings), settings)
-    return bound if bound.deliverable_bytes < bound.offered_bytes else None
+@dataclass(frozen=True)
+class Remedy:
+    name: str  # of its directory
+    changes: Combination
+    validation: Validation
+
+    @property
+    def description(self) -> str:
+        return " and ".join(change.description for change in self.changes)
+
+    def describe_result(self) -> str:
+        label = "Fix, verified" if self.validation.has_passed else "Possible fix, NOT verified"
+        if self.validation.has_failed:
+            label = "Not enough"
+        return f"{label}: {self.description}. With it, {self.validation.describe_evidence()}"
 
 
-def is_cured(changes: Combination, outcomes: list[Outcome]) -> bool:
-    is_relaxed = any(change.group == LIFETIME_GROUP for change in changes)
-    return all(
-        outcome.delivered_bytes and (outcome.is_complete if is_relaxed else outcome.is_on_time)
-        for outcome in outcomes
+def _permits_late(changes: Combination) -> bool:
+    return any(change.group == LIFETIME_GROUP for change in changes)
+
+
+def is_cured(changes: Combination, outcomes: list[Outcome] | None) -> bool:
+    return outcomes is not None and all(
+        item.delivered_bytes and (item.is_complete if _permits_late(changes) else item.is_on_time)
+        for item in outcomes
     )
 
 
-def _find_first_possible_step(plan: Plan, settings: Settings, steps: Series) -> int:
-    """Return the least step that the capacity bound permits, or the number of steps."""
-
-    def is_possible(changes: Combination) -> bool:
-        changed_settings = change_settings(settings, changes)
-        changed_plan = reduce(change_scenario, changes, Scenario("", plan)).plan
-        return not prove_impossible(changed_plan, changed_settings)
-
-    return bisect_left(steps, True, key=is_possible)
-
-
-def find_smallest_steps(
-    experiment: Experiment, series: dict[str, Series], uses_bound: bool
-) -> dict[str, Bracket]:
-    """Return, for each of `series` that cures the samples, the bracket of the least such step.
-
-    The bound is cheaper than a replay, and covers the whole plan even if the samples do not.
-    """
-    runner, step_count = experiment.runner, len(CHANGE_FRACTIONS)
-    first_steps: Sequence[int | None] = [0] * len(series)
-    if uses_bound:
-        find = partial(_find_first_possible_step, runner.model.corrected_plan, experiment.settings)
-        first_steps = runner.map_function(find, series.values(), experiment.deadline)
-    missed_share = max(item.missed_bytes / item.offered_bytes for item in experiment.results[()])
-    likely_step = bisect_left(CHANGE_FRACTIONS, missed_share)
-    brackets = {
-        kind: Bracket(step_count, max(step, likely_step) + 3, step_count, {step - 1: False})
-        for kind, step in zip(series, first_steps, strict=True)
-        if step is not None
-    }
-    open_kinds = list(brackets)
-    while open_kinds := [kind for kind in open_kinds if brackets[kind].list_next_steps(1)]:
-        count = max(1, experiment.runner.worker_count // len(open_kinds) // len(experiment.samples))
-        batch = [
-            (kind, step) for kind in open_kinds for step in brackets[kind].list_next_steps(count)
-        ]
+def _bisect_steps(experiment: Experiment, series: dict[str, Steps]) -> dict[str, Steps]:
+    """Return each of `series` from its least step that cures the samples, if it has one."""
+    brackets = {kind: Bracket(STEP_COUNT, STEP_COUNT - 1, STEP_COUNT) for kind in series}
+    while batch := [
+        (kind, step) for kind in series for step in brackets[kind].list_next_steps(PROBE_COUNT)
+    ]:
         experiment.replay_combinations(series[kind][step] for kind, step in batch)
-        finished = [
-            (kind, step) for kind, step in batch if series[kind][step] in experiment.results
-        ]
-        for kind, step in finished:
+        for kind, step in batch:
             changes = series[kind][step]
-            brackets[kind].results[step] = is_cured(changes, experiment.results[changes])
-        open_kinds = list(dict(finished))
-    return {kind: item for kind, item in brackets.items() if item.upper_step < step_count}
+            brackets[kind].results[step] = is_cured(changes, experiment.results.get(changes))
+    return {
+        kind: list(dict.fromkeys(series[kind][bracket.upper_step :]))
+        for kind, bracket in sorted(brackets.items(), key=lambda item: item[1].upper_step)
+        if bracket.upper_step < STEP_COUNT
+    }
 
 
-def combine_kinds(
-    experiment: Experiment, series: dict[str, Series], corrections: Sequence[Change]
-) -> dict[str, Series]:
-    """Return the series of the fewest kinds that cure the samples together, if there is one."""
-    largest = [steps[-1][0] for kind, steps in series.items() if kind not in TRAFFIC_GROUPS]
-    best = experiment.find_best_combination(
-        [*corrections, *largest], recovers_more, lambda outcomes: is_cured((), outcomes)
-    )
-    if not (best and is_cured(best, experiment.results[best])):
-        return {}
-    combined = [
-        tuple(series[item.group][step][0] if item in largest else item for item in best)
-        for step in range(len(CHANGE_FRACTIONS))
-    ]
-    return {"combined": combined}
+def find_curing_steps(experiment: Experiment, series: list[Series]) -> dict[str, Steps]:
+    """Return the steps that cure the samples, by kind. Combine kinds if only deferral does."""
+    by_kind = {steps[0].group: steps for steps in series}
+    cures = _bisect_steps(experiment, {kind: [*zip(steps)] for kind, steps in by_kind.items()})
+    kinds = [kind for kind in by_kind if kind not in (DEFERRAL_GROUP, EXPIRY_GROUP)]
+    if cures.keys() - {DEFERRAL_GROUP} or len(kinds) < 2:
+        return cures
+
+    def combine_steps(members: list[str]) -> Steps:
+        return list(zip(*map(by_kind.__getitem__, members), strict=True))
+
+    def has_cure(members: list[str]) -> bool:
+        experiment.replay_combinations([largest := combine_steps(members)[-1]])
+        return is_cured(largest, experiment.results.get(largest))
+
+    if not has_cure(kinds):
+        return cures
+    for kind in kinds[:]:
+        if has_cure(others := [item for item in kinds if item != kind]):
+            kinds = others
+    return _bisect_steps(experiment, {"combined": combine_steps(kinds)}) | cures
+
+
+def validate_steps(
+    experiment: Experiment, name: str, steps: Steps, required_samples: list[Sample], seed: int
+) -> Remedy | None:
+    """Return the first of `steps` that delivers `required_samples` and passes, or the last one."""
+    runner, remedy = experiment.runner, None
+    required = Experiment(runner, "Validating remedies", experiment.settings, required_samples)
+    for attempt, changes in enumerate(steps[:MAX_VALIDATION_COUNT]):
+        required.replay_combinations([changes])
+        if not is_cured(changes, required.results.get(changes)):
+            continue
+        samples = runner.model.draw_samples(seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
+        trials = list_trials(experiment.settings, samples, changes)
+        validation = validate_trials(
+            runner, required.label, trials, permits_late=_permits_late(changes)
+        )
+        remedy = Remedy(name, changes, validation)
+        if not validation.has_failed:
+            break
+    return remedy

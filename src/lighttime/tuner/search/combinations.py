@@ -1,17 +1,17 @@
 """Replays changes singly and combined, and finds the smallest set that does best."""
 
-import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.replay import MAX_TIMEOUT
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change
 from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials
+from lighttime.tuner.trials.worker import list_trials
 
 Combination = tuple[Change, ...]
 
@@ -35,47 +35,58 @@ class Experiment:
     label: str
     settings: Settings
     samples: list[Sample]
-    deadline: float = math.inf
-    timeout: float = MAX_TIMEOUT
+    max_burst_count: int = UNLIMITED  # a combination that exceeds this has no result
+    seeks_delivery: bool = False  # gains in latency, airtime and storage justify no change
     # The combinations that finished every sample.
     results: dict[Combination, list[Outcome]] = field(default_factory=dict)
 
-    def start_combinations(self, combinations: Iterable[Combination]) -> None:
-        """Occupy the workers with the first of `combinations`."""
-        trials = self._list_trials(combinations)[: self.runner.worker_count]
-        self.runner.start_trials(trials, self.deadline, self.timeout)
-
-    def _list_trials(self, combinations: Iterable[Combination]) -> list[Trial]:
-        return [
-            trial
-            for item in combinations
-            for trial in list_trials(self.settings, self.samples, item)
-        ]
-
     def replay_combinations(self, combinations: Iterable[Combination]) -> None:
-        pending = [item for item in dict.fromkeys(combinations) if item not in self.results]
-        trials = self._list_trials(pending)
-        outcomes = iter(self.runner.run_trials(self.label, trials, self.deadline, self.timeout))
-        for combination in pending:
-            finished = [outcome for _ in self.samples if (outcome := next(outcomes))]
-            if len(finished) == len(self.samples):
-                self.results[combination] = finished
-
-    def get_max_seconds(self, combination: Combination) -> float:
-        results = map(self.runner.get_result, list_trials(self.settings, self.samples, combination))
-        return max(result.seconds + result.setup_seconds for result in results)
+        """Add to `results`, even if the time ends."""
+        batches = {
+            item: list_trials(self.settings, self.samples, item)
+            for item in dict.fromkeys(combinations)
+            if item not in self.results
+        }
+        try:
+            self.runner.run_trials(self.label, [*chain(*batches.values())], self.max_burst_count)
+        finally:
+            for combination, trials in batches.items():
+                outcomes = [
+                    result.outcome
+                    for result in map(self.runner.get_result, trials)
+                    if result.outcome and result.burst_count <= self.max_burst_count
+                ]
+                if len(outcomes) == len(trials):
+                    self.results[combination] = outcomes
 
     def compare_combinations(self, before: Combination, after: Combination) -> Comparison | None:
         if before in self.results and after in self.results:
             return Comparison(self.results[before], self.results[after])
         return None
 
+    def select_best_combination(
+        self, best: Combination = (), excluded: Collection[Combination] = ()
+    ) -> Combination:
+        """Return the result that is better than `best`, or as good with fewer of its changes."""
+
+        def is_better(before: Combination, after: Combination) -> bool:
+            comparison = self.compare_combinations(before, after)
+            if comparison is None:
+                return False
+            return comparison.delivers_more if self.seeks_delivery else comparison.is_better
+
+        for combination in sorted(self.results, key=len):
+            is_simpler = set(combination) < set(best) and not is_better(combination, best)
+            if (
+                combination not in excluded
+                and is_better((), combination)
+                and (is_simpler or is_better(best, combination))
+            ):
+                best = combination
+        return best
+
     def find_best_combination(
-        self,
-        changes: Sequence[Change],
-        is_better: Callable[[Comparison], bool] = lambda comparison: comparison.is_better,
-        is_sufficient: Callable[[list[Outcome]], bool] = lambda _: False,
-        first_round: Sequence[Combination] = (),
+        self, changes: Sequence[Change], first_round: Sequence[Combination] = ()
     ) -> Combination:
         """Add or remove one change per round, while that is better or needs fewer changes.
 
@@ -85,31 +96,18 @@ class Experiment:
         def sort_changes(members: set[Change]) -> Combination:
             return tuple(change for change in dict.fromkeys(changes) if change in members)
 
-        def improves_on(before: Combination, after: Combination) -> bool:
-            comparison = self.compare_combinations(before, after)
-            return comparison is not None and is_better(comparison)
-
-        best: Combination = ()
-        visited: set[Combination] = set()
+        visited: list[Combination] = []
         self.replay_combinations([(), *(first_round or zip(changes))])
-        while best in self.results:
-            for combination in sorted(self.results, key=len):
-                is_simpler = set(combination) < set(best) and not improves_on(combination, best)
-                if (
-                    combination not in visited
-                    and set(combination) <= set(changes)
-                    and improves_on((), combination)
-                    and (is_simpler or improves_on(best, combination))
-                ):
-                    best = combination
-            if best in visited:
-                break
-            visited.add(best)
+        best = self.select_best_combination()
+        while best in self.results and best not in visited:
+            visited.append(best)
             neighbors = [set(best) - {change} for change in best]
-            if not is_sufficient(self.results[best]):
-                if not all(outcome.is_on_time for outcome in self.results[best]):
-                    # Some changes help only together.
-                    neighbors += map(_remove_alternatives, (changes[::-1], changes))
+            is_on_time = all(outcome.is_on_time for outcome in self.results[best])
+            if not is_on_time:
+                # Some changes help only together.
+                neighbors += map(_remove_alternatives, (changes[::-1], changes))
+            if not (is_on_time and self.seeks_delivery):
                 neighbors += [_remove_alternatives([*best, change]) for change in changes]
             self.replay_combinations(map(sort_changes, neighbors))
+            best = self.select_best_combination(best, visited)
         return best

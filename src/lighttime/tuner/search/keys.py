@@ -9,7 +9,13 @@ from lighttime.plan.document import describe_unknown_name, get_field_schemas
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import compress_names
-from lighttime.plan.overrides import WILDCARD, matches_pattern
+from lighttime.plan.overrides import (
+    WILDCARD,
+    get_flow_settings,
+    get_hop_settings,
+    get_node_settings,
+    matches_pattern,
+)
 from lighttime.plan.settings import FlowSettings, HopSettings, NodeSettings, Section, Settings
 from lighttime.plan.settings_file import list_hop_names, split_assignment
 from lighttime.scenario.changes import Change
@@ -52,6 +58,27 @@ def format_assignments(
     texts = {name: _format_value(_TABLES[table], field, value) for name, value in values.items()}
     compressed = compress_names(texts, _list_names(plan, table))
     return tuple(f"{table}.{name}.{field}={text}" for name, text in compressed.items())
+
+
+def list_effective_values(plan: Plan, settings: Settings, key: str) -> set[str | None]:
+    """Return the values that `settings` gives `key`, or each name that its pattern matches."""
+    table, _, rest = key.partition(".")
+    if table not in _TABLES:
+        return {dict(flatten_settings(settings))[key]}
+    pattern, _, field = rest.rpartition(".")
+    entries: list[Section]
+    if table == "flows":
+        flows = (
+            flow
+            for flow in plan.flows
+            if matches_pattern(pattern, flow.class_name) or pattern == flow.name
+        )
+        entries = [get_flow_settings(settings, flow) for flow in flows]
+    else:
+        get_entry = get_hop_settings if table == "hops" else get_node_settings
+        names = (name for name in _list_names(plan, table) if matches_pattern(pattern, name))
+        entries = [get_entry(settings, name) for name in names]
+    return {dict(flatten_settings(entry))[field] for entry in entries}
 
 
 def _match_keys(pattern: str, keys: list[str]) -> list[str]:

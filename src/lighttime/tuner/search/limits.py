@@ -1,4 +1,4 @@
-"""Lifetimes and storage budgets for classes of flows and nodes, within the stated ones."""
+"""Timers, lifetimes and storage budgets for classes of hops, flows and nodes."""
 
 import math
 from collections import defaultdict
@@ -8,12 +8,12 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.analysis.summary import Summary
 from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
-from lighttime.plan.constants import SECOND
-from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.constants import NEVER
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.name_classes import group_names
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size, format_duration, format_size
 from lighttime.scenario.changes import Change
 from lighttime.scenario.resolve import resolve_plan
@@ -25,7 +25,7 @@ from lighttime.solvers.derived import (
 )
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import round_up_significant
-from lighttime.tuner.search.keys import format_assignments
+from lighttime.tuner.search.proposals import HopClasses
 
 TAIL_PROBABILITY: Final = 0.001  # that a sample's maximum exceeds its estimate
 # That quantile of a Gumbel distribution, in standard deviations above the mean.
@@ -36,7 +36,7 @@ _TAIL_DEVIATIONS: Final = (-math.log(TAIL_PROBABILITY) - np.euler_gamma) * math.
 class Limit:
     key: str
     value: str
-    stated_value: str  # the least of the class
+    stated_value: str  # the least of the class; empty for a timer
     reason: str
 
     @property
@@ -62,14 +62,22 @@ def _group_indexes(names: Sequence[str]) -> Iterator[tuple[str, list[int]]]:
 Estimator = Callable[[list[int]], tuple[float, str]]
 
 
+def _find_max_deadline(flow: Flow) -> int:
+    """Return the longest deadline of `flow`. Without any, return 0."""
+    rows = np.arange(len(flow.submissions.times) if flow.submissions else 1)
+    deadlines = flow.get_deadlines(rows)
+    return int(deadlines[deadlines < NEVER].max(initial=0))
+
+
 def _limit_lifetimes(plan: Plan, estimate_need: Estimator) -> Iterator[Limit]:
     for pattern, indexes in _group_indexes([flow.class_name for flow in plan.flows]):
-        stated = plan.flows[indexes[0]].lifetime
-        for flow in map(plan.flows.__getitem__, indexes):
-            rows = np.arange(len(flow.submissions.times) if flow.submissions else 1)
-            stated = min(stated, int(flow.get_deadlines(rows).min(initial=flow.min_lifetime)))
+        flows = [plan.flows[index] for index in indexes]
+        stated = min(flow.min_lifetime for flow in flows)
         need, reason = estimate_need(indexes)
-        if need and (value := round_up_lifetime(need)) < stated:
+        value = round_up_lifetime(need)
+        if (deadline := max(map(_find_max_deadline, flows))) > value:
+            value, reason = deadline, f"{reason}; raised to the deadline"
+        if need and value < stated:
             texts = format_duration(value), describe_duration(stated)
             yield Limit(f"flows.{pattern}.lifetime", *texts, reason)
 
@@ -83,15 +91,10 @@ def _limit_storage(plan: Plan, estimate_need: Estimator) -> Iterator[Limit]:
 
 
 class MeasuredLimits:
-    """Pools the maxima of `outcomes`. If those replayed periods, `summary` adds a whole run's."""
+    """Pools the maxima of `outcomes`."""
 
     def __init__(
-        self,
-        plan: Plan,
-        settings: Settings,
-        outcomes: list[Outcome],
-        margin: float,
-        summary: Summary | None = None,
+        self, plan: Plan, settings: Settings, outcomes: list[Outcome], margin: float
     ) -> None:
         self._plan = plan = resolve_plan(plan, settings)
         self._margin = margin
@@ -101,12 +104,6 @@ class MeasuredLimits:
         latencies = [[item.max_latency for item in outcome.classes] for outcome in outcomes]
         self._latencies = np.array(latencies)[:, columns]  # per sample and flow
         self._peaks = np.array([outcome.peak_storage for outcome in outcomes])
-        if summary:
-            by_name = {flow.name: int((flow.max_latency_s or 0) * SECOND) for flow in summary.flows}
-            run_latencies = [by_name.get(flow.class_name, 0) for flow in plan.flows]
-            run_peaks = [node.peak_storage_bytes for node in summary.nodes]
-            self._latencies = np.vstack([self._latencies, run_latencies])
-            self._peaks = np.vstack([self._peaks, run_peaks])
         self._min_storage = compute_min_storage(plan, settings, self._peaks.max(axis=0))
 
     def list_lifetimes(self) -> list[Limit]:
@@ -136,6 +133,18 @@ class MeasuredLimits:
         return list(_limit_storage(self._plan, estimate_need))
 
 
+def list_hop_timers(plan: Plan, settings: Settings) -> list[Limit]:
+    """Return the timers of each class of hops, which apply under the `fixed` policy."""
+    hops = HopClasses(plan, settings)
+    margin = f"; the policy adds {describe_duration(settings.timers.margin)} per direction"
+    return [
+        Limit(*split_assignment(item), "", change.description + margin * (field == "round_trip"))
+        for field in ("round_trip", "custody_timeout")
+        for change in [hops.derive_change(field)]
+        for item in change.assignments
+    ]
+
+
 def forecast_limits(plan: Plan, settings: Settings) -> list[Limit]:
     """Return the limits that the plan alone suggests."""
     plan = resolve_plan(plan, settings)
@@ -152,23 +161,5 @@ def forecast_limits(plan: Plan, settings: Settings) -> list[Limit]:
         peak = describe_size(forecast.peak_storage[indexes].max())
         return budgets[indexes].max(), f"At least four times the forecast peak of {peak}"
 
-    return [*_limit_lifetimes(plan, estimate_lifetime), *_limit_storage(plan, estimate_budget)]
-
-
-def restore_stated_limits(plan: Plan, settings: Settings) -> Iterator[Change]:
-    """Yield changes that raise the lifetimes and budgets of `settings` to those of `plan`."""
-    resolved = resolve_plan(plan, settings)
-    lifetimes = {
-        flow.class_name: flow.lifetime
-        for flow, current in zip(plan.flows, resolved.flows, strict=True)
-        if current.lifetime < flow.lifetime
-    }
-    budgets = {
-        node.name: node.storage_bytes
-        for node, current in zip(plan.nodes, resolved.nodes, strict=True)
-        if current.storage_bytes < node.storage_bytes
-    }
-    for table, field, values in ("flows", "lifetime", lifetimes), ("nodes", "storage", budgets):
-        if values:
-            assignments = format_assignments(plan, table, field, values)
-            yield Change(f"Restore the {field} that the scenario states", assignments)
+    limits = [*_limit_lifetimes(plan, estimate_lifetime), *_limit_storage(plan, estimate_budget)]
+    return limits + list_hop_timers(plan, settings)

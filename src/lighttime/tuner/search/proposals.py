@@ -11,10 +11,13 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import classify_names
+from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import format_size
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.derived import compute_mean_bundle_size
 from lighttime.solvers.derived_hops import HOP_REASONS, derive_hop_values, round_up_significant
 from lighttime.solvers.derived_profiles import HopProfile, build_hop_profiles
@@ -23,6 +26,7 @@ from lighttime.tuner.search.keys import flatten_settings, format_assignments
 # Properties of the nodes and links, which are never tuned.
 MODEL_KEYS: Final = ("processing_delay", "loss_model", "ltp.segment_size")
 BUSY_CLASS_COUNT: Final = 2
+BLOCK_SIZE_SCALE: Final = 0.25
 BUNDLE_SIZE_DIVISORS: Final = (5, 25)
 MIN_SEGMENTS_PER_BUNDLE: Final = 4
 _DEFAULT_REASONS: Final = {
@@ -65,6 +69,9 @@ class HopClasses:
         assignments = format_assignments(self.plan, "hops", field, values)
         return Change(reason, assignments, "" if groups else field)
 
+    def get_block_size(self, group: list[HopProfile]) -> int:
+        return min(self._values[hop.name]["block_size"] for hop in group)
+
     def list_busiest(self, outcomes: list[Outcome]) -> list[list[HopProfile]]:
         airtime = defaultdict[str, float](float)
         means = np.mean([outcome.airtime for outcome in outcomes], axis=0)
@@ -74,24 +81,77 @@ class HopClasses:
         return sorted(used, key=lambda group: -sum(airtime[hop.name] for hop in group))
 
 
-def list_corrections(hops: HopClasses, settings: Settings) -> Iterator[Change]:
-    """Yield, for each protocol key that `settings` overrides, its default or derived value."""
+def _list_removals(settings: Settings, base: Settings, field: str) -> tuple[str, ...]:
+    """Remove the overrides of `field` that `base` lacks. `--settings` cannot remove the others."""
+    base_keys = {key for key, value in flatten_settings(base) if value is not None}
+    return tuple(
+        f"{key}="
+        for key, value in flatten_settings(settings)
+        if value is not None and key.endswith(f".{field}") and key not in base_keys
+    )
+
+
+def restore_stated_limits(plan: Plan, settings: Settings, base: Settings) -> Iterator[Change]:
+    """Yield changes that undo the lifetimes and budgets of `settings` below those of `plan`."""
+
+    def list_reduced(table: str, current: Settings) -> dict[str, int]:
+        resolved = resolve_plan(plan, current)
+        if table == "flows":
+            flows = zip(plan.flows, resolved.flows, strict=True)
+            return {
+                old.class_name: old.lifetime for old, new in flows if new.lifetime < old.lifetime
+            }
+        nodes = zip(plan.nodes, resolved.nodes, strict=True)
+        return {
+            old.name: old.storage_bytes
+            for old, new in nodes
+            if new.storage_bytes < old.storage_bytes
+        }
+
+    for table, field in ("flows", "lifetime"), ("nodes", "storage"):
+        if names := list_reduced(table, settings):
+            keys = [f"{table}.{name}.{field}=" for name in names]
+            removals = tuple(
+                item
+                for item in _list_removals(settings, base, field)
+                if any(matches_pattern(item, key) for key in keys)
+            )
+            values = list_reduced(table, change_settings(settings, [Change("", removals)]))
+            assignments = removals + format_assignments(plan, table, field, values)
+            yield Change(f"Restore the {field} that the scenario states", assignments, field)
+
+
+def list_corrections(hops: HopClasses, settings: Settings, base: Settings) -> Iterator[Change]:
+    """Yield a change that undoes each override of `settings`. `base` is the scenario's own."""
     values = dict(flatten_settings(settings))
     for key, default in flatten_settings(Settings()):
         if default not in (None, values[key]) and key not in (*MODEL_KEYS, "timers.round_trip"):
             reason = _DEFAULT_REASONS.get(key, f"Restore the default of {key}")
             yield Change(reason, (f"{key}={default}",), key.rpartition(".")[2])
     for field in ("block_size", "max_sessions", "max_retries"):
-        is_global = field != "max_retries" and getattr(settings.ltp, field)
-        if is_global or any(getattr(hop, field) is not None for hop in settings.hops.values()):
+        removals = tuple(
+            item for item in _list_removals(settings, base, field) if item != "ltp.max_retries="
+        )
+        rest = change_settings(settings, [Change("", removals)])
+        is_global = field != "max_retries" and getattr(rest.ltp, field)
+        if is_global or any(getattr(hop, field) is not None for hop in rest.hops.values()):
             yield hops.derive_change(field)
+        elif removals:
+            yield Change(f"Remove the overrides of {field}", removals, f"{field} overrides")
+    yield from restore_stated_limits(hops.plan, settings, base)
     if settings.timers.policy == "fixed":
         timers = hops.derive_change("round_trip"), hops.derive_change("custody_timeout")
         reason = "Set fixed timers from the light times and contact gaps of each class of hops"
         yield Change(reason, timers[0].assignments + timers[1].assignments, "policy")
 
 
-def _list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Change]:
+def _find_longest_pass(plan: Plan, hop: HopProfile) -> int:
+    passes = find_passes(plan.contacts)
+    is_on_hop = np.isin(passes.link, plan.find_links(hop.source, hop.destination))
+    return int((passes.end - passes.start)[is_on_hop].max())
+
+
+def list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Change]:
     """Yield the changes that only a gain in delivery justifies."""
     if settings.routing.algorithm != "sabr":
         reason = "Route by earliest arrival within each contact's volume"
@@ -99,6 +159,15 @@ def _list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Cha
     yield hops.derive_change("max_retries", 3)
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
+    if repetitions := {
+        hop.name: _find_longest_pass(hops.plan, hop)
+        for group in hops.groups
+        for hop in group
+        if hop.loss and not hop.return_rate
+    }:
+        assignments = format_assignments(hops.plan, "hops", "custody_timeout", repetitions)
+        reason = "Repeat each bundle in every pass of the lossy hops that have no return link"
+        yield Change(reason, ("timers.policy=fixed", *assignments), "policy")
     bundle_size = min(settings.max_bundle_size, max(flow.max_size for flow in hops.plan.flows))
     for divisor in BUNDLE_SIZE_DIVISORS:
         size = round_up_significant(bundle_size / divisor)
@@ -117,7 +186,9 @@ def propose_changes(hops: HopClasses, settings: Settings, outcomes: list[Outcome
         assignment = f"custody_signal_delay={_SHORT_SIGNAL_DELAY} s"
         changes.append(Change("Release copies sooner", (assignment,), "custody_signal_delay"))
     for group in hops.list_busiest(outcomes)[:BUSY_CLASS_COUNT]:
-        changes.append(hops.derive_change("block_size", 0.25, [group]))
+        min_size = MIN_SEGMENTS_PER_BUNDLE * settings.ltp.segment_size
+        if hops.get_block_size(group) * BLOCK_SIZE_SCALE >= min_size:
+            changes.append(hops.derive_change("block_size", BLOCK_SIZE_SCALE, [group]))
     if not all(outcome.is_on_time for outcome in outcomes):
-        changes += _list_delivery_changes(hops, settings)
+        changes += list_delivery_changes(hops, settings)
     return changes

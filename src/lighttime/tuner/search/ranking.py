@@ -1,7 +1,9 @@
 """Compares two settings on the same samples: delivery, then latency, then airtime and storage."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 from statistics import geometric_mean
 from typing import Final
 
@@ -16,14 +18,20 @@ LARGE_AIRTIME_GAIN: Final = 0.1  # of all airtime; it lifts `MAX_PRIORITY_SLOWDO
 MIN_STORAGE_GAIN: Final = 0.25
 MAX_PRIORITY_SLOWDOWN: Final = 0.02
 MAX_CLASS_SLOWDOWN: Final = 0.1
+MIN_SIGN_DEVIATIONS: Final = 2
 
 
 def compute_miss_score(outcomes: Sequence[Outcome]) -> float:
-    """Add the missed shares of the bytes and of each priority, weighted by 1, 2 and 4."""
+    """Add the missed shares of the bytes and of each priority, weighted by 1, 2 and 4.
+
+    An undelivered submission counts twice as much as a late one.
+    """
     return sum(
-        outcome.missed_bytes / max(1, outcome.offered_bytes)
+        (outcome.missed_bytes + outcome.undelivered_bytes) / max(1, outcome.offered_bytes)
         + sum(
-            (1 << item.priority) * item.missed_count / max(1, item.offered_count)
+            (1 << item.priority)
+            * (2 * item.missed_count - item.late_count)
+            / max(1, item.offered_count)
             for item in outcome.priorities
         )
         for outcome in outcomes
@@ -85,9 +93,8 @@ class Comparison:
 
     @property
     def delivers_less(self) -> bool:
-        return compute_miss_score(self.after) > compute_miss_score(self.before) or any(
-            self.compute_increase(name) > 0 for name in ("undelivered_bytes", "missed_count")
-        )
+        before, after = map(compute_miss_score, self._sides)
+        return after > before or self.compute_increase("undelivered_bytes") > 0
 
     @property
     def delivers_more(self) -> bool:
@@ -126,6 +133,20 @@ class Comparison:
             or self._waste_increase < -MIN_AIRTIME_CHANGE
             or (self._storage_increase < -MIN_STORAGE_GAIN and self.is_harmless)
         )
+
+    @property
+    def reverse(self) -> "Comparison":
+        return Comparison(self.after, self.before)
+
+    @property
+    def is_reliably_better(self) -> bool:
+        """Whether `after` is better, and in more samples than chance explains (a sign test)."""
+        pairs = [Comparison([old], [new]) for old, new in zip(*self._sides, strict=True)]
+        criterion = attrgetter("delivers_more" if self.delivers_more else "is_better")
+        win_count = sum(map(criterion, pairs))
+        loss_count = sum(criterion(pair.reverse) for pair in pairs)
+        min_lead = MIN_SIGN_DEVIATIONS * math.sqrt(max(1, win_count + loss_count))
+        return self.is_better and win_count - loss_count >= min(min_lead, len(pairs))
 
     def describe_effects(self) -> tuple[str, str]:
         """Return the gains and the costs, as means per sample."""

@@ -1,4 +1,4 @@
-"""The two stages that change settings: the protocol search, and the choice of limits."""
+"""The search for better settings: screen on the worst samples, then verify on fresh ones."""
 
 from dataclasses import dataclass, field
 from typing import Final
@@ -6,17 +6,18 @@ from typing import Final
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.tuner.search.budget import TimeBudget, compute_timeout
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.keys import FixedKeys
-from lighttime.tuner.search.limits import Limit, MeasuredLimits, restore_stated_limits
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
 from lighttime.tuner.search.ranking import Comparison, compute_miss_score
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import list_trials
 
 SCREENING_SAMPLE_COUNT: Final = 4
-STORAGE_FACTORS: Final = (2, 5, 15)  # one lost pass can double a backlog
+# A proposal is abandoned at this multiple of the bursts of the start or its corrections, plus:
+MAX_BURST_FACTOR: Final = 8
+MIN_BURST_LIMIT: Final = 50_000
 
 Outcomes = dict[Sample, Outcome]
 
@@ -24,8 +25,25 @@ Outcomes = dict[Sample, Outcome]
 @dataclass(frozen=True)
 class MeasuredChange:
     change: Change
-    gain: str = ""
+    gain: str = ""  # the mean per sample, as is `cost`
     cost: str = ""
+    sample_count: int = 0
+
+
+def measure_change(change: Change, effect: Comparison) -> MeasuredChange:
+    return MeasuredChange(change, *effect.describe_effects(), len(effect.before))
+
+
+def merge_changes(changes: Combination) -> Change:
+    assignments = tuple(item for change in changes for item in change.assignments)
+    return Change("; ".join(change.description for change in changes), assignments)
+
+
+def measure_samples(
+    runner: TrialRunner, label: str, settings: Settings, samples: list[Sample]
+) -> Outcomes:
+    outcomes = runner.run_trials(label, list_trials(settings, samples))
+    return {sample: item for sample, item in zip(samples, outcomes, strict=True) if item}
 
 
 def sort_worst_first(outcomes: Outcomes) -> list[Sample]:
@@ -35,109 +53,138 @@ def sort_worst_first(outcomes: Outcomes) -> list[Sample]:
     )
 
 
-def _measure_change(experiment: Experiment, best: Combination, change: Change) -> Comparison | None:
-    """Compare `best` with and without `change`, or else `change` alone with none."""
-    others = tuple(item for item in best if item != change)
-    compare = experiment.compare_combinations
-    return compare(others, best) or compare((), (change,))
+def select_worst(outcomes: Outcomes, count: int) -> list[Sample]:
+    """Return the `count` worst samples without a single loss, and as many with one."""
+    samples = sort_worst_first(outcomes)
+    stressed = [sample for sample in samples if sample.stress]
+    return [sample for sample in samples if not sample.stress][:count] + stressed[:count]
 
 
 @dataclass
 class SettingsSearch:
+    """Looks for changes to `settings`. `base` is the scenario's own settings."""
+
     runner: TrialRunner
-    budget: TimeBudget
+    settings: Settings
+    base: Settings
     fixed_keys: FixedKeys
     tried_count: int = 0
-    # Changes that save much airtime, but cost more latency than the ranking permits.
-    tradeoffs: list[MeasuredChange] = field(default_factory=list)
+    cures_misses: bool = False  # whether the changes that screening chose deliver more
+    tradeoffs: list[MeasuredChange] = field(default_factory=list)  # gains that cost too much
 
-    def list_corrections(self, settings: Settings) -> list[Change]:
-        plan = self.runner.model.corrected_plan
-        corrections = list_corrections(HopClasses(plan, settings), settings)
-        return self._filter_changes(
-            settings, [*corrections, *restore_stated_limits(plan, settings)]
-        )
+    def __post_init__(self) -> None:
+        self._hops = HopClasses(self.runner.model.corrected_plan, self.settings)
+        corrections = list_corrections(self._hops, self.settings, self.base)
+        changes = self._filter_changes(list(corrections))
+        # A default is preferred to the many keys that would imitate it.
+        self.corrections = combine_mildest(changes)
+        self.reference = self.settings  # with `corrections`, if they improve the scenario itself
 
-    def _filter_changes(self, settings: Settings, changes: list[Change]) -> list[Change]:
+    def _filter_changes(self, changes: list[Change]) -> list[Change]:
         permitted = self.fixed_keys.filter_changes(changes)
-        return [item for item in permitted if change_settings(settings, [item]) != settings]
+        return [
+            item for item in permitted if change_settings(self.settings, [item]) != self.settings
+        ]
 
-    def find_changes(self, settings: Settings, outcomes: Outcomes) -> list[MeasuredChange]:
-        """Screen all proposals on the worst few samples, then the winners on every sample."""
-        hops = HopClasses(self.runner.model.corrected_plan, settings)
-        corrections = self.list_corrections(settings)
-        proposals = propose_changes(hops, settings, list(outcomes.values()))
-        changes = corrections + self._filter_changes(settings, proposals)
-        share = 0.25 if all(item.is_on_time for item in outcomes.values()) else 0.45
-        samples, deadline = sort_worst_first(outcomes), self.budget.allocate_time(share)
-        count = self.budget.count_trials(deadline) // (2 * len(changes) + 1)
-        screening = Experiment(
-            self.runner,
-            "Trying changes",
-            settings,
-            samples[: min(SCREENING_SAMPLE_COUNT, count or 1)],
-            deadline,
+    def _create_experiment(self, label: str, samples: list[Sample]) -> Experiment:
+        return Experiment(self.runner, label, self.settings, samples)
+
+    def try_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
+        """Return all corrections as one change, if they improve the scenario itself."""
+        corrections, samples = self.corrections, [self.runner.model.own_sample]
+        trials = list_trials(self.settings, samples) + list_trials(
+            self.settings, samples, corrections
+        )
+        next_trials = list_trials(self.settings, next_samples, corrections)
+        before, after = self.runner.run_trials("Measuring", trials, next_trials=next_trials)
+        if before and after and (effect := Comparison([before], [after])).is_better:
+            self.reference = change_settings(self.settings, corrections)
+            return [measure_change(merge_changes(corrections), effect)]
+        return []
+
+    def screen_changes(self, samples: list[Sample]) -> Combination:
+        """Return the fewest changes that do best on the worst of `samples`."""
+        outcomes = measure_samples(self.runner, "Measuring", self.reference, samples)
+        if not outcomes:
+            return ()
+        subject = "the start" if self.reference == self.settings else "the start's corrections"
+        on_time_count = sum(outcome.is_on_time for outcome in outcomes.values())
+        self.runner.observer.show_message(
+            f"With {subject}, {on_time_count} of {len(outcomes)} replays are on time."
+        )
+        proposals = propose_changes(self._hops, self.reference, list(outcomes.values()))
+        corrections = self.corrections
+        changes = [*corrections, *self._filter_changes(proposals)]
+        samples = select_worst(outcomes, SCREENING_SAMPLE_COUNT)
+        screening = self._create_experiment("Trying changes", samples)
+        screening.replay_combinations([(), corrections])
+        burst_counts = (item.burst_count for items in screening.results.values() for item in items)
+        screening.max_burst_count = MIN_BURST_LIMIT + MAX_BURST_FACTOR * max(
+            burst_counts, default=0
         )
         # Poor settings replay slowly, so the search continues from corrected ones if it can.
-        first_round = [combine_mildest(corrections)]
-        screening.start_combinations([*first_round, *zip(corrections)])
-        screening.replay_combinations([(), *first_round])
-        if (effect := screening.compare_combinations((), *first_round)) and effect.is_better:
-            screening.timeout = compute_timeout(screening.get_max_seconds(*first_round))
-        else:
-            first_round, screening.timeout = [], self.budget.timeout
-        best = screening.find_best_combination(changes, first_round=first_round)
+        effect = screening.compare_combinations((), corrections)
+        best = screening.find_best_combination(
+            changes, [corrections] if effect and effect.is_better else []
+        )
+        effect = screening.compare_combinations((), best)
+        self.cures_misses = bool(effect and effect.delivers_more)
         self.tried_count += len(screening.results.keys() - {()})
         self.tradeoffs = [
-            MeasuredChange(change, *effect.describe_effects())
-            for change in changes
-            if (effect := screening.compare_combinations(best, (change,)))
+            measure_change(change, effect)
+            for combination in screening.results
+            if len(added := set(combination) - set(best)) == 1 and set(combination) > set(best)
+            for change in added
+            if (effect := screening.compare_combinations(best, combination))
             and effect.saves_much_airtime
-            and not effect.delivers_less
         ]
-        if not best:
-            return []
-        self.budget.trial_seconds = screening.get_max_seconds(best)
-        deadline = self.budget.allocate_time(0.25)
-        has_time = self.budget.remaining_seconds > 4 * self.budget.trial_seconds
-        count = max(
-            len(screening.samples), has_time * self.budget.count_trials(deadline) // len(best)
-        )
-        final = Experiment(self.runner, "Verifying changes", settings, samples[:count], deadline)
-        final.replay_combinations([(), best])
-        if best in final.results:
-            best = final.find_best_combination(best)
-        measured = []
-        for change in best:
-            effect = _measure_change(final, best, change) or _measure_change(
-                screening, best, change
-            )
-            measured.append(MeasuredChange(change, *(effect.describe_effects() if effect else ())))
-        return measured
+        return best
 
-    def choose_limits(
-        self, settings: Settings, outcomes: Outcomes, measured: MeasuredLimits
-    ) -> list[Limit]:
-        """Return the lifetimes, and the smallest budgets, that cost nothing on the samples."""
-        options = {}
-        for limits in measured.list_lifetimes(), *map(measured.list_budgets, STORAGE_FACTORS):
-            permitted = [limit for limit in limits if not self.fixed_keys.is_fixed(limit.key)]
-            options[tuple(limit.change for limit in permitted)] = permitted
-        deadline = self.budget.allocate_time(0.2)
-        count = max(1, self.budget.count_trials(deadline) // len(options))
-        samples = sort_worst_first(outcomes)
-        experiment = Experiment(
-            self.runner,
-            "Trying lifetimes and storage budgets",
-            settings,
-            samples[: min(count, 2 * SCREENING_SAMPLE_COUNT)],
-            deadline,
-            self.budget.timeout,
-        )
-        experiment.replay_combinations([(), *options])
-        chosen: dict[str, list[Limit]] = {}  # by table
-        for combination, limits in options.items():
-            comparison = experiment.compare_combinations((), combination)
-            if limits and comparison and comparison.is_harmless:
-                chosen.setdefault(limits[0].key.partition(".")[0], limits)
-        return [limit for limits in chosen.values() for limit in limits]
+    def verify_changes(
+        self, best: Combination, fresh_samples: list[Sample], required_samples: list[Sample]
+    ) -> list[MeasuredChange]:
+        """Return those of `best` that are better on `fresh_samples`, beyond chance.
+
+        A change also stays if it puts one of `required_samples` on time, at no cost in delivery.
+        """
+        fresh = self._create_experiment("Verifying changes", fresh_samples)
+        required = self._create_experiment(fresh.label, required_samples)
+
+        def find_gain(before: Combination, after: Combination) -> Comparison | None:
+            effect = fresh.compare_combinations(before, after)
+            if not effect or effect.is_reliably_better:
+                return effect
+            cure = required.compare_combinations(before, after)
+            if not cure or not cure.delivers_more or effect.delivers_less:
+                return None
+            pairs = zip(cure.before, cure.after, strict=True)
+            return (
+                cure if any(new.is_on_time and not old.is_on_time for old, new in pairs) else None
+            )
+
+        while best:
+            subsets = [tuple(item for item in best if item != change) for change in best]
+            fresh.replay_combinations([best, (), *subsets])
+            if not all(find_gain(subset, best) for subset in [(), *subsets]):
+                required.replay_combinations([best, (), *subsets])
+            gains = [find_gain(subset, best) for subset in subsets]
+            if all(gains) and find_gain((), best):
+                return list(map(measure_change, best, filter(None, gains)))
+            best = subsets[max(range(len(best)), key=lambda index: (not gains[index], index))]
+        return []
+
+    def check_stresses(
+        self, changes: list[MeasuredChange], stresses: dict[str, list[Sample]]
+    ) -> list[MeasuredChange]:
+        """Return `changes`, or none if the start delivers more under one of `stresses`."""
+        combination = tuple(item.change for item in changes)
+        for condition, samples in stresses.items():
+            experiment = self._create_experiment("Verifying changes under stress", samples)
+            experiment.replay_combinations([(), combination])
+            effect = experiment.compare_combinations((), combination)
+            if effect and effect.reverse.delivers_more:
+                cost = f"{effect.describe_effects()[1] or 'more misses'} with {condition}"
+                gain = ", ".join(item.gain for item in changes)
+                self.tradeoffs.append(MeasuredChange(merge_changes(combination), gain, cost))
+                return []
+        return changes

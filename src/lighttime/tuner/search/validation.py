@@ -1,5 +1,6 @@
 """Replays of the result on samples that the search never saw."""
 
+import contextlib
 import math
 from bisect import bisect_left
 from dataclasses import dataclass
@@ -7,16 +8,13 @@ from itertools import takewhile
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.plan.settings import Settings
-from lighttime.tuner.search.ranking import Comparison
-from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
 from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials
+from lighttime.tuner.trials.worker import Trial
 
 VALIDATION_SAMPLE_COUNT: Final = 100
 MIN_SAMPLE_COUNT: Final = 30  # that must finish, and per tolerated failure
-PAIRED_SAMPLE_COUNT: Final = 16  # on which the starting settings are replayed too
-MAX_PAIRED_FAILURE_SHARE: Final = 0.25  # beyond which more samples cannot change the verdict
+FIRST_BATCH_COUNT: Final = 16  # the other samples are skipped if these decide the verdict
 CONFIDENCE: Final = 0.95
 
 
@@ -40,6 +38,7 @@ class Validation:
 
     samples: list[Sample]
     outcomes: list[Outcome]
+    permits_late: bool = False
 
     @property
     def finished_count(self) -> int:
@@ -52,7 +51,11 @@ class Validation:
     @property
     def failed_samples(self) -> list[Sample]:
         pairs = zip(self.samples, self.outcomes, strict=False)
-        return [sample for sample, outcome in pairs if not outcome.is_on_time]
+        return [
+            sample
+            for sample, outcome in pairs
+            if not (outcome.is_complete if self.permits_late else outcome.is_on_time)
+        ]
 
     @property
     def failure_rate_bound(self) -> float:
@@ -60,7 +63,8 @@ class Validation:
 
     @property
     def has_failed(self) -> bool:
-        return len(self.failed_samples) * MIN_SAMPLE_COUNT > self.finished_count
+        """Whether too many samples failed, whatever the unfinished ones would show."""
+        return len(self.failed_samples) * MIN_SAMPLE_COUNT > len(self.samples)
 
     @property
     def has_verdict(self) -> bool:
@@ -69,55 +73,43 @@ class Validation:
     @property
     def has_passed(self) -> bool:
         has_evidence = self.finished_count >= min(MIN_SAMPLE_COUNT, len(self.samples))
-        return has_evidence and not self.has_failed
+        return has_evidence and len(self.failed_samples) * MIN_SAMPLE_COUNT <= self.finished_count
+
+    def describe_evidence(self) -> str:
+        count, failure_count = self.finished_count, len(self.failed_samples)
+        delivery = "everything" if self.permits_late else "everything on time"
+        if not count:
+            return "no unseen sample finished within the budget."
+        if len(self.samples) == 1:
+            return (
+                f"the replay {'did NOT deliver' if failure_count else 'delivered'} {delivery}. "
+                "Without loss or an error model, there is only one sample."
+            )
+        text = f"{count - failure_count} of {count} unseen samples delivered {delivery}."
+        if failure_count < count:
+            text += f" With {CONFIDENCE:.0%} confidence, the chance of a miss is below "
+            text += f"{self.failure_rate_bound:.1%} per replay."
+        return text
 
 
-@dataclass(frozen=True)
-class Validator:
-    runner: TrialRunner
-    samples: list[Sample]
-    deadline: float
+def read_validation(
+    runner: TrialRunner, trials: list[Trial], *, permits_late: bool = False
+) -> Validation:
+    """Return what has been replayed of `trials`, or only the first batch if that fails."""
+    samples = [trial.sample for trial in trials]
+    finished = takewhile(bool, (runner.get_result(trial).outcome for trial in trials))
+    outcomes = list(filter(None, finished))
+    first_batch = Validation(samples, outcomes[:FIRST_BATCH_COUNT], permits_late)
+    return first_batch if first_batch.has_failed else Validation(samples, outcomes, permits_late)
 
-    def get_validation(self, settings: Settings) -> Validation:
-        """Return what has been replayed."""
-        results = map(self.runner.get_result, list_trials(settings, self.samples))
-        outcomes = takewhile(bool, (result.outcome for result in results))
-        return Validation(self.samples, list(filter(None, outcomes)))
 
-    def replay_samples(self, settings: Settings) -> None:
-        self.runner.run_trials("Validating", list_trials(settings, self.samples), self.deadline)
-
-    def compare_settings(
-        self, before: Settings, after: Settings, samples: list[Sample]
-    ) -> Comparison | None:
-        """Compare on those of `samples` that both settings finish, if any."""
-        trials = [Trial(settings, sample) for sample in samples for settings in (after, before)]
-        outcomes = self.runner.run_trials("Validating", trials, self.deadline)
-        pairs = zip(outcomes[1::2], outcomes[::2], strict=True)
-        finished = [(old, new) for old, new in pairs if old and new]
-        return Comparison(*zip(*finished, strict=True)) if finished else None
-
-    def accepts_settings(self, settings: Settings, unlimited: Settings, start: Settings) -> bool:
-        """Replay `settings`, and return False as soon as they prove worse than `start`.
-
-        They must also miss no more than `unlimited`, which lacks their lifetimes and budgets.
-        """
-        paired = self.compare_settings(start, settings, self.samples[:PAIRED_SAMPLE_COUNT])
-        if paired and paired.is_worse:
-            return False
-        failures = self.get_validation(settings).failed_samples
-        if len(failures) <= MAX_PAIRED_FAILURE_SHARE * PAIRED_SAMPLE_COUNT:
-            self.replay_samples(settings)
-            failures = self.get_validation(settings).failed_samples
-        if not failures or settings == start:
-            return True
-        comparison = self.compare_settings(unlimited, settings, failures)
-        if comparison is None or comparison.delivers_less:
-            return False
-        if paired and not any(item.is_on_time for item in paired.before):
-            return True
-        samples = list(dict.fromkeys(failures + self.samples))
-        if len(failures) > MAX_PAIRED_FAILURE_SHARE * self.get_validation(settings).finished_count:
-            samples = samples[:MIN_SAMPLE_COUNT]
-        comparison = self.compare_settings(start, settings, samples)
-        return not (comparison and comparison.is_worse)
+def validate_trials(
+    runner: TrialRunner, label: str, trials: list[Trial], *, permits_late: bool = False
+) -> Validation:
+    """Replay `trials` until they are finished, their first batch fails, or the time ends."""
+    with contextlib.suppress(OutOfTimeError):
+        runner.run_trials(label, trials[:FIRST_BATCH_COUNT], next_trials=trials)
+        validation = read_validation(runner, trials, permits_late=permits_late)
+        if validation.finished_count > FIRST_BATCH_COUNT or not validation.has_failed:
+            runner.run_trials(label, trials)
+    return read_validation(runner, trials, permits_late=permits_late)

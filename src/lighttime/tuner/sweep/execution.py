@@ -10,7 +10,7 @@ from typing import Final
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
-from lighttime.plan.settings_file import load_settings
+from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
@@ -109,15 +109,18 @@ def sweep_scenario(
     options, directory = options or SweepOptions(), Path(output_directory)
     scenario = prepare_scenario(scenario, options.duration, "sweep")
     variants, loads = _list_variants(scenario, options), list(map(float, options.loads))
+    observer = observer or Observer()
+    old_warnings = describe_unused_patterns(scenario.settings, scenario.plan)
+    for warning in describe_unused_patterns(next(iter(variants.values())), scenario.plan):
+        if warning not in old_warnings:
+            observer.show_message(f"warning: {warning}")
     for load in loads:
         scale_traffic(scenario.plan, load)  # refuses an invalid load before any trial starts
     seeds = range(scenario.seed, scenario.seed + options.seed_count)
     samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
     workers = options.job_count, options.hosts_path, options.executor
     with claim_directory(directory, "sweep", OUTPUT_NAMES):
-        with open_runner(
-            SampleModel(scenario), directory, observer or Observer(), *workers
-        ) as runner:
+        with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
             grid = _Grid(runner, variants, samples)
             grid.replay_points("Replaying", product(variants, loads))
             margins = grid.find_margins() if options.finds_margin else []

@@ -1,7 +1,7 @@
 """The table, Parquet file and plots of a sweep."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from statistics import fmean
 from typing import Final
@@ -9,18 +9,20 @@ from typing import Final
 import msgspec
 import polars as pl
 
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.report.figures import (
     SERIES_COLORS,
     build_layout,
     escape_label,
 )
-from lighttime.analysis.report.page import Callout, Chart, Page, Section, render_page
-from lighttime.analysis.text_table import TextTable
+from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section, render_page
+from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.file_system import replace_file
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.output.tables import summarize_outcomes
+from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
 from lighttime.tuner.trials.log import archive_outputs
 
@@ -75,8 +77,45 @@ def _describe_margin(margin: Margin) -> str:
     )
 
 
+def _describe_winners(result: SweepResult) -> Iterator[str]:
+    """Rank the variants at each load that they all replayed with every seed."""
+    variants = list(dict.fromkeys(variant for variant, _ in result.outcomes))
+    loads = sorted({load for _, load in result.outcomes})
+    for load in loads if len(variants) > 1 else ():
+        outcomes = {variant: result.outcomes.get((variant, load), []) for variant in variants}
+        if len(set(map(len, outcomes.values()))) > 1:
+            continue
+        best = variants[0]
+        for variant in variants[1:]:
+            if Comparison(outcomes[best], outcomes[variant]).is_better:
+                best = variant
+        names = [
+            describe_variant(variant)
+            for variant in variants
+            if not Comparison(outcomes[variant], outcomes[best]).is_reliably_better
+        ]
+        verdict = f"{names[0]} is best" if len(names) == 1 else f"{join_names(names)} tie"
+        yield f"At load {load:g}, {verdict}."
+
+
+def _list_ineffective_keys(result: SweepResult) -> Iterator[str]:
+    """Yield a warning for each varied key whose values all gave the same outcomes."""
+    for index, (key, _) in enumerate(next(iter(result.outcomes), ((), 1))[0]):
+        groups = defaultdict(list)
+        for (variant, load), outcomes in result.outcomes.items():
+            groups[variant[:index] + variant[index + 1 :], load].append(outcomes)
+        compared = [group for group in groups.values() if len(group) > 1]
+        if compared and all(item == group[0] for group in compared for item in group):
+            yield (
+                f"warning: {key} had no effect: its values gave identical replays. It may match "
+                "nothing, be overridden by a more specific key, or not apply to these settings."
+            )
+
+
 def format_sweep(result: SweepResult) -> str:
-    return "\n".join([tabulate_sweep(result).format_text(), *map(_describe_margin, result.margins)])
+    lines = [*_describe_winners(result), *map(_describe_margin, result.margins)]
+    lines += _list_ineffective_keys(result)
+    return "\n".join([tabulate_sweep(result).format_text(), *map(escape_controls, lines)])
 
 
 def _plot_measure(
@@ -114,13 +153,17 @@ def _build_page(name: str, result: SweepResult) -> Page:
         ),
         _plot_measure(result, "Worst latency", " min", lambda item: item.max_latency / MINUTE),
     ]
-    margins = list(map(_describe_margin, result.margins))
+    texts: list[tuple[str, list[str], Level]] = [
+        ("Ranking", list(_describe_winners(result)), "neutral"),
+        ("Traffic margin", list(map(_describe_margin, result.margins)), "neutral"),
+        ("Keys without effect", list(_list_ineffective_keys(result)), "warning"),
+    ]
     return Page(
         title=f"Sweep of {name}",
         subtitle="In-process replays with virtual payloads, not audited",
         verdict=f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time.",
         level="ok" if on_time_count == len(outcomes) + result.failure_count else "warning",
-        callouts=[Callout("Traffic margin", "", margins, level="neutral")] if margins else [],
+        callouts=[Callout(title, "", lines, level=level) for title, lines, level in texts if lines],
         sections=[Section("Results", [*charts, tabulate_sweep(result)])],
     )
 

@@ -18,7 +18,7 @@ from lighttime.plan.errors import InputError
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
 TRIAL_LOG_NAME: Final = "trials.jsonl"
 
 
@@ -28,7 +28,7 @@ class _Entry(msgspec.Struct):
     result: TrialResult
 
 
-def _compute_digest(value: object) -> str:
+def compute_digest(value: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(value, enc_hook=_encode_array))
 
 
@@ -37,10 +37,10 @@ def _encode_array(array: object) -> bytes:
 
 
 @functools.cache
-def _compute_source_digest() -> str:
+def compute_source_digest() -> str:
     """Identify the package's code: a result is valid only for the code that produced it."""
     sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
-    return _compute_digest([source.read_bytes() for source in sources])
+    return compute_digest([source.read_bytes() for source in sources])
 
 
 class TrialLog:
@@ -48,7 +48,7 @@ class TrialLog:
 
     def __init__(self, directory: Path | None, model: SampleModel) -> None:
         self.path = directory / TRIAL_LOG_NAME if directory else None
-        self._context = _compute_digest((model, _compute_source_digest()))
+        self._context = compute_digest((model, compute_source_digest()))
         self.results: dict[str, TrialResult] = {}
         if self.path and self.path.exists():
             for line in self.path.read_bytes().splitlines():
@@ -58,7 +58,7 @@ class TrialLog:
                         self.results[entry.key] = entry.result
 
     def compute_key(self, trial: Trial) -> str:
-        return _compute_digest((self._context, trial))
+        return compute_digest((self._context, trial))
 
     def append_result(self, key: str, result: TrialResult) -> None:
         self.results[key] = result

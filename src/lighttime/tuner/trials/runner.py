@@ -6,7 +6,7 @@ import multiprocessing
 import signal
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from multiprocessing import forkserver, resource_tracker
 from pathlib import Path
@@ -16,10 +16,12 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import MAX_TIMEOUT, ReplayLimits, TrialResult
 from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.remote.trials import TrialHost, open_trial_hosts
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size
 from lighttime.tuner.trials import worker
 from lighttime.tuner.trials.log import TrialLog
+from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -27,8 +29,9 @@ MEMORY_SHARE: Final = 0.7  # of the available memory, for all local trials toget
 WORKER_BASE_MEMORY: Final = 400_000_000
 WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
-_T = TypeVar("_T")
+TIMING_SECONDS: Final = 10
 _R = TypeVar("_R")
+Worker = TrialHost | ProcessDriver | None
 
 
 class Observer:
@@ -41,10 +44,27 @@ class Observer:
         pass
 
 
+class OutOfTimeError(Exception):
+    """`TrialRunner.deadline` passed before a batch finished."""
+
+
+class InlineExecutor(Executor):
+    """Calls each function at once, in the calling thread."""
+
+    def submit(self, function: Callable[..., _R], /, *args: object, **kwargs: object) -> Future[_R]:
+        future: Future[_R] = Future()
+        try:
+            future.set_result(function(*args, **kwargs))
+        except OSError as error:
+            future.set_exception(error)
+        return future
+
+
 class TrialRunner:
     """`workers` has one entry per concurrent trial: its host, or None to replay in `executor`.
 
     If `memory_bytes` is set, the trials share it, and fewer run at once if one exceeds its share.
+    A batch returns the same outcomes whatever the workers, the clock and the log, or it raises.
     """
 
     def __init__(
@@ -52,7 +72,7 @@ class TrialRunner:
         model: SampleModel,
         log: TrialLog,
         executor: Executor,
-        workers: list[TrialHost | None],
+        workers: list[Worker],
         observer: Observer,
         memory_bytes: int | None = None,
     ) -> None:
@@ -63,7 +83,8 @@ class TrialRunner:
         self._workers = workers
         self._memory_bytes = memory_bytes
         # The key and host of each running trial, and the worker count when it started.
-        self._running: dict[Future[TrialResult], tuple[str, TrialHost | None, int]] = {}
+        self._running: dict[Future[TrialResult], tuple[str, Worker, int]] = {}
+        self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
         self.error_count = 0
 
@@ -74,86 +95,95 @@ class TrialRunner:
     def get_result(self, trial: Trial) -> TrialResult:
         return self._log.results.get(self._log.compute_key(trial), TrialResult())
 
-    def map_function(
-        self, function: Callable[[_T], _R], items: Iterable[_T], deadline: float
-    ) -> list[_R | None]:
-        """Apply `function` in parallel. A result is None unless it is ready at `deadline`."""
-        futures = [self._executor.submit(function, item) for item in items]
-        wait(futures, min(deadline - time.monotonic(), MAX_TIMEOUT))
-        return [future.result() if future.done() else None for future in futures]
+    def select_driver(self, trial: Trial, directory: Path, max_seconds: float) -> None:
+        """Use node processes if `trial` would take longer in-process than `max_seconds`."""
+        self.observer.show_progress("Timing a replay", 0, 1)
+        result = worker.run_trial(self.model, trial, None, ReplayLimits(TIMING_SECONDS))
+        if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
+            self._executor, self._workers = InlineExecutor(), [ProcessDriver(directory)]
 
-    def start_trials(self, trials: Sequence[Trial], deadline: float, timeout: float) -> None:
-        """Queue all `trials` in the executor, for a later `run_trials` to collect."""
-        depth = len(trials) + len(self._running)
-        self._submit_trials(self._list_pending(trials, timeout), deadline, timeout, depth)
+    def start_trials(self, trials: Sequence[Trial]) -> None:
+        """Queue `trials` in the executor, for a later `run_trials` to collect."""
+        if not isinstance(self._executor, InlineExecutor):
+            depth = len(trials) + len(self._running)
+            self._submit_trials(self._list_pending(trials, UNLIMITED), UNLIMITED, depth)
+
+    def cancel_trials(self) -> None:
+        for future in self._running:
+            future.cancel()
 
     def run_trials(
         self,
         label: str,
         trials: Sequence[Trial],
-        deadline: float = math.inf,
-        timeout: float = MAX_TIMEOUT,
+        max_burst_count: int = UNLIMITED,
+        next_trials: Sequence[Trial] = (),
     ) -> list[Outcome | None]:
-        """Run `trials` in order, for `timeout` seconds each, until the monotonic time `deadline`.
+        """Run `trials` in order. `next_trials` only occupy the workers that are idle meanwhile.
 
-        The outcome of a trial that did not start, failed or reached a limit is None.
+        The outcome of a trial that failed or exceeded `max_burst_count` is None.
         """
         for future in [item for item in self._running if item.done()]:
             self._collect_result(future)
-        pending = self._list_pending(trials, timeout)
-        trials_by_key = {self._log.compute_key(trial): trial for trial in trials}
-        while True:
-            self._submit_trials(pending, deadline, timeout)
-            running_count = sum(key in trials_by_key for key, *_ in self._running.values())
-            finished_count = len(trials) - len(pending) - running_count
-            self.observer.show_progress(label, finished_count, len(trials))
-            seconds = min(deadline - time.monotonic(), MAX_TIMEOUT)
-            if not (running_count or (pending and seconds > 0)) or seconds < -ABORT_TIMEOUT:
-                return [self.get_result(trial).outcome for trial in trials]
-            for future in wait(self._running, seconds + ABORT_TIMEOUT, FIRST_COMPLETED).done:
+        trials_by_key = {self._log.compute_key(trial): trial for trial in [*trials, *next_trials]}
+        pending = self._list_pending([*trials, *next_trials], max_burst_count)
+        keys = set(map(self._log.compute_key, trials))
+        while open_keys := {key for key in keys if not self._is_final(key, max_burst_count)}:
+            self.observer.show_progress(label, len(keys) - len(open_keys), len(keys))
+            self._submit_trials(pending, max_burst_count)
+            seconds = min(self.deadline - time.monotonic() + ABORT_TIMEOUT, MAX_TIMEOUT)
+            if not (done := wait(self._running, seconds, FIRST_COMPLETED).done):
+                raise OutOfTimeError
+            for future in done:
                 key = self._running[future][0]
-                if not self._collect_result(future) and key in trials_by_key:
+                self._collect_result(future)
+                if key in open_keys and not self._is_final(key, max_burst_count):
                     pending.appendleft((key, trials_by_key[key]))
+        results = map(self.get_result, trials)
+        return [item.outcome if item.burst_count <= max_burst_count else None for item in results]
 
-    def _list_pending(self, trials: Sequence[Trial], timeout: float) -> deque[tuple[str, Trial]]:
+    def _is_final(self, key: str, max_burst_count: int) -> bool:
+        result = self._log.results.get(key, TrialResult())
+        return bool(result.outcome or result.error or result.burst_count > max_burst_count)
+
+    def _list_pending(
+        self, trials: Sequence[Trial], max_burst_count: int
+    ) -> deque[tuple[str, Trial]]:
         running_keys = {key for key, *_ in self._running.values()}
-        pending = {}
-        for trial in trials:
-            key, result = self._log.compute_key(trial), self.get_result(trial)
-            is_final = result.outcome or result.error or result.seconds >= timeout
-            if not is_final and key not in running_keys:
-                pending[key] = trial
-        return deque(pending.items())
+        return deque(
+            (key, trial)
+            for key, trial in {self._log.compute_key(trial): trial for trial in trials}.items()
+            if key not in running_keys and not self._is_final(key, max_burst_count)
+        )
 
     def _submit_trials(
-        self, pending: deque[tuple[str, Trial]], deadline: float, timeout: float, depth: int = 1
+        self, pending: deque[tuple[str, Trial]], max_burst_count: int, depth: int = 1
     ) -> None:
-        """Submit until each worker has `depth` trials."""
+        """Submit until each worker has `depth` trials. Workers get durations, never times."""
         free_workers = self._workers * depth
         for _, host, _ in self._running.values():
             if host in free_workers:
                 free_workers.remove(host)
         memory_bytes = self._memory_bytes and self._memory_bytes // self.worker_count
-        limits = ReplayLimits(timeout, memory_bytes)
-        while pending and free_workers and (seconds := deadline - time.monotonic()) > 0:
+        while pending and free_workers and (seconds := self.deadline - time.monotonic()) > 0:
             (key, trial), host = pending.popleft(), free_workers.pop(0)
-            arguments = self.model, trial, host, limits, time.time() + seconds
-            future = self._executor.submit(worker.run_trial, *arguments)
+            limits = ReplayLimits(min(seconds, MAX_TIMEOUT), memory_bytes, max_burst_count)
+            future = self._executor.submit(worker.run_trial, self.model, trial, host, limits)
             self._running[future] = key, host, self.worker_count
 
-    def _collect_result(self, future: Future[TrialResult]) -> bool:
-        """Log the result of `future`, or return False if its trial must be repeated."""
+    def _collect_result(self, future: Future[TrialResult]) -> None:
+        """Log the result of `future`, unless its trial must be repeated with fewer workers."""
         key, host, worker_count = self._running.pop(future)
-        if host and isinstance(error := future.exception(), OSError):
+        if isinstance(host, TrialHost) and isinstance(error := future.exception(), OSError):
             if host in self._workers:
                 self.observer.show_message(f"warning: host {host.entry.name} is lost: {error}")
                 self._workers = [item for item in self._workers if item != host] or [None]
-            return False
+            return
         result = future.result()
         if result.is_out_of_memory:
             if worker_count > 1:
                 del self._workers[worker_count // 2 :]
-                return False
+                return
             size = describe_size(self._memory_bytes or 0)
             result = TrialResult(error=f"MemoryError: it needs more than {size}; use --duration")
         self._log.append_result(key, result)
@@ -164,7 +194,6 @@ class TrialRunner:
             self.observer.show_message(
                 f"warning: a trial failed with {result.error.splitlines()[-1]}{location}"
             )
-        return True
 
 
 def _start_fork_server() -> None:
@@ -217,7 +246,7 @@ def open_runner(
     """`job_count` limits the concurrent trials per machine or in `executor`; default: the cores."""
     machine = describe_machine(directory or Path())
     memory_bytes = None
-    workers: list[TrialHost | None] = [None] * (job_count or machine.core_count)
+    workers: list[Worker] = [None] * (job_count or machine.core_count)
     with contextlib.ExitStack() as resources:
         if hosts_path:
             hosts = resources.enter_context(open_trial_hosts(Path(hosts_path)))
@@ -232,4 +261,6 @@ def open_runner(
             del workers[max(1, memory_bytes // worker_memory) :]
         executor = executor or resources.enter_context(_open_process_pool(len(workers)))
         log = TrialLog(directory, model)
-        yield TrialRunner(model, log, executor, workers, observer, memory_bytes)
+        runner = TrialRunner(model, log, executor, workers, observer, memory_bytes)
+        resources.callback(runner.cancel_trials)
+        yield runner

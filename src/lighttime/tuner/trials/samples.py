@@ -7,6 +7,7 @@ import numpy as np
 import xxhash
 
 from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.damage import sample_actual_contacts
 from lighttime.scenario.intervals import overlay_contacts, remove_windows, select_rows
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
@@ -19,23 +20,12 @@ class Sample(msgspec.Struct, frozen=True):
     seed: int
     is_recorded: bool = False  # the contacts are those of `lighttime run --seed`
     run_index: int | None = None  # repeat this measured run's outages instead of drawing any
-    period: tuple[int, int] | None = None  # only the submissions in `start:end` are replayed
+    stress: Change | None = None  # a single loss, or more traffic
 
     @property
     def is_observed(self) -> bool:
         """Whether its outages did happen, rather than being drawn."""
         return self.is_recorded or self.run_index is not None
-
-
-def find_traffic_period(plan: Plan) -> tuple[int, int]:
-    """Return the shortest `start:end` that contains all submissions."""
-    times = [
-        flow.get_time(index)
-        for flow in plan.flows
-        if (count := flow.count_submissions(plan.end))
-        for index in (0, count - 1)
-    ]
-    return min(times, default=0), max(times, default=0) + 1
 
 
 def _has_outages(model: ErrorModel) -> bool:
@@ -65,12 +55,37 @@ class SampleModel:
         tables = self.scenario.plan.contacts, self.scenario.actual, self.contacts
         return (
             self.has_random_outages()
+            or bool(self.scenario.error_model.crashes)
             or any(table.loss.any() for table in tables if table)
             or any(fault.loss for fault in self.scenario.faults)
         )
 
+    @property
+    def own_sample(self) -> Sample:
+        """The scenario itself, as `lighttime run` replays it."""
+        return Sample(self.scenario.seed, is_recorded=True)
+
+    def apply_change(self, change: Change) -> "SampleModel":
+        corrected = self.contacts and change_scenario(Scenario("", self.corrected_plan), change)
+        contacts = corrected.plan.contacts if corrected else None
+        return replace(self, scenario=change_scenario(self.scenario, change), contacts=contacts)
+
     def build_scenario(self, sample: Sample) -> Scenario:
-        return replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
+        scenario = replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
+        return change_scenario(scenario, sample.stress) if sample.stress else scenario
+
+    def draw_samples(self, seed: int, purpose: str, count: int) -> list[Sample]:
+        """Return `count` samples, or the only one. Each `purpose` has its own sequence."""
+        if not self.is_random():
+            return [Sample(self.scenario.seed, is_recorded=self.contacts is None)]
+        keys = (f"{seed} {purpose} {index}".encode() for index in range(count))
+        return [Sample(xxhash.xxh3_64_intdigest(key) & MAX_SEED) for key in keys]
+
+    def list_observed_samples(self) -> list[Sample]:
+        """Return the outages that did happen, and that drawn samples lack."""
+        samples = [self.own_sample] if self.scenario.actual and self.has_random_outages() else []
+        run_indexes = range(len(self.measured_outages))
+        return samples + [Sample(self.scenario.seed, run_index=index) for index in run_indexes]
 
     def _sample_contacts(self, sample: Sample) -> ContactTable | None:
         scenario, plan = self.scenario, self.corrected_plan
@@ -86,40 +101,3 @@ class SampleModel:
                 select_rows(damaged, np.flatnonzero(np.isin(damaged.link, links))),
             )
         return table
-
-
-@dataclass(frozen=True)
-class Sampler:
-    """Draws samples, each with the traffic of one of `period_count` equal periods."""
-
-    model: SampleModel
-    seed: int
-    period_count: int = 1
-
-    def draw_samples(self, purpose: str, count: int) -> list[Sample]:
-        """Return at most `count` samples. Each `purpose` has its own sequence."""
-        if not self.model.is_random() and self.period_count == 1:
-            return [Sample(self.seed & MAX_SEED)]
-        keys = (f"{self.seed} {purpose} {index}".encode() for index in range(count))
-        seeds = [xxhash.xxh3_64_intdigest(key) & MAX_SEED for key in keys]
-        periods = self.list_periods()
-        return [Sample(seed, period=periods[seed % len(periods)]) for seed in seeds]
-
-    def draw_search_samples(self, count: int) -> list[Sample]:
-        """Begin with the outages that did happen: the recorded ones and each measured run's."""
-        model, replace_fields = self.model, msgspec.structs.replace
-        (first,) = self.draw_samples("known", 1)
-        known = [replace_fields(first, run_index=run) for run in range(len(model.measured_outages))]
-        if model.scenario.actual and model.has_random_outages():
-            known.insert(0, replace_fields(first, is_recorded=True))
-        return known + self.draw_samples("search", max(1, count - len(known)))
-
-    def list_periods(self) -> list[tuple[int, int] | None]:
-        """Return the periods that have submissions."""
-        if self.period_count == 1:
-            return [None]
-        plan = self.model.scenario.plan
-        start, end = find_traffic_period(plan)
-        bounds = start + ((end - start) // self.period_count + 1) * np.arange(self.period_count + 1)
-        counts = np.diff(np.sum([flow.count_before(bounds) for flow in plan.flows], axis=0))
-        return [(int(bounds[index]), int(bounds[index + 1])) for index in np.flatnonzero(counts)]

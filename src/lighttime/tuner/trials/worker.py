@@ -5,22 +5,20 @@ import multiprocessing
 import os
 import signal
 import threading
-import time
 import traceback
-from dataclasses import replace
 from functools import reduce
 from typing import Final
 
 import msgspec
-from msgspec import structs
 
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
 from lighttime.cluster.remote.trials import TrialHost
 from lighttime.plan.settings import Settings
-from lighttime.scenario.changes import Change, change_scenario, change_settings
+from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.search.targets import apply_link_timing
+from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.samples import Sample, SampleModel
 
 MIN_COLLECTED_SECONDS: Final = 0.5  # a shorter trial leaves its garbage to automatic collection
@@ -55,34 +53,23 @@ def initialize_worker() -> None:
 
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
-    scenario = reduce(change_scenario, trial.plan_changes, model.build_scenario(trial.sample))
-    scenario = apply_link_timing(scenario, trial.settings, model.target)
-    run_config = build_run_config(scenario, trial.settings, payload_mode="virtual")
-    if trial.sample.period is None:
-        return run_config
-    # The routing tables remain those of the whole forecast.
-    flows = [flow.select_period(*trial.sample.period) for flow in run_config.plan.flows]
-    return replace(run_config, plan=replace(run_config.plan, flows=flows))
+    model = reduce(SampleModel.apply_change, trial.plan_changes, model)
+    scenario = apply_link_timing(model.build_scenario(trial.sample), trial.settings, model.target)
+    return build_run_config(scenario, trial.settings, payload_mode="virtual")
 
 
 def run_trial(
-    model: SampleModel, trial: Trial, host: TrialHost | None, limits: ReplayLimits, end_time: float
+    model: SampleModel, trial: Trial, host: TrialHost | ProcessDriver | None, limits: ReplayLimits
 ) -> TrialResult:
-    """Replay `trial` here or on `host`, until the Unix time `end_time` at most.
-
-    Raise OSError if `host` is lost.
-    """
-    start_time = time.monotonic()
-    if time.time() >= end_time:
-        return TrialResult()
+    """Replay `trial` here or on `host`. Raise OSError if `host` is lost."""
     try:
-        run_config = build_trial_config(model, trial)
-        limits = structs.replace(limits, seconds=min(limits.seconds, end_time - time.time()))
-        result = (host.run_trial if host else measure_replay)(run_config, limits)
+        result = (host.run_trial if host else measure_replay)(
+            build_trial_config(model, trial), limits
+        )
     except Exception as exception:
         if host and isinstance(exception, OSError):
             raise
         return TrialResult(error=traceback.format_exc())
-    if time.monotonic() - start_time > MIN_COLLECTED_SECONDS:
+    if result.seconds > MIN_COLLECTED_SECONDS:
         gc.collect()  # nodes are reference cycles
-    return structs.replace(result, setup_seconds=time.monotonic() - start_time - result.seconds)
+    return result

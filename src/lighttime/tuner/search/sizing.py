@@ -1,0 +1,104 @@
+"""Chooses and validates the content of `sized.toml`, and finds what it gives up."""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_size
+from lighttime.scenario.changes import change_settings
+from lighttime.tuner.search.combinations import Experiment
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.limits import Limit, MeasuredLimits, list_hop_timers
+from lighttime.tuner.search.ranking import Comparison
+from lighttime.tuner.search.stages import SCREENING_SAMPLE_COUNT, Outcomes, select_worst
+from lighttime.tuner.search.validation import Validation, validate_trials
+from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import Trial, list_trials
+
+STORAGE_FACTORS: Final = (2, 5, 15)  # one lost pass can double a backlog
+
+
+@dataclass
+class Sizing:
+    settings: Settings
+    limits: list[Limit]
+    validation: Validation | None = None
+    sacrifices: list[str] = field(default_factory=list)  # one sentence per kind of stress
+
+
+def select_unfixed(limits: list[Limit], fixed_keys: FixedKeys) -> list[Limit]:
+    return [limit for limit in limits if not fixed_keys.is_fixed(limit.key)]
+
+
+def apply_limits(settings: Settings, limits: list[Limit]) -> Sizing:
+    return Sizing(change_settings(settings, [limit.change for limit in limits]), limits)
+
+
+def choose_limits(
+    runner: TrialRunner,
+    settings: Settings,
+    outcomes: Outcomes,
+    fixed_keys: FixedKeys,
+    margin: float,
+) -> list[Limit]:
+    """Return the lifetimes, the timers and the smallest budgets that cost nothing on `outcomes`."""
+    plan = runner.model.corrected_plan
+    measured = MeasuredLimits(plan, settings, list(outcomes.values()), margin)
+    samples = select_worst(outcomes, SCREENING_SAMPLE_COUNT)
+    experiment = Experiment(runner, "Sizing", settings, samples)
+    chosen: list[Limit] = []
+    timers = select_unfixed(list_hop_timers(plan, settings), fixed_keys)
+    kinds = [[measured.list_lifetimes()], [*map(measured.list_budgets, STORAGE_FACTORS)]]
+    if settings.timers.policy != "plan":
+        kinds, timers = [*kinds, [timers]], []
+    for options in kinds:
+        extensions = [chosen + select_unfixed(option, fixed_keys) for option in options]
+        combinations = [tuple(limit.change for limit in limits) for limits in extensions]
+        experiment.replay_combinations([(), *combinations])
+        effects = (experiment.compare_combinations((), item) for item in combinations)
+        pairs = zip(extensions, effects, strict=True)
+        chosen = next((limits for limits, effect in pairs if effect and effect.is_harmless), chosen)
+    return chosen + timers
+
+
+def validate_sizing(
+    runner: TrialRunner, sizing: Sizing, unsized: Validation, required_samples: list[Sample]
+) -> bool:
+    """Return whether `sizing` does as well as the `unsized` settings, as far as the time lasts."""
+    label = "Validating the sized settings"
+    outcomes = runner.run_trials(label, list_trials(sizing.settings, required_samples))
+    if not all(outcome and outcome.is_on_time for outcome in outcomes):
+        return False
+    sizing.validation = validate_trials(
+        runner, label, list_trials(sizing.settings, unsized.samples)
+    )
+    after = sizing.validation.outcomes[: unsized.finished_count]
+    return not (after and Comparison(unsized.outcomes[: len(after)], after).is_worse)
+
+
+def _describe_misses(outcome: Outcome) -> str:
+    sizes = {"undelivered": outcome.undelivered_bytes}
+    sizes["late"] = outcome.missed_bytes - outcome.undelivered_bytes
+    parts = [f"{describe_size(size)} {name}" for name, size in sizes.items() if size]
+    return f"has {' and '.join(parts)}" if parts else "misses nothing"
+
+
+def find_sacrifice(
+    runner: TrialRunner, settings: Settings, sized: Settings, stresses: list[Sample]
+) -> str:
+    """Describe the first of the increasing `stresses` that `settings` or `sized` fail."""
+    description = ""
+    for sample in stresses:
+        trials = [Trial(settings, sample), Trial(sized, sample)]
+        before, after = runner.run_trials("Finding what the sized settings give up", trials)
+        description = sample.stress.description if sample.stress else ""
+        if not (before and after):
+            return f"The replay with {description} failed."
+        if not (before.is_on_time and after.is_on_time):
+            return (
+                f"With {description}, it {_describe_misses(after)}; settings.toml "
+                f"{_describe_misses(before)}."
+            )
+    return f"Both files survive {description}, the most that was tried."
