@@ -3,7 +3,7 @@
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
 from lighttime.protocol.custody.budget import StorageBudget
-from lighttime.protocol.custody.classes import SOURCE_CLASS, get_traffic_class
+from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
@@ -24,6 +24,17 @@ def test_expedited_reserve_is_unavailable_to_bulk_but_not_to_expedited_submissio
     budget.expedited_reserve = 200 * CHARGE
     assert budget.count_submittable(False, CHARGE, CHARGE) == bulk_count - 200
     assert budget.count_submittable(True, CHARGE, CHARGE) == expedited_count
+
+
+def test_open_blocks_and_unread_deliveries_leave_space_for_an_expedited_block():
+    reserving, delivering = make_budget(), make_budget()
+    while reserving.can_reserve(BULK, CHARGE):
+        reserving.add_reservation(CHARGE)
+    while delivering.can_reserve(BULK, CHARGE):
+        delivering.add_usage(LOCAL_CLASS, CHARGE)
+    for budget in (reserving, delivering):
+        assert budget.get_free_size() == CAPACITY // 100
+        assert budget.can_reserve(EXPEDITED, CAPACITY // 100)
 
 
 def test_advertised_credit_does_not_take_the_floor_of_another_class():

@@ -118,7 +118,7 @@ class Delivery:
         budget = self._custodian.budget
         is_expedited = holding.priority == EXPEDITED
         return charge <= budget.measure_space(
-            LOCAL_CLASS, is_expedited, 0, budget.get_stored_size()
+            LOCAL_CLASS, is_expedited, charge, budget.get_stored_size()
         )
 
     def receive_range(self, bundle_range: BundleRange) -> None:

@@ -56,6 +56,8 @@ class StorageBudget:
         self.headroom = 0  # for one more bundle, which only a delivery or an eviction may use
         self.reserve = capacity // RESERVE_DIVISOR  # for classes that have no floor yet
         self._min_reserve = 0
+        # What open blocks and a backlog of deliveries leave for expedited bundles.
+        self._delivery_margin = capacity // (2 * RESERVE_DIVISOR)
         self.shared_limit = capacity - self.reserve  # the storage that is divided into shares
         self.full_peers: set[int] = set()  # neighbors that have lent their headroom
         self.used = 0  # includes `reserved_size`
@@ -72,6 +74,9 @@ class StorageBudget:
 
     def expect_submission(self, charge: int) -> None:
         self.scarcity_level = max(0, min(self.scarcity_level, self.shared_limit - charge))
+
+    def expect_delivery(self, charge: int) -> None:
+        self._delivery_margin = max(0, min(self._delivery_margin, self.capacity - charge))
 
     def grow_headroom(self, charge: int) -> None:
         if charge > self.headroom:
@@ -105,7 +110,10 @@ class StorageBudget:
         usage = self.class_usage.get(storage_class, 0)
         free_size = self.capacity - used
         if storage_class == LOCAL_CLASS:
-            return max(0, free_size - (0 if is_expedited or not usage else self.expedited_reserve))
+            kept_size = self.expedited_reserve if usage else 0
+            if used > self.get_stored_size() or (used and usage + charge > self.capacity // 2):
+                kept_size = max(kept_size, self._delivery_margin)
+            return max(0, free_size - (0 if is_expedited else kept_size))
         is_submission = storage_class == SOURCE_CLASS
         headroom = max(self.headroom, min(charge, self.capacity // MAX_HEADROOM_DIVISOR))
         free_size -= headroom * (LENT_HEADROOM_FACTOR if is_submission and self.full_peers else 1)

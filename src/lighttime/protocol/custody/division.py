@@ -170,6 +170,7 @@ class StorageDivision:
         )
         budget.expect_bundle(forecast.largest_bundle)
         budget.expect_submission(forecast.largest_submission)
+        budget.expect_delivery(forecast.largest_delivery)
         return forecast
 
     def _set_floors(self, requested_charges: dict[int, int]) -> None:
