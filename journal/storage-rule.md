@@ -70,7 +70,11 @@ The two constants of lending were chosen on the first two columns:
   plans then missed a byte, against 30. Their stores hold twice the peak, so one submission is often
   half a store, and a refusal is final. A submission may now take the floors if it is larger than
   all of the node's stored ones, which a stream of equal submissions never is.
-- **Letting that submission take the headroom too** deadlocked 2 of 3,000 congested fault seeds.
+- **Letting that submission take the headroom too** deadlocked 2 of 3,000 congested fault seeds, and
+  letting it take the floor for reassembly 1 of 5,000: evictions of unequal fragments left each of two
+  nodes less than a bundle. Only a node's sole submission may now take either.
+- **No margin beside open blocks.** Reservations filled a station to the last byte for hours, which left
+  nothing for expedited bundles. They leave 1% again.
 - **A reserve of one bundle at every relay** left five eighths of a store of eight bundles usable, and
   cost three feasible plans. Flows have floors, so only client bundles now enlarge the reserve.
 - **A long horizon for the node's own submissions.** We expected fewer refusals. With two waits for a

@@ -135,6 +135,7 @@ def test_simulated_deadlock_is_resolved(seed):
         pytest.param(48_382, id="each refusal arrives after the custody timeout"),
         pytest.param(700_594, id="a neighbor falls silent while a local fragment is evicted to it"),
         pytest.param(702_646, id="a second submission would take the headroom"),
+        pytest.param(703_784, id="a second submission would take the floor for reassembly"),
         pytest.param(61_006, id="a submission would take the headroom that the neighbor has lost"),
     ],
 )

@@ -141,8 +141,8 @@ class StorageBudget:
     def count_submittable(self, is_expedited: bool, charge: int, bundle_charge: int) -> int:
         """Return how many submissions fit, each of `charge` bytes in bundles of `bundle_charge`.
 
-        One that exceeds all of the node's stored submissions may take the floors if it cannot fit
-        otherwise, and the node's only one also the headroom. An eviction then resolves a deadlock.
+        One that exceeds all of the node's stored submissions may take the floors for transit if it
+        cannot fit otherwise, and its only one all free storage. Eviction then resolves a deadlock.
         """
         space = self.measure_space(SOURCE_CLASS, is_expedited, bundle_charge, self.used)
         if space >= charge:
@@ -150,8 +150,9 @@ class StorageBudget:
         usage = self.class_usage.get(SOURCE_CLASS, 0)
         if charge <= usage or (self.full_peers and self.used):
             return 0
-        headroom = max(self.headroom, bundle_charge) if usage else 0
-        return int(charge + headroom <= self.get_free_size())
+        if usage:
+            charge += max(self.headroom, bundle_charge) + self._floors.sizes.get(LOCAL_CLASS, 0)
+        return int(charge <= self.get_free_size())
 
     def can_reserve(self, priority: int, charge: int) -> bool:
         """Return whether an inbound block fits. Its destination is unknown, so it may be local."""
