@@ -13,8 +13,11 @@ from lighttime.analysis.summary import Summary
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import Crash
+from lighttime.tuner.remedies.contingencies import list_link_pair
 
 POOR_ASSIGNMENTS = [
     ["routing.algorithm=cgr"],
@@ -53,6 +56,19 @@ def compute_slowdown(before: list[Summary], after: list[Summary]) -> float:
     return max(ratios, default=1)
 
 
+def list_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Change]:
+    """Return a higher load, and silent losses of a random pass and of a random node for a time."""
+    plan = scenario.plan
+    row = generator.randrange(len(plan.contacts.start))
+    lost_pass = list_link_pair(plan, plan.contacts.link.item(row)), plan.contacts.start.item(row)
+    crash = Crash(generator.randrange(len(plan.nodes)), plan.end // 16, plan.end // 8)
+    return {
+        "load": Change("", load=1.5),
+        "lost pass": Change("", lost_pass=lost_pass),
+        "crash": Change("", crash=crash),
+    }
+
+
 def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
     scenario = load_scenario(path)
     assignments = []
@@ -75,6 +91,14 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
         verdict = "WORSE"
     elif new_count and not count_misses(replay_seeds(scenario, Settings(), seeds)):
         verdict = "NOT CURED"
+    stresses = list_stresses(scenario, random.Random(f"{arguments.seed} {path.name}"))
+    for name, stress in stresses.items() if result.changes else ():
+        stressed = change_scenario(scenario, stress)
+        old, new = (
+            count_misses(replay_seeds(stressed, item, seeds)) for item in (start, result.settings)
+        )
+        if new > old:
+            verdict += f", WORSE with {name} ({old} -> {new})"
     return (
         f"{verdict}: {path.name} {assignments}: misses {old_count} -> {new_count}, "
         f"p99 x{slowdown:.2f}, exit {result.get_exit_status()}, {result.wall_time_s:.0f} s, "

@@ -29,15 +29,19 @@ def make_outcome(latency=1000, rare_latency=1000, late=0, undelivered=0, waste=5
         ({}, {"waste": 0}, True, False),
         ({}, {"waste": 450, "latency": 1040}, False, True),
         ({}, {"waste": 0, "latency": 1040}, True, False),
-        ({}, {"waste": 0, "latency": 1110}, False, True),
-        ({}, {"waste": 900, "latency": 900}, True, False),
+        ({}, {"waste": 0, "latency": 1400}, True, False),
+        ({}, {"waste": 0, "latency": 2100}, False, True),
+        ({}, {"waste": 550, "latency": 900}, True, False),
+        ({}, {"waste": 900, "latency": 900}, False, True),
         ({}, {"latency": 500, "rare_latency": 1110}, False, True),
         ({}, {"latency": 500, "late": 1}, False, True),
         ({"late": 1}, {"latency": 5000}, True, False),
         ({"late": 9}, {"undelivered": 1}, False, True),
     ],
 )
-def test_delivery_outranks_latency_which_outranks_airtime(before, after, is_better, is_worse):
+def test_ranking_is_by_delivery_then_storms_then_latency_then_airtime(
+    before, after, is_better, is_worse
+):
     comparison = Comparison([make_outcome(**before)], [make_outcome(**after)])
     assert (comparison.is_better, comparison.is_worse) == (is_better, is_worse)
 

@@ -1,10 +1,10 @@
-"""Compares two settings on the same samples: delivery, then latency, then airtime and storage."""
+"""Compares two settings on the same samples: delivery, storms, latency, airtime and storage."""
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from operator import attrgetter
-from statistics import geometric_mean
+from statistics import fmean, geometric_mean
 from typing import Final
 
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
@@ -14,7 +14,8 @@ from lighttime.plan.units import describe_duration, describe_size
 MIN_DELIVERY_GAIN: Final = 0.02
 MIN_LATENCY_GAIN: Final = 0.05
 MIN_AIRTIME_CHANGE: Final = 0.005  # of all airtime, and at least a second
-LARGE_AIRTIME_GAIN: Final = 0.1  # of all airtime; it lifts `MAX_PRIORITY_SLOWDOWN`
+LARGE_AIRTIME_GAIN: Final = 0.1  # of all airtime: the waste of a timer storm
+MAX_STORM_SLOWDOWN: Final = 1.0  # of any class, that ending a storm may cost
 MIN_STORAGE_GAIN: Final = 0.25
 MAX_PRIORITY_SLOWDOWN: Final = 0.02
 MAX_CLASS_SLOWDOWN: Final = 0.1
@@ -83,7 +84,7 @@ class Comparison:
 
     @property
     def _waste_increase(self) -> float:
-        airtime = sum(sum(outcome.airtime) for outcome in self.before) / len(self.before)
+        airtime = max(fmean(sum(outcome.airtime) for outcome in side) for side in self._sides)
         return self.compute_increase("wasted_airtime") / max(SECOND / MIN_AIRTIME_CHANGE, airtime)
 
     @property
@@ -106,12 +107,19 @@ class Comparison:
         return self._waste_increase < -LARGE_AIRTIME_GAIN
 
     @property
+    def _ends_storm(self) -> bool:
+        return self.saves_much_airtime and self._class_slowdown <= MAX_STORM_SLOWDOWN
+
+    @property
     def is_worse(self) -> bool:
-        """Whether `after` delivers less, or is slower without delivering more."""
+        """Whether `after` delivers less or, without delivering more, has a storm or is slower."""
+        if self.delivers_less or self.delivers_more:
+            return self.delivers_less
         is_slower = (
-            max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN and not self.saves_much_airtime
-        ) or self._class_slowdown > MAX_CLASS_SLOWDOWN
-        return self.delivers_less or (is_slower and not self.delivers_more)
+            max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN
+            or self._class_slowdown > MAX_CLASS_SLOWDOWN
+        )
+        return self.reverse._ends_storm or (is_slower and not self._ends_storm)
 
     @property
     def is_harmless(self) -> bool:
@@ -127,7 +135,7 @@ class Comparison:
         if self.delivers_more:
             return True
         if self.is_worse or self._class_slowdown > MAX_CLASS_SLOWDOWN / 2:
-            return self.saves_much_airtime and not self.is_worse
+            return self._ends_storm and not self.is_worse
         return (
             min(self._priority_slowdowns) < -MIN_LATENCY_GAIN
             or self._waste_increase < -MIN_AIRTIME_CHANGE
