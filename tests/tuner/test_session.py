@@ -6,16 +6,21 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
+from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import CrashModel, ErrorModel
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.run_config import Crash
 from lighttime.tuner.output.tables import tabulate_changes
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search import sizing
+from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit
+from lighttime.tuner.search.stages import MeasuredChange, SettingsSearch
 from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
+from lighttime.tuner.trials.samples import Sample, SampleModel
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
-from tests.support.tuning import make_relay_scenario, replay_scenario
+from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
 STORM_SETTINGS = ["timers.policy=fixed", "timers.round_trip=1s"]
 
@@ -178,6 +183,32 @@ def test_tolerate_sizes_for_the_loss(tune):
         for kinds in ([], ["pass"])
     )
     assert tolerant > 1.5 * plain
+
+
+def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypatch):
+    def draw_samples(_, seed, purpose, count):
+        crash = Change("", crash=Crash(1, 0, 200 * SECOND))
+        failure = Sample(0, stress=crash if purpose == "first validation" else None)
+        return [failure, *map(Sample, range(1, count))]
+
+    monkeypatch.setattr(SampleModel, "draw_samples", draw_samples)
+    result = tune(make_scenario(both_ways("a", "b", 0, 100), [make_flow("a", "b")]))
+    assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
+
+
+def test_faster_settings_are_rejected_if_they_miss_more_at_a_higher_load():
+    scenario = make_products(range(4))
+    search = SettingsSearch(
+        create_runner(scenario), scenario.settings, scenario.settings, FixedKeys(scenario.plan, [])
+    )
+    stresses = {"a higher load": [Sample(0, stress=Change("", load=8))]}
+    harmless, harmful = (
+        MeasuredChange(Change("", (f"nodes.rover1.storage={size}",)), "a gain")
+        for size in ("1MB", "9kB")
+    )
+    assert search.check_stresses([harmless], stresses) == [harmless]
+    assert search.check_stresses([harmful], stresses) == []
+    assert search.tradeoffs[0].cost.endswith("with a higher load")
 
 
 def test_crashes_of_the_error_model_fail_validation(tune):

@@ -87,8 +87,9 @@ class TuningSession:
         is_rare = checked.has_failed and 2 * len(failures) <= checked.finished_count
         if is_rare and self._result.is_search_finished:
             # The first search had too few of these misses. Other samples validate the second.
+            settings = self._result.settings
             self._search_settings(failures, "second", validation.VALIDATION_SAMPLE_COUNT)
-            if self._result.is_search_finished:
+            if self._result.settings != settings:  # failed settings get no second validation
                 self._validate_result("second")
 
     def _estimate_reserved_seconds(self) -> float:
@@ -111,7 +112,7 @@ class TuningSession:
             best = search.screen_changes(samples + losses)
             fresh_samples = self._draw_samples(f"{purpose} verification", fresh_count)
             changes = search.verify_changes(best, fresh_samples, self._observed_samples + losses)
-            if changes and not search.cures_misses:
+            if not all(item.delivers_more for item in changes):
                 changes = search.check_stresses(
                     changes, self._losses.list_stresses(search.settings)
                 )

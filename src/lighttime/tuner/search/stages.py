@@ -28,10 +28,13 @@ class MeasuredChange:
     gain: str = ""  # the mean per sample, as is `cost`
     cost: str = ""
     sample_count: int = 0
+    delivers_more: bool = False
 
 
 def measure_change(change: Change, effect: Comparison) -> MeasuredChange:
-    return MeasuredChange(change, *effect.describe_effects(), len(effect.before))
+    return MeasuredChange(
+        change, *effect.describe_effects(), len(effect.before), effect.delivers_more
+    )
 
 
 def merge_changes(changes: Combination) -> Change:
@@ -69,7 +72,6 @@ class SettingsSearch:
     base: Settings
     fixed_keys: FixedKeys
     tried_count: int = 0
-    cures_misses: bool = False  # whether the changes that screening chose deliver more
     tradeoffs: list[MeasuredChange] = field(default_factory=list)  # gains that cost too much
 
     def __post_init__(self) -> None:
@@ -127,8 +129,6 @@ class SettingsSearch:
         best = screening.find_best_combination(
             changes, [corrections] if effect and effect.is_better else []
         )
-        effect = screening.compare_combinations((), best)
-        self.cures_misses = bool(effect and effect.delivers_more)
         self.tried_count += len(screening.results.keys() - {()})
         self.tradeoffs = [
             measure_change(change, effect)
@@ -176,7 +176,7 @@ class SettingsSearch:
     def check_stresses(
         self, changes: list[MeasuredChange], stresses: dict[str, list[Sample]]
     ) -> list[MeasuredChange]:
-        """Return `changes`, or none if the start delivers more under one of `stresses`."""
+        """Return `changes`, or only their cures if the start delivers more under a stress."""
         combination = tuple(item.change for item in changes)
         for condition, samples in stresses.items():
             experiment = self._create_experiment("Verifying changes under stress", samples)
@@ -184,7 +184,7 @@ class SettingsSearch:
             effect = experiment.compare_combinations((), combination)
             if effect and effect.reverse.delivers_more:
                 cost = f"{effect.describe_effects()[1] or 'more misses'} with {condition}"
-                gain = ", ".join(item.gain for item in changes)
-                self.tradeoffs.append(MeasuredChange(merge_changes(combination), gain, cost))
-                return []
+                others = [item for item in changes if not item.delivers_more]
+                self.tradeoffs += [MeasuredChange(item.change, item.gain, cost) for item in others]
+                return [item for item in changes if item.delivers_more]
         return changes
