@@ -64,6 +64,20 @@ The two constants of lending were chosen on the first two columns:
 | 2/3, 1/4 | 1.20 | 1.003, 0.990 |
 | 1/3, 1/2 (chosen) | 1.08 | 1.004, 0.993 |
 
+## Result
+
+The final rule against 12d4a8f, with the router of 12d4a8f:
+
+| Plans | 12d4a8f | Now |
+|---|---|---|
+| 2,000 feasible plans that miss a byte; with a refusal | 30; 12 | 25; 9. Seven of the 25 are new. |
+| 18 congested plans with small stores, delivered bytes | 1 | 1.002; worst 0.990 |
+| 21 suite plans of 9 to 40 nodes, also with twice the load and with half the stores | Everything | Everything |
+| Six 60-node `solar-system` plans with half the stores, refused | 292 kB | 56 kB |
+| `crossing`, bulk p99 latency | 1 | 1.01 to 1.09 |
+| `hub-children`, delivered | 74.0% | 73.8% |
+| A sixth of the stores, delivered: `mars-relay`, `constellation`, `products` | 1 | 1.025, 0.998, 0.978 |
+
 ## What failed
 
 - **Floors that no submission may take**, unless it could not fit an empty store. 48 of 2,000 feasible
