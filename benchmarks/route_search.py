@@ -17,11 +17,19 @@ from random import Random
 
 import numpy as np
 
+from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import ALL_LINK_TYPES, DAY, HOUR, MILLISECOND, MINUTE, SECOND
 from lighttime.plan.model import Endpoint, Flow, Node, Plan
 from lighttime.plan.settings import RoutingSettings, Settings
+from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.payload_port import PayloadPort
+from lighttime.protocol.context import Context
+from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.queues import RangeQueue
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.class_plan import ClassPlan
 from lighttime.protocol.routing.factory import create_router, warm_up
-from lighttime.protocol.routing.interface import NeighborState, Router, RouteRequest
+from lighttime.protocol.routing.interface import NeighborState, Router, RouterContext, RouteRequest
 from lighttime.scenario.contact_list import Contact, build_contact_list, build_plan
 from lighttime.scenario.generators.halcyon import generate_halcyon
 from lighttime.scenario.generators.stress import generate_stress
@@ -66,6 +74,41 @@ def list_dispatches(plan: Plan, duration: int, period: int) -> list[tuple[int, i
     return sorted(dispatches)
 
 
+def create_queue(context: Context, request: RouteRequest) -> RangeQueue:
+    """Return a queue that has the bundles of `request`."""
+    endpoints = (request.source, 1, request.destination, 1, request.source, 1)
+    timing = (request.priority, context.now, 0, request.expiry - context.now)
+    header = Header(request.stream, *endpoints, *timing, request.size, 0, request.size)
+    holding = Holding(context, header, b"", request.size, lambda _: None)
+    bundles = BundleRange(holding, 0, request.count, request.depth, request.previous_hop)
+    holding.insert_range(bundles)
+    queue = RangeQueue(0, -1)
+    bundles.move_to(queue)
+    bundles.queue_key = request.expiry
+    return queue
+
+
+def time_decision(
+    router: Router, context: Context, request: RouteRequest
+) -> tuple[float, int, int]:
+    """Return the CPU seconds of a decision, its next hop or -1, and its first contact row."""
+    if not isinstance(router, BalancedRouter):
+        start = time.thread_time()
+        decision = router.route(context.now, request)
+        return time.thread_time() - start, decision.next_hop, (decision.contacts or [-1])[0]
+    queue = create_queue(context, request)
+    start = time.thread_time()
+    plan = ClassPlan(router, context.now, queue, -1, False)
+    plan.allocate_routes()
+    for allocation in plan.allocations:
+        router.loads.release_volume(allocation)
+    duration = time.thread_time() - start
+    if not plan.allocations:
+        return duration, -1, -1
+    first_hop = plan.allocations[0].route.hops[0]
+    return duration, first_hop.receiver, first_hop.first_row
+
+
 def measure_plan(plan: Plan, settings: Settings, duration: int) -> str:
     start = time.thread_time()
     tables = build_routing_tables(plan, settings)
@@ -74,8 +117,9 @@ def measure_plan(plan: Plan, settings: Settings, duration: int) -> str:
     @cache
     def get_router(node: int) -> Router:
         neighbors = {peer: NeighborState() for peer in plan.get_neighbors(node)}
-        return create_router(plan, settings, tables, node, neighbors)
+        return create_router(RouterContext(plan, settings, tables, node, neighbors))
 
+    ledger, payloads = LedgerWriter(), PayloadPort()
     durations = []
     events = [
         (created, created, index, count, plan.flows[index].source.node, -1, 0)
@@ -88,13 +132,12 @@ def measure_plan(plan: Plan, settings: Settings, duration: int) -> str:
         bundles = (index, flow.destination.node, flow.priority, size, size, count)
         limits = (created + flow.lifetime, 0, ALL_LINK_TYPES)
         request = RouteRequest(*bundles, *limits, previous_hop, depth, flow.source.node)
-        start = time.thread_time()
-        decision = router.route(now, request)
-        durations.append(1e6 * (time.thread_time() - start))
-        if decision.next_hop not in (-1, flow.destination.node):
-            row = decision.contacts[0]
+        context = Context(now, plan, settings, node, 0, ledger, payloads)
+        seconds, next_hop, row = time_decision(router, context, request)
+        durations.append(1e6 * seconds)
+        if next_hop not in (-1, flow.destination.node):
             now = max(now, plan.contacts.start.item(row)) + plan.contacts.delay.item(row) + SECOND
-            heappush(events, (now, created, index, count, decision.next_hop, node, depth + 1))
+            heappush(events, (now, created, index, count, next_hop, node, depth + 1))
     median, p99 = np.quantile(durations, [0.5, 0.99])
     peak_size = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000
     return (

@@ -85,6 +85,6 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
             ("import cancellations", span.imports.cancellations.requests),
             ("transfers", neighbor.transfers.transfers),
             ("bytes in flight", any(neighbor.back_pressure.credit._in_flight.values())),
-            ("backlog", any(neighbor.state.backlog)),
+            ("backlog", neighbor.hop.queues or any(neighbor.hop.state.backlog)),
         ]
     return (name for name, is_used in resources if is_used)

@@ -45,6 +45,7 @@ RECORD_KINDS: Final = {
     "commit": schema.COMMIT,
     "signal": schema.SIGNAL,
     "queue": schema.QUEUE,
+    "route": schema.ROUTE,
     "forward": schema.FORWARD,
     "release": schema.RELEASE,
     "expire": schema.EXPIRE,

@@ -86,5 +86,6 @@ def test_rate_above_the_planned_one_refutes_no_hold():
     ]
     contacts = [*both_ways("rover", "relay", 0, 2000), *both_ways("relay", "earth", 0, 2000, 100)]
     faults = [make_fault("relay", "earth", rate=1_000_000)]
-    summary = run_and_audit(make_run_config(contacts, flows, faults=faults))
+    settings = ["routing.algorithm=sabr"]  # `balanced` holds no fragment that fits by itself
+    summary = run_and_audit(make_run_config(contacts, flows, faults=faults, settings=settings))
     assert (summary.violations, summary.bundles.held) == ([], 1)

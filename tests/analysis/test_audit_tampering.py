@@ -72,6 +72,15 @@ def hold_expedited_bundle(peer):
     return insert_hold
 
 
+def insert_route(peer):
+    def insert_record(editor):
+        row = np.zeros(schema.ROW_WIDTH, np.int64)
+        row[1:3] = schema.ROUTE, peer
+        editor.rows[ROVER] = np.vstack([row, editor.rows[ROVER]])
+
+    return insert_record
+
+
 def keep_expired_copy(editor):
     """Replace the relay's first expiry and all reports with a copy that is held until the end."""
     rows = editor.rows[RELAY]
@@ -97,6 +106,8 @@ EDITS = [
     ("evidence.no_end", "relay", remove_records(RELAY, schema.END)),
     ("evidence.invalid_field", "relay", add_to_fields(RELAY, schema.TRANSMIT, link=99)),
     ("evidence.invalid_field", "relay", add_to_fields(RELAY, schema.STORE, stream=1)),
+    ("evidence.invalid_field", "relay", insert_route(3)),
+    ("evidence.invalid_field", "relay", insert_route(-1)),
     ("evidence.invalid_field", "relay", add_to_fields(RELAY, schema.RECEIVE, arrival=-(2**63))),
     ("evidence.invalid_field", "relay", add_to_fields(RELAY, schema.RECEIVE, size=-(10**9))),
     ("evidence.invalid_field", "relay", add_to_fields(EARTH, schema.DELIVER, missing_size=-1)),

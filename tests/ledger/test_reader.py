@@ -29,9 +29,10 @@ def test_exported_rows_are_read_as_named_records(tmp_path):
             for index in np.flatnonzero(rows[:, 1] == kind)
         ]
         frame = ledger.read_records(kind)
-        if kind == schema.QUEUE:
-            assert frame["reason"].max() < 256
-            frame = frame.with_columns(pl.col("reason") + 256 * pl.col("basis")).drop("basis")
+        if kind in (schema.QUEUE, schema.ROUTE):
+            assert max(frame["reason"].max(), frame["basis"].max()) < 256
+            reason = pl.col("reason") + 256 * pl.col("basis") + 65536 * pl.col("queue")
+            frame = frame.with_columns(reason).drop("basis", "queue")
         assert frame.columns == ["node", "row", "time", *fields]
         assert frame.rows() == expected
     for node, rows in enumerate(node_rows):

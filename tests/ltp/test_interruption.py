@@ -1,18 +1,16 @@
 from lighttime.ledger import schema
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
 def test_lost_block_takes_a_route_that_appears_after_its_contact_has_ended(monkeypatch):
-    def estimate_late_route(forwarder, bundle_range, estimate_route=Forwarder.estimate_route):
-        decision = estimate_route(forwarder, bundle_range)
-        if forwarder._context.now < 1000 * SECOND:
-            decision.arrival = NEVER
-        return decision
+    def estimate_late_route(forwarder, bundle_range, estimate_route=ClassForwarder.estimate_route):
+        next_hop, arrival = estimate_route(forwarder, bundle_range)
+        return next_hop, NEVER if forwarder.context.now < 1000 * SECOND else arrival
 
-    monkeypatch.setattr(Forwarder, "estimate_route", estimate_late_route)
+    monkeypatch.setattr(ClassForwarder, "estimate_route", estimate_late_route)
     contacts = [
         *both_ways("a", "b", 0, 300),
         *both_ways("a", "b", 90_000, 91_000),

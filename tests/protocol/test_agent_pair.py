@@ -45,8 +45,8 @@ def test_held_expedited_bundle_stops_bulk_and_collects_the_freed_storage():
     pair = create_pair_with_full_receiver()
     pair.take_records(0, schema.QUEUE)
     pair.submit_bundle(0, 11_000, EXPEDITED)
-    hold = pair.take_records(0, schema.QUEUE)[-1]
-    assert (hold["peer"], hold["reason"]) == (1, schema.HELD_NEIGHBOR_FULL)
+    hold = pair.take_records(0, schema.QUEUE, schema.ROUTE)[-1]
+    assert (hold["peer"], hold["reason"] % 256) == (1, schema.HELD_NEIGHBOR_FULL)
     for _ in range(8):
         pair.read_bundles(1, 1)
         pair.run_for(60)

@@ -198,3 +198,35 @@ def test_destination_behaves_alike_with_and_without_slices(monkeypatch):
             for run in (lazy_run, eager_run)
         )
         assert lazy_records == eager_records != []
+
+
+@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
+def test_recovered_slices_are_divided_between_two_full_neighbors(algorithm):
+    """Short passes split the slices, and credit ends while most of them are unexpanded."""
+    sizes = [300 * (1 + index % 8) for index in range(BUNDLE_COUNT)]
+    headers = [
+        replace(header, total_length=size, length=size)
+        for header, size in zip(make_headers(4000, 9000, (1,)), sizes, strict=True)
+    ]
+    downstream = []
+    for name, duration in (("small", 15), ("other", 2)):
+        for start in range(2000, 8000, 120):
+            downstream += both_ways("relay", name, start, start + duration, 3e4)
+        downstream += both_ways(name, "sink", 2500, 9500)
+    storage = {"small": 10_000, "other": 10_000}
+    settings = [f"routing.algorithm={algorithm}"]
+    run = replay_backlog(headers, downstream, storage=storage, settings=settings)
+    assert run.select_records(schema.ROUTE, node="relay", reason=schema.HELD_NEIGHBOR_FULL)
+    delivered, expired = (
+        set(list_sequences(run, kind)) for kind in (schema.DELIVER, schema.EXPIRE)
+    )
+    assert delivered and delivered | expired == set(range(BUNDLE_COUNT))
+
+
+def test_slice_that_planning_expands_has_its_queue_records():
+    """The first bundles of each slice expire before the remaining contact."""
+    downstream = both_ways("relay", "sink", 700, 800) + both_ways("relay", "sink", 5000, 6000)
+    outage = make_fault("relay", "sink", 700, 800, announced=True)
+    run = replay_backlog(make_headers(4950, 5300, (2,)), downstream, faults=[outage])
+    queued = run.select_records(schema.QUEUE, node="relay", stream=STREAM, time=910 * SECOND)
+    assert {record.first for record in queued} == set(range(BUNDLE_COUNT))

@@ -18,6 +18,7 @@ from lighttime.protocol.custody.storage_status import (
     decode_status,
     encode_status,
 )
+from lighttime.protocol.routing.outages import Outage
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.fault_simulation import check_seed
@@ -208,6 +209,7 @@ def test_fragments_leave_space_for_one_more_bundle(size, capacity):
 @pytest.mark.parametrize("credit", [None, Credit(900, [1, 2, 3, 4], {517: 300})])
 @pytest.mark.parametrize("requests", [[], [CreditRequest(517, 9000, 300)]])
 @pytest.mark.parametrize("stall", [None, Stall(True, 3, Claim((-2, 5, 0, 2), 1, 900, 300), None)])
-def test_storage_status_round_trip(credit, requests, stall):
-    status = StorageStatus(2, credit, requests, stall)
+@pytest.mark.parametrize("outages", [[], [Outage(1, 2, 300, 4000)]])
+def test_storage_status_round_trip(credit, requests, stall, outages):
+    status = StorageStatus(2, credit, requests, stall, outages)
     assert decode_status(encode_status(status)) == status

@@ -6,10 +6,12 @@ from dataclasses import replace
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.emulator.in_process import run_in_process
+from lighttime.ledger import schema
+from lighttime.plan.constants import DAY, SECOND
 from lighttime.plan.fragments import choose_fragment_size
 from lighttime.plan.model import Policy
 from lighttime.scenario.resolve import build_run_config
+from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 from verification.feasible_plans import check_seed
 
@@ -22,10 +24,12 @@ SHORT_PASSES = [
 
 def assert_full_delivery(scenario):
     run_config = build_run_config(scenario, payload_mode="virtual")
-    summary = audit_ledgers(run_config, run_in_process(run_config))
+    run = RecordedRun(run_config)
+    summary = audit_ledgers(run_config, run.ledgers)
     assert summary.has_passed
     assert summary.undelivered == []
     assert summary.bundles.delivered > 0
+    return run
 
 
 def make_chain(nodes, *values):
@@ -99,3 +103,102 @@ def test_bundle_leaves_a_station_whose_passes_fail(period, lifetime):
 @pytest.mark.parametrize("seed", range(15))
 def test_plan_with_a_feasible_schedule_delivers_everything(seed):
     assert check_seed(seed) == []
+
+
+def test_urgent_bundle_passes_a_backlog_after_bundles_of_other_lifetimes():
+    submissions = [(0, 1000, 80_000), (10, 40_000, 20_000), (900, 1_800_000, 3600), (950, 900, 110)]
+    flows = [
+        make_flow("a", "b", start=start, size=size, lifetime=lifetime)
+        for start, size, lifetime in submissions
+    ]
+    assert_full_delivery(make_scenario(both_ways("a", "b", 0, 20_000, 32_000, 0.01), flows))
+
+
+def test_bundle_with_one_onward_pass_precedes_an_earlier_expiry():
+    contacts = [*both_ways("a", "b", 500, 2500, 32_000, 0.01), *both_ways("b", "c", 500, 590)]
+    flows = [
+        make_flow("a", "c", lifetime=15_000),
+        make_flow("a", "b", start=460, size=900_000, lifetime=6000),
+    ]
+    assert_full_delivery(make_scenario(contacts, flows, end=20_000))
+
+
+def test_fragments_do_not_meet_again_at_a_thin_contact():
+    """Two paths lead to "join", whose pass to "sink" is slow. The one through "wide" is timely."""
+    hops = [
+        ("source", "fork", 100, 2000, 1e7),
+        ("fork", "left", 500, 510, 2e6),
+        ("fork", "right", 100, 900, 2e6),
+        ("left", "join", 400, 1500, 2e6),
+        ("right", "late", 3000, 4000, 1e7),
+        ("late", "join", 5000, 5150, 2e6),
+        ("join", "sink", 6000, 6500, 10_000),
+        ("join", "sink", 9000, 9250, 10_000),
+        ("late", "wide", 3100, 3600, 1e7),
+        ("wide", "sink", 8000, 8400, 1e7),
+    ]
+    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    flows = [make_flow("source", "sink", size=4_300_000, lifetime=15_000)]
+    assert_full_delivery(make_scenario(contacts, flows, end=20_000))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_lossy_hop_without_a_repair_is_avoided_although_a_later_hop_has_a_fallback(seed):
+    hops = [
+        ("a", "b", 0, 600, 2e6, 0.01),
+        ("b", "c", 900, 1520, 2e6, 300, 0.03),
+        ("c", "d", 900, 2200, 32_000, 0.01),
+        ("c", "d", 9000, 11_000, 32_000, 0.01),
+        ("a", "d", 4000, 5000, 2e6, 0.01),
+    ]
+    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    flows = [make_flow("a", "d", size=1_000_000, lifetime=16_000)]
+    run = assert_full_delivery(make_scenario(contacts, flows, end=20_000, seed=seed))
+    assert not run.select_records(schema.FORWARD, node="b")
+
+
+def test_urgent_bundle_passes_the_backlog_of_a_station_and_is_not_sent_back():
+    contacts = []
+    for station, start in (("near", 0), ("far", 0), ("late", 3000)):
+        contacts += both_ways("probe", station, start, 9000, 1e7, 1.3)
+        contacts += both_ways(station, "center", 0, 20_000, 1e5, 0.05)
+    flows = [
+        make_flow("probe", "center", count=11, size=3_000_000, interval=30, lifetime=8000),
+        make_flow("probe", "center", start=500, size=140_000, lifetime=200),
+    ]
+    run = assert_full_delivery(make_scenario(contacts, flows))
+    assert not run.select_records(schema.FORWARD, stream=1, peer=0)
+
+
+def test_traffic_leaves_a_silent_relay_for_days_and_returns_afterwards():
+    """The relay "best" is down from day 1 to day 4. Each pass offers it first."""
+    day, period = 86_400, 10_800
+    contacts = []
+    for start in range(0, 7 * day, period):
+        for relay, offset in (("best", 600), ("other", 2400)):
+            contacts += both_ways("a", relay, start + offset, start + offset + 600)
+            contacts += both_ways(relay, "b", start + offset + 900, start + offset + 1500)
+    flows = [make_flow("a", "b", count=54, size=50_000, interval=period, lifetime=period)]
+    run = assert_full_delivery(make_scenario(contacts, flows, crashes=[("best", day, 3 * day)]))
+
+    def count_forwards(relay, start_day, end_day):
+        peer = [node.name for node in run.run_config.plan.nodes].index(relay)
+        forwards = run.select_records(schema.FORWARD, node="a", peer=peer)
+        return sum(start_day <= record.time / DAY < end_day for record in forwards)
+
+    assert count_forwards("other", 0, 1) == 0
+    assert count_forwards("best", 2, 4) <= 4  # of 16 passes
+    assert count_forwards("other", 6, 7) == 0 < count_forwards("best", 6, 7)
+
+
+@pytest.mark.parametrize("detour", ["ab", "abc"])
+def test_detour_from_a_silent_neighbor_does_not_lead_back(detour):
+    """Each node of the detour has an earlier planned route through "a" and its silent link."""
+    contacts = [*both_ways("a", "sink", 0, 4000), *both_ways("a", "sink", 18_000, 19_000)]
+    contacts += make_chain(detour + "a" * (len(detour) > 2), 0, 19_000)
+    contacts += both_ways(detour[-1], "sink", 5000, 6000)
+    flows = [make_flow("a", "sink", count=10, interval=300)]
+    faults = [make_fault("a", "sink", 0, 4000)]
+    run = assert_full_delivery(make_scenario(contacts, flows, faults=faults))
+    assert max(record.time for record in run.select_records(schema.DELIVER)) < 6000 * SECOND
+    assert not run.select_records(schema.FORWARD, peer=0)

@@ -1,4 +1,4 @@
-"""Decisions of the three routers at the node "source"."""
+"""Decisions of the per-bundle routers at the node "source"."""
 
 from dataclasses import replace
 
@@ -8,7 +8,7 @@ from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import ALL_LINK_TYPES, BULK, EXPEDITED, NEVER, SECOND
 from lighttime.protocol.routing.factory import create_router
-from lighttime.protocol.routing.interface import NeighborState, RouteRequest
+from lighttime.protocol.routing.interface import NeighborState, RouterContext, RouteRequest
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import VolumeModel
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -21,7 +21,8 @@ TWO_PATHS = [
     ("fast", "sink", 200, 300),
     ("slow", "sink", 2000, 3000),
 ]
-ALGORITHMS = ["cgr", "sabr", "balanced"]
+ALGORITHMS = ["cgr", "sabr"]
+NODES = ("source", "fast", "slow", "sink")
 
 
 class RouterHarness:
@@ -30,13 +31,15 @@ class RouterHarness:
     def __init__(self, algorithm, contacts=TWO_PATHS, settings=(), **options):
         run_config = make_run_config(
             contacts,
-            nodes=("source", "fast", "slow", "sink"),
+            nodes=NODES,
             settings=[f"routing.algorithm={algorithm}", *settings],
             **options,
         )
         plan, tables = run_config.plan, run_config.routing_tables
         self.neighbors = {peer: NeighborState() for peer in plan.get_neighbors(SOURCE)}
-        self.router = create_router(plan, run_config.settings, tables, SOURCE, self.neighbors)
+        self.router = create_router(
+            RouterContext(plan, run_config.settings, tables, SOURCE, self.neighbors)
+        )
 
     def route_bundles(self, count=1, now=0, **fields):
         request = RouteRequest(
@@ -58,19 +61,17 @@ def test_cgr_ignores_volume():
     assert (decision.next_hop, decision.count, decision.valid_until) == (FAST, 5000, 100 * SECOND)
 
 
-@pytest.mark.parametrize(("algorithm", "slow_count"), [("sabr", 97), ("balanced", 98)])
-def test_backlog_fills_each_path_and_the_rest_is_held_in_one_decision(algorithm, slow_count):
-    harness = RouterHarness(algorithm)
+def test_backlog_fills_each_path_and_the_rest_is_held_in_one_decision():
+    harness = RouterHarness("sabr")
     decisions = [harness.route_bundles(5000) for _ in range(3)]
-    expected = [(FAST, 9), (SLOW, slow_count), (-1, 5000)]
+    expected = [(FAST, 9), (SLOW, 97), (-1, 5000)]
     assert [(decision.next_hop, decision.count) for decision in decisions] == expected
     assert decisions[-1].valid_until < NEVER
 
 
-@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
-def test_downstream_volume_limits_a_route(algorithm):
+def test_downstream_volume_limits_a_route():
     harness = RouterHarness(
-        algorithm, [*TWO_PATHS[:2], ("fast", "sink", 200, 235, 8000), TWO_PATHS[3]]
+        "sabr", [*TWO_PATHS[:2], ("fast", "sink", 200, 235, 8000), TWO_PATHS[3]]
     )
     assert harness.route_bundles(50).count == 3
     assert harness.route_bundles().next_hop == SLOW
@@ -84,9 +85,8 @@ def test_only_the_bundles_that_expire_before_arrival_are_held(algorithm):
     assert (decision.next_hop, decision.count) == (-1, 20)
 
 
-@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
-def test_expedited_bundles_displace_bulk_bookings(algorithm):
-    harness = RouterHarness(algorithm)
+def test_expedited_bundles_displace_bulk_bookings():
+    harness = RouterHarness("sabr")
     harness.route_bundles(9)
     assert harness.router.take_overbooked() == []
     assert harness.route_bundles(2, priority=EXPEDITED).next_hop == FAST
@@ -95,21 +95,19 @@ def test_expedited_bundles_displace_bulk_bookings(algorithm):
     assert 10_000 < size <= 20_000
 
 
-@pytest.mark.parametrize(("algorithm", "expected"), [("sabr", SLOW), ("balanced", FAST)])
-def test_only_balanced_reuses_refunded_volume(algorithm, expected):
-    harness = RouterHarness(algorithm)
+def test_sabr_does_not_reuse_refunded_volume():
+    harness = RouterHarness("sabr")
     decision = harness.route_bundles(9)
     assert harness.route_bundles().next_hop == SLOW
     harness.neighbors[FAST].backlog[BULK] = 0
     harness.router.refund(decision, BULK, 10_000, 9)
-    assert harness.route_bundles().next_hop == expected
+    assert harness.route_bundles().next_hop == SLOW
 
 
-@pytest.mark.parametrize(("algorithm", "expected"), [("sabr", -1), ("balanced", FAST)])
-def test_only_balanced_lets_an_early_deadline_overtake_the_backlog(algorithm, expected):
-    harness = RouterHarness(algorithm)
+def test_sabr_lets_no_early_deadline_overtake_the_backlog():
+    harness = RouterHarness("sabr")
     harness.route_bundles(9)
-    assert harness.route_bundles(9, expiry=500 * SECOND).next_hop == expected
+    assert harness.route_bundles(9, expiry=500 * SECOND).next_hop == -1
     assert harness.route_bundles(expiry=500 * SECOND).next_hop == -1
 
 
@@ -137,22 +135,9 @@ def test_damping_never_costs_a_contact(algorithm):
     assert harness.route_bundles(now=71 * SECOND, depth=500).next_hop == FAST
 
 
-def test_balanced_does_not_divert_to_nodes_that_would_route_back():
-    contacts = [
-        ("source", "sink", 0, 1000),
-        *[(*ends, 0, 9000) for ends in (("source", "fast"), ("fast", "slow"))],
-        ("slow", "sink", 5000, 6000),
-    ]
-    for return_link, expected in (([], FAST), ([("slow", "source", 0, 9000)], SINK)):
-        harness = RouterHarness("balanced", contacts + return_link)
-        harness.neighbors[SINK].unavailable_until = 1000 * SECOND
-        assert harness.route_bundles().next_hop == expected
-
-
-@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
-def test_detour_around_a_queue_ends_when_the_queue_has_drained(algorithm):
+def test_detour_around_a_queue_ends_when_the_queue_has_drained():
     hops = [("source", "sink"), ("source", "fast"), ("fast", "sink")]
-    harness = RouterHarness(algorithm, [(*ends, 0, 9000, 10**8, 0.1) for ends in hops])
+    harness = RouterHarness("sabr", [(*ends, 0, 9000, 10**8, 0.1) for ends in hops])
     assert harness.route_bundles(200_000).next_hop == SINK
     assert harness.route_bundles().next_hop == FAST
     for state in harness.neighbors.values():
@@ -160,40 +145,20 @@ def test_detour_around_a_queue_ends_when_the_queue_has_drained(algorithm):
     assert harness.route_bundles(now=170 * SECOND).next_hop == SINK
 
 
-@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
-def test_subsecond_backlog_that_misses_a_later_window_causes_another_route(algorithm):
+def test_subsecond_backlog_that_misses_a_later_window_causes_another_route():
     contacts = [("source", "fast", 0, 99), ("fast", "sink", 0, 2.5), ("fast", "sink", 50, 99)]
-    harness = RouterHarness(algorithm, contacts)
+    harness = RouterHarness("sabr", contacts)
     harness.neighbors[FAST].backlog[BULK] = 100_000
     decision = harness.route_bundles()
     assert (decision.next_hop, decision.arrival // SECOND) == (FAST, 52)
 
 
-def test_balanced_avoids_silent_and_full_neighbors_until_they_recover():
-    harness = RouterHarness("balanced")
-    state = harness.neighbors[FAST]
-    assert harness.route_bundles().next_hop == FAST
-    state.unavailable_until = 100 * SECOND
-    assert harness.route_bundles().next_hop == SLOW
-    state.unavailable_until = 0
-    state.full_classes.add(-1)
-    assert harness.route_bundles().next_hop == SLOW
-    assert harness.route_bundles(traffic_class=1).next_hop == FAST
-    state.full_classes.clear()
-    assert harness.route_bundles().next_hop == FAST
-
-
-def test_balanced_avoids_a_relay_that_cannot_store_the_bundle():
-    assert RouterHarness("balanced", storage={"fast": 5000}).route_bundles().next_hop == SLOW
-
-
-@pytest.mark.parametrize("algorithm", ["sabr", "balanced"])
-def test_backlog_for_one_link_type_does_not_block_a_parallel_link(algorithm):
+def test_backlog_for_one_link_type_does_not_block_a_parallel_link():
     contacts = [
         ("source", "sink", 0, 100, 80_000, 1, 0.0, "high"),
         ("source", "sink", 0, 50, 8000, 1, 0.0, "low"),
     ]
-    harness = RouterHarness(algorithm, contacts)
+    harness = RouterHarness("sabr", contacts)
     assert harness.route_bundles(500, link_mask=0b01).count > 90
     assert harness.route_bundles(link_mask=0b01).next_hop == -1
     assert harness.route_bundles(500, link_mask=0b10).count == 4
@@ -209,18 +174,18 @@ def test_volume_model_drops_only_windows_that_have_ended():
     assert model.get_window(0, 2990 * SECOND) is not first
 
 
-def test_bundles_held_for_a_full_neighbor_do_not_split_later_runs():
-    harness = RouterHarness("balanced")
-    first = harness.route_bundles(9)
-    harness.neighbors[FAST].backlog[BULK] = 0
-    second = harness.route_bundles(9)
-    assert (second.next_hop, second.count) == (first.next_hop, first.count) == (FAST, 9)
+@pytest.mark.parametrize("algorithm", ALGORITHMS)
+def test_only_transit_nodes_forward(algorithm):
+    harness = RouterHarness(algorithm, non_transit=["source", "fast", "sink"])
+    assert harness.route_bundles().next_hop == SLOW
 
 
-def test_cached_route_is_not_reused_through_a_relay_that_cannot_store_the_charge():
-    harness = RouterHarness("balanced", storage={"fast": 10_200})
-    assert harness.route_bundles(charge=10_200).next_hop == FAST
-    assert harness.route_bundles(charge=10_201).next_hop == SLOW
+@pytest.mark.parametrize("algorithm", ALGORITHMS)
+def test_loop_damping_holds_bulk_but_not_expedited_bundles(algorithm):
+    harness = RouterHarness(algorithm, TWO_PATHS[::2])
+    fields = {"now": SECOND, "previous_hop": FAST, "depth": 8}
+    assert harness.route_bundles(**fields).next_hop == -1
+    assert harness.route_bundles(priority=EXPEDITED, **fields).next_hop == FAST
 
 
 @pytest.mark.parametrize("priority", [BULK, EXPEDITED])

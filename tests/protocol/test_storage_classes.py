@@ -77,7 +77,10 @@ def test_unforecast_expedited_bundle_gets_the_storage_that_a_full_relay_frees(bu
     )
     del run_config.routing_tables["transit_load"]
     run = run_to_full_delivery(run_config)
-    assert run.select_records(schema.QUEUE, stream=1, peer=1, reason=schema.HELD_NEIGHBOR_FULL)
+    queued, *_ = run.select_records(schema.QUEUE, node="rover", stream=1)
+    assert run.select_records(
+        schema.ROUTE, node="rover", queue=queued.queue, peer=1, reason=schema.HELD_NEIGHBOR_FULL
+    )
 
 
 def test_credit_ends_on_a_long_link_once_the_relay_forwards_at_once():

@@ -7,7 +7,7 @@ from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.plan_deviations import list_deviations, list_run_warnings
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.plan.constants import EXPEDITED
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.routing.cgr import ContactGraphRouter
 from lighttime.scenario.generators import failures
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -140,17 +140,19 @@ def test_hop_that_only_leads_back_is_not_an_alternative(failing_run):
 
 
 def test_routing_loop_is_not_blamed_on_capacity(tmp_path, monkeypatch):
-    decide_route = Forwarder.decide_route
-
-    def route_to_previous_hop(forwarder, run):
-        decision = decide_route(forwarder, run)
-        if run.previous_hop >= 0:
-            decision.next_hop = run.previous_hop
+    def route_to_previous_hop(router, now, request, route=ContactGraphRouter.route):
+        decision = route(router, now, request)
+        if request.previous_hop >= 0:
+            decision.next_hop = request.previous_hop
         return decision
 
-    monkeypatch.setattr(Forwarder, "decide_route", route_to_previous_hop)
+    monkeypatch.setattr(ContactGraphRouter, "route", route_to_previous_hop)
     contacts = [*LINK, *both_ways("b", "c", 0, 3000)]
-    run_config = make_run_config(contacts, [make_flow("a", "c", lifetime=60, priority=EXPEDITED)])
+    run_config = make_run_config(
+        contacts,
+        [make_flow("a", "c", lifetime=60, priority=EXPEDITED)],
+        settings=["routing.algorithm=cgr"],
+    )
     (finding,) = list_findings(create_run(tmp_path, run_config), 3)
     assert finding.advice.title.startswith("Routing loop")
     assert "hops among a, b" in finding.advice.evidence[0]

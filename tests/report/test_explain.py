@@ -70,7 +70,7 @@ def test_fragments_repairs_and_crashes_are_events(tmp_path):
     )
 
 
-def test_wait_for_a_schedule_is_not_a_missing_route(tmp_path):
+def test_wait_for_a_later_pass_is_not_a_missing_route(tmp_path):
     """The relay stores only part of the backlog, so the rest waits for the second pass."""
     contacts = []
     for start in (100, 3000):
@@ -81,7 +81,7 @@ def test_wait_for_a_schedule_is_not_a_missing_route(tmp_path):
         contacts, [flow], storage={"relay": 2_000_000}, payload_mode="virtual"
     )
     explanation = explain_bundle(create_run(tmp_path, run_config), "flow0:599")
-    assert_events(explanation, ("a", "held: it has a route"), ("b", "delivered"))
+    assert_events(explanation, ("a", "routed to relay"), ("a", "sent to relay"), ("b", "delivered"))
     assert "no route" not in explanation.format_text()
 
 
@@ -179,9 +179,10 @@ def test_path_includes_the_relay_that_returned_a_bundle(tmp_path, has_second_rel
     flows = [make_flow("a", "d", count=5, size=100_000, interval=0.001, start=90, lifetime=1500)]
     settings = ["ltp.aggregation_time=0s", "routing.algorithm=balanced"]
     run = create_run(tmp_path, make_run_config(contacts, flows, faults=faults, settings=settings))
-    assert len(run.read_records(schema.MERGE, 0))
+    merges = run.read_records(schema.MERGE, 0)
+    assert len(merges)
     path = "a -> b -> a" + " -> c -> d" * has_second_relay
     rows = read_submissions(run).select("path", "hops").unique().rows()
     assert rows == [(path, path.count("->"))]
-    text = explain_bundle(run, "flow0:0").format_text()
+    text = explain_bundle(run, f"flow0:{merges.first[0]}").format_text()
     assert "returned from b" in text and text.endswith(f"{path}.") == has_second_relay

@@ -4,9 +4,8 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from lighttime.plan.constants import ALL_LINK_TYPES, NORMAL, SECOND
-from lighttime.protocol.routing.factory import create_router
-from lighttime.protocol.routing.interface import NeighborState, RouteRequest
+from lighttime.plan.constants import NORMAL, SECOND
+from tests.support.class_plans import ClassPlanner, get_next_hop
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
@@ -49,33 +48,26 @@ def test_quota_of_a_lost_contact_moves_to_spare_capacity():
 
 def test_quota_is_not_used_by_a_bundle_that_would_expire_on_its_link():
     run_config = make_shared_relay("balanced")
-    plan, tables = run_config.plan, run_config.routing_tables
-    tables["quotas"][3] = 0  # coarse time intervals can put the arrival before the light time
-    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(0)}
-    router = create_router(plan, run_config.settings, tables, 0, neighbors)
-    fields = (0, plan.flows[0].destination.node, NORMAL, 1000, 1000, 1, 2000 * SECOND)
-    assert not router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).has_route()
+    run_config.routing_tables["quotas"][3] = 0  # coarse intervals can omit the light time
+    planner = ClassPlanner(run_config, 0, run_config.plan.flows[0].destination.node)
+    assert get_next_hop(planner.add_bundles(1, 1000, NORMAL, 2000 * SECOND)) == -1
 
 
 def test_no_bundle_is_held_for_the_time_of_its_quota():
     run_config = make_shared_relay("balanced")
-    plan, tables = run_config.plan, run_config.routing_tables
-    flow = plan.flows[1]
-    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(flow.source.node)}
-    router = create_router(plan, run_config.settings, tables, flow.source.node, neighbors)
-    fields = (1, flow.destination.node, NORMAL, flow.size, flow.size, 1, plan.end)
+    flow = run_config.plan.flows[1]
+    planner = ClassPlanner(run_config, flow.source.node, flow.destination.node)
     for _ in range(100):
-        assert router.route(0, RouteRequest(*fields, 0, ALL_LINK_TYPES, -1, 0)).next_hop >= 0
+        assert get_next_hop(planner.add_bundles(1, flow.size, NORMAL, run_config.plan.end)) >= 0
 
 
 def test_quota_does_not_return_a_bundle_to_its_previous_hop():
     run_config = make_shared_relay("balanced")
-    plan, tables = run_config.plan, run_config.routing_tables
-    neighbors = {peer: NeighborState() for peer in plan.get_neighbors(0)}
-    router = create_router(plan, run_config.settings, tables, 0, neighbors)
-    fields = (0, plan.flows[0].destination.node, NORMAL, 1000, 1000, 1, plan.end, 0, ALL_LINK_TYPES)
-    for peer in neighbors:
-        assert router.route(0, RouteRequest(*fields, peer, 1)).next_hop not in (-1, peer)
+    plan = run_config.plan
+    planner = ClassPlanner(run_config, 0, plan.flows[0].destination.node)
+    for peer in plan.get_neighbors(0):
+        bundles = planner.add_bundles(1, 1000, NORMAL, plan.end, previous_hop=peer, depth=1)
+        assert get_next_hop(bundles) not in (-1, peer)
 
 
 def test_only_a_congested_plan_gets_quotas():

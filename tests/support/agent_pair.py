@@ -20,7 +20,7 @@ from tests.support.scenarios import both_ways, make_run_config
 SERVICE = 1
 
 
-class _NoPayloads:
+class NoPayloads:
     def __getattr__(self, name):
         return lambda *_: True
 
@@ -95,16 +95,16 @@ class AgentPair:
                 agent.context.fire_next()
             agent.finish_event()
 
-    def take_records(self, node, kind):
-        """Empty the ledger of `node`, and return its records of `kind` as dictionaries."""
+    def take_records(self, node, *kinds):
+        """Empty the ledger of `node`, and return its records of `kinds` as dictionaries."""
         ledger = self.agents[node].context.ledger
         rows = np.frombuffer(ledger.take_rows(ledger.row_count), "<i8").reshape(
             -1, schema.ROW_WIDTH
         )
         return [
-            dict(zip(schema.FIELDS[kind], row[2:], strict=False))
+            dict(zip(schema.FIELDS[row[1]], row[2:], strict=False))
             for row in rows.tolist()
-            if row[1] == kind
+            if row[1] in kinds
         ]
 
     def _get_next_time(self, node):
@@ -113,7 +113,7 @@ class AgentPair:
 
     def _create_agent(self, node):
         config = self._config
-        context = Context(0, config.plan, config.settings, node, 0, LedgerWriter(), _NoPayloads())
+        context = Context(0, config.plan, config.settings, node, 0, LedgerWriter(), NoPayloads())
 
         def create_radios(links):
             return [_LosslessRadio(config.plan, link, self._inboxes[1 - node]) for link in links]

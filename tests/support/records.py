@@ -7,9 +7,20 @@ import numpy as np
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 
+_PACKED_FIELDS = dict.fromkeys((schema.QUEUE, schema.ROUTE), ("basis", "queue"))
 _RECORD_TYPES = {
-    kind: namedtuple("Record", ("node", "time", *fields)) for kind, fields in schema.FIELDS.items()
+    kind: namedtuple("Record", ("node", "time", *fields, *_PACKED_FIELDS.get(kind, ())))
+    for kind, fields in schema.FIELDS.items()
 }
+
+
+def _unpack_fields(kind, row):
+    fields = row[2 : 2 + len(schema.FIELDS[kind])]
+    if kind in _PACKED_FIELDS:
+        queue, remainder = divmod(fields.pop(), 1 << schema.QUEUE_INDEX_SHIFT)
+        basis, reason = divmod(remainder, 1 << schema.BASIS_SHIFT)
+        fields += [reason, basis, queue]
+    return fields
 
 
 class RecordedRun:
@@ -30,7 +41,7 @@ class RecordedRun:
         """Return the records of `kind` whose fields equal `conditions`; `node` is a name."""
         record_type = _RECORD_TYPES[kind]
         records = [
-            record_type(node.name, row[0], *row[2 : len(record_type._fields)])
+            record_type(node.name, row[0], *_unpack_fields(kind, row))
             for node, rows in zip(self.run_config.plan.nodes, self.rows, strict=True)
             for row in rows[rows[:, 1] == kind].tolist()
         ]

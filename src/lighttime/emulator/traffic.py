@@ -24,9 +24,9 @@ from lighttime.plan.cursor import compute_volume
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Flow, Plan
 from lighttime.protocol.agent import Agent
-from lighttime.protocol.aggregation import MIN_SLACK_PERIODS
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.forwarding.forwarder import MIN_SLACK_PERIODS
 from lighttime.protocol.timers import Scheduler, Timer, round_up
 
 # A flow defers at most this many bytes, or 1/n of the node's backlog if that is more.
@@ -334,9 +334,8 @@ class Traffic(Timer):
     def _dispatch_ranges(self) -> None:
         self.agent.dispatch_ranges(self._ranges, QUEUED_NEW)
         for outlook, bundle_range in self._last_ranges.items():
-            decision = bundle_range.decision
-            outlook.has_route = decision is None or decision.has_route()
-            outlook.deadline = NEVER if decision is None else decision.flush_deadline
+            deadline = self.agent.forwarder.find_flush_deadline(bundle_range)
+            outlook.has_route, outlook.deadline = deadline >= 0, deadline
         self._ranges = []
         self._last_ranges.clear()
 

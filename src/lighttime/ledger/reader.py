@@ -8,7 +8,7 @@ import polars as pl
 
 from lighttime.ledger.columns import COLUMN_NAMES, LedgerError, sort_by_kind, view_rows
 from lighttime.ledger.row_reader import open_file, read_rows
-from lighttime.ledger.schema import FIELDS, QUEUE
+from lighttime.ledger.schema import BASIS_SHIFT, FIELDS, QUEUE, QUEUE_INDEX_SHIFT, ROUTE
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 
@@ -27,9 +27,13 @@ class Ledger:
         `schema.FIELDS[kind]`. Records whose effect a crash discarded are included.
         """
         fields = [pl.col(f"f{index}").alias(name) for index, name in enumerate(FIELDS[kind])]
-        if kind == QUEUE:  # the last field also holds the basis of the routing decision
+        if kind in (QUEUE, ROUTE):  # the last field also holds the basis and the class queue
             reason = fields.pop()
-            fields += [reason % 256, (reason // 256).alias("basis")]
+            fields += [
+                reason % (1 << BASIS_SHIFT),
+                (reason % (1 << QUEUE_INDEX_SHIFT) // (1 << BASIS_SHIFT)).alias("basis"),
+                (reason // (1 << QUEUE_INDEX_SHIFT)).alias("queue"),
+            ]
         selected = self.nodes if nodes is None else sorted(self._frames.keys() & set(nodes))
         frames = {node: self._frames[node] for node in selected} or {
             -1: pl.LazyFrame(schema=dict.fromkeys(COLUMN_NAMES, pl.Int64))

@@ -77,6 +77,9 @@ REPAIR: Final = 27
 # `peer` (-1 for bytes that were already stored). `cause` is LOST_*.
 REGENERATE: Final = 28
 FAILURE: Final = 29  # an unscripted failure affected this node; `cause` is FAILED_*
+# The class queue in `reason` has a new next hop or state. This applies to its waiting bundles as a
+# QUEUE record would; expedited bundles get those instead whenever `peer` changes.
+ROUTE: Final = 31
 # These describe the host and not the emulated network, so they are not part of the digest.
 HOST_KINDS: Final = (REPAIR, REGENERATE, FAILURE)
 
@@ -94,6 +97,7 @@ REFUSED_STORAGE: Final = 0
 REFUSED_DOWN: Final = 1
 
 BASIS_SHIFT: Final = 8  # a QUEUED_* reason has the router's BASIS_* value from this bit on
+QUEUE_INDEX_SHIFT: Final = 16  # and the index of its class queue, or 0, from this bit on
 QUEUED_NEW: Final = 0
 QUEUED_CONTACT_ENDED: Final = 1
 QUEUED_CUSTODY_TIMEOUT: Final = 2
@@ -187,6 +191,7 @@ FIELDS: Final[dict[int, tuple[str, ...]]] = {
     RECOVER: (*_BUNDLES, "peer", "depth"),
     HELD: (*_BUNDLES, "peer", "state"),
     END: ("peak_storage",),
+    ROUTE: ("peer", "projected_arrival", "reason"),
     REPAIR: ("size",),
     REGENERATE: ("size", "peer", "cause"),
     FAILURE: ("peer", "cause"),

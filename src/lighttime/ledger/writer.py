@@ -19,6 +19,7 @@ from lighttime.ledger.schema import (
     REPORT,
     RESERVE,
     RESTART,
+    ROUTE,
     ROW_BYTES,
     SIGNAL,
     TIMEOUT,
@@ -241,6 +242,9 @@ class LedgerWriter:
 
     def record_end(self, time: int, peak_storage: int) -> None:
         self.append(time, END, peak_storage)
+
+    def record_route(self, time: int, peer: int, arrival: int, reason: int) -> None:
+        self.append(time, ROUTE, peer, arrival, reason)
 
     def record_repair(self, time: int, size: int) -> None:
         self.append(time, REPAIR, size)

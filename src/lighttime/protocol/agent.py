@@ -5,7 +5,6 @@ from functools import partial
 
 from lighttime.ledger.schema import (
     QUEUED_RECOVERED,
-    QUEUED_RETRY,
     STATE_NO_ROUTE,
 )
 from lighttime.plan.model import IntArray
@@ -26,26 +25,18 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Location, SnapshotItem, Value
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.bundle_forwarder import BundleForwarder
+from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder, sort_for_routing
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.neighbor import Neighbor
 from lighttime.protocol.peer_table import PeerTable
+from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.factory import create_router
-from lighttime.protocol.routing.interface import NeighborState, Router
+from lighttime.protocol.routing.interface import NeighborState, Router, RouterContext
 from lighttime.protocol.services import NodeServices
 from lighttime.protocol.timers import CallbackTimer
-
-
-def _get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
-    holding = bundle_range.holding
-    created = bundle_range.expiry - holding.lifetime
-    return -holding.priority, created, holding.stream, bundle_range.first, holding.offset
-
-
-def _routes_batches(context: Context, routing_tables: dict[str, IntArray]) -> bool:
-    is_balanced = context.settings.routing.algorithm == "balanced"
-    return is_balanced and "flow_schedule" not in routing_tables
 
 
 class Agent:
@@ -77,9 +68,12 @@ class Agent:
         self._create_radios = create_radios
         self._outbound_links, self._inbound_links = plan.group_links_by_neighbor(context.node)
         self._states = {peer: NeighborState() for peer in self._inbound_links}
-        router = self._create_router(routing_tables)
-        self.forwarder: Forwarder = Forwarder(context, router, self.delivery.receive_range)
-        self.forwarder.routes_batches = _routes_batches(context, routing_tables)
+        routing, router = self._create_router(routing_tables)
+        self.forwarder: Forwarder = (
+            ClassForwarder(self.custodian, self.delivery, routing, router)
+            if isinstance(router, BalancedRouter)
+            else BundleForwarder(self.custodian, self.delivery, routing, router)
+        )
         self.expiry: Expiry = Expiry(
             self.custodian, self.admission, self.delivery, self.forwarder, self.dispatch_range
         )
@@ -88,7 +82,6 @@ class Agent:
             self.custodian, journal, self.delivery, self.forwarder, division, commit_now
         )
         self.neighbors: dict[int, Neighbor] = PeerTable(self._connect_peer)
-        self.forwarder.next_hops = PeerTable(self._connect_peer)
         self._services.signal_relay.spans = PeerTable(self._connect_peer)
 
     def recover_bundles(
@@ -101,7 +94,7 @@ class Agent:
             else []
         )
         due_ranges: list[BundleRange] = []
-        for bundle_range in sorted(ranges, key=_get_routing_order):
+        for bundle_range in sort_for_routing(ranges):
             origin = bundle_range.holding.header.origin
             if bundle_range.holding.destination == self.context.node:
                 bundle_range.rank = get_recovery_rank(origin)
@@ -115,7 +108,7 @@ class Agent:
             if bundle_range.holding.destination == self.context.node:
                 self.delivery.queue_submission(bundle_range)
             else:
-                self.forwarder.route_range(bundle_range, QUEUED_RECOVERED)
+                self.forwarder.submit_range(bundle_range, QUEUED_RECOVERED)
 
     def schedule_dispatch(self, time: int, reason: int) -> RangeList:
         """Return an empty list whose ranges are dispatched at plan time `time`."""
@@ -127,33 +120,26 @@ class Agent:
 
     def receive_batch(self, peer: int, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
-        return self.neighbors[peer].span.receive_batch(link, arrival, batch)
+        return self.neighbors[peer].receive_batch(link, arrival, batch)
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         self._services.dispatch_range(bundle_range, reason)
 
     def dispatch_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         """Deliver or route stored ranges; `reason` is a QUEUED_* value."""
-        outbound: list[BundleRange] = []
         for bundle_range in ranges:
-            if bundle_range.holding.destination == self.context.node:
-                self.delivery.receive_range(bundle_range)
-            else:
-                outbound.append(bundle_range)
-        if outbound:
-            self.forwarder.route_ranges(outbound, reason)
+            self.dispatch_range(bundle_range, reason)
+        self.forwarder.drain_work()
 
     def apply_plan_update(self, routing_tables: dict[str, IntArray]) -> None:
         """Route on `context.plan`, whose contacts have changed."""
         services = self._services
-        self.forwarder.router = services.signal_relay.router = self._create_router(routing_tables)
-        self.forwarder.routes_batches = _routes_batches(self.context, routing_tables)
+        routing, router = self._create_router(routing_tables)
+        services.signal_relay.router = router
         services.division.apply_plan_update(routing_tables)
-        ranges = self.forwarder.list_unrouted()
+        self.forwarder.apply_plan_update(routing, router)
         for neighbor in list(self.neighbors.values()):
-            ranges += neighbor.apply_plan_update()
-        self.forwarder.reroute_ranges(sorted(ranges, key=_get_routing_order), QUEUED_RETRY)
-        services.route_deferral.apply_plan_update()
+            neighbor.apply_plan_update()
 
     def expire_bundles(self, holding: Holding) -> None:
         self.expiry.expire_bundles(holding)
@@ -161,7 +147,17 @@ class Agent:
     def finish_event(self) -> None:
         """Start the transmissions that the current event has made possible."""
         queue = self._services.service_queue
-        while queue:
+        forwarder = self.forwarder
+        while True:
+            forwarder.drain_work()
+            while forwarder.changed_hops:
+                hop = forwarder.changed_hops.pop()
+                hop.is_changed = False
+                self.neighbors[hop.peer].handle_queue_change()
+            while forwarder.outages.due_peers:
+                self.neighbors[forwarder.outages.due_peers.pop()].signals.request_signal(0)
+            if not queue:
+                break
             queue.pop().serve()
         used = self.custodian.budget.used
         if used < self._checked_size and self._services.advertisers:
@@ -187,17 +183,17 @@ class Agent:
         self.neighbors[peer] = Neighbor(
             self._services,
             peer,
-            self._states[peer],
             radios,
             self._inbound_links.pop(peer),
             self._deliver_signal,
         )
 
-    def _create_router(self, routing_tables: dict[str, IntArray]) -> Router:
+    def _create_router(self, routing_tables: dict[str, IntArray]) -> tuple[RouterContext, Router]:
         context = self.context
-        return create_router(
+        routing = RouterContext(
             context.plan, context.settings, routing_tables, context.node, self._states
         )
+        return routing, create_router(routing)
 
     def _deliver_signal(self, signal: SignalBundle) -> None:
         self.neighbors[signal.source].receive_signal(signal)

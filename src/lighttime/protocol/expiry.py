@@ -22,7 +22,7 @@ from lighttime.protocol.custody.holdings import (
     Holding,
 )
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.timers import CallbackTimer
 
 

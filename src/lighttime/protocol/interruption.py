@@ -1,15 +1,13 @@
 """Reacts to contacts that end, fall silent or are announced as lost while work is outstanding."""
 
-from collections.abc import Callable
 from typing import Final
 
 from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable, can_wait
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.timers import CallbackTimer, round_up
 
 # A silent neighbor is avoided until its window ends, but at most this long after a probe's reply
@@ -35,19 +33,18 @@ class InterruptionMonitor(TransferObserver):
     def __init__(
         self,
         span: Span,
-        state: NeighborState,
         transfers: TransferTable,
         forwarder: Forwarder,
-        reroute_queued: Callable[[], None],
     ) -> None:
         super().__init__()
         self._span = span
         self._context = span.context
-        self._state = state
+        self._hop = forwarder.get_hop(span.peer)
+        self._state = self._hop.state
         self._transfers = transfers
         self._forwarder = forwarder
-        self._reroute_queued = reroute_queued
-        self._silence_start = NEVER
+        self.silence_start = NEVER  # nothing has arrived since the neighbor fell silent then
+        self._probe_timer = CallbackTimer(self._probe_neighbor)
         self._review_timer = CallbackTimer(self._review_transfers)
         self._expedited_timer = CallbackTimer(self._review_expedited)
         self._silence_resume_time = 0  # when a silent neighbor is expected to answer again
@@ -80,7 +77,7 @@ class InterruptionMonitor(TransferObserver):
         now = self._context.now
         span = self._span
         has_open_blocks = _has_data(span.session_counts)
-        if not has_open_blocks and not _has_data(self._state.backlog):
+        if not has_open_blocks and not self._hop.queues:
             return
         radio_start, _ = span.find_radio_window()
         if radio_start > now:
@@ -104,7 +101,7 @@ class InterruptionMonitor(TransferObserver):
     def handle_session_end(self) -> None:
         if not _has_data(self._span.session_counts):
             self._review_timer.cancel()
-            if not _has_data(self._state.backlog):
+            if not self._hop.queues:
                 self.cancel()
 
     def handle_silence(self) -> None:
@@ -114,24 +111,44 @@ class InterruptionMonitor(TransferObserver):
                 deadline = round_up(now, SILENCE_REVIEW_PERIOD)
                 self._context.advance_timer(self._expedited_timer, deadline)
             return
+        # An outage is expected to go on for as long again as it has lasted.
+        self.silence_start = min(self.silence_start, now)
         round_trip = self._span.round_trip
         resume_time, window_end = round_trip.outbound.find_window(now)
+        until = 2 * now - self.silence_start
         if resume_time == now:
-            until = min(window_end, round_trip.find_reply_deadline(now) + MAX_AVOIDANCE)
-            resume_time, _ = round_trip.outbound.find_window(until)
+            until = max(until, min(window_end, round_trip.find_reply_deadline(now) + MAX_AVOIDANCE))
+        if until > now:
             self._avoid_neighbor(until)
-        # An outage is expected to go on for as long again as it has lasted.
-        self._silence_start = min(self._silence_start, now)
-        self._silence_resume_time = max(resume_time, 2 * now - self._silence_start)
+        self._silence_resume_time, _ = round_trip.outbound.find_window(until)
         self._review_transfers()
+        self._schedule_probe()
 
-    def handle_silence_end(self) -> None:
-        self._silence_start = NEVER
-        self._silence_resume_time = 0
+    def handle_answer(self) -> None:
+        """End a silence, because something has arrived from the neighbor."""
+        self.silence_start = NEVER
+        self._silence_resume_time = self._state.unavailable_until = 0
+        self._probe_timer.cancel()
+        self._forwarder.handle_silence_end(self._hop)
+
+    def _schedule_probe(self) -> None:
+        """Query an avoided neighbor in each pass, so that traffic returns once it answers."""
+        now, outbound = self._context.now, self._span.round_trip.outbound
+        _, window_end = outbound.find_window(now)
+        time, _ = outbound.find_window(min(window_end, now + MAX_AVOIDANCE))
+        if outbound.find_window(now)[0] > now:
+            time = outbound.find_window(now)[0]
+        if time < self._state.unavailable_until:
+            self._context.set_timer(self._probe_timer, time)
+
+    def _probe_neighbor(self) -> None:
+        if not self._span.prober.is_silent:  # otherwise LTP has a probe of its own
+            self._transfers.signals.send_query()
+        self._schedule_probe()
 
     def _avoid_neighbor(self, until: int) -> None:
         self._state.unavailable_until = until
-        self._reroute_queued()
+        self._forwarder.handle_silence(self._hop)
 
     def _update_resume_time(self) -> bool:
         """Return whether the sessions are interrupted, and their blocks may be rerouted."""
@@ -261,8 +278,8 @@ class InterruptionMonitor(TransferObserver):
         expiry = bundle_range.expiry
         if expiry <= self._failed_expiries.get(key, -1):
             return False
-        decision = self._forwarder.estimate_route(bundle_range)
-        if decision.next_hop != self._span.peer and decision.arrival < arrival:
+        next_hop, other_arrival = self._forwarder.estimate_route(bundle_range)
+        if next_hop != self._span.peer and other_arrival < min(arrival, expiry + 1):
             return True
         self._failed_expiries[key] = (
             expiry + (expiry - self._context.now) // EXPIRY_TOLERANCE_DIVISOR

@@ -4,18 +4,13 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
-from lighttime.ledger.schema import (
-    BASIS_SHIFT,
-    QUEUED_CONTACT_ENDED,
-    QUEUED_NEIGHBOR_SILENT,
-)
-from lighttime.plan.constants import EXPEDITED
+from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.eviction import EvictionPeer
-from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception, record_expedited_refusal
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import (
@@ -26,33 +21,14 @@ from lighttime.protocol.custody.storage_status import (
     encode_status,
 )
 from lighttime.protocol.custody.transfers import TransferTable
-from lighttime.protocol.forwarder import record_queueing
+from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.interruption import InterruptionMonitor
+from lighttime.protocol.ltp.messages import REPORT, Batch
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span, SpanClient
 from lighttime.protocol.ltp.transmitter import Transmitter
-from lighttime.protocol.ports import NextHop, StatusSource
-from lighttime.protocol.queues import ClaimDecision
-from lighttime.protocol.routing.interface import Decision, NeighborState
+from lighttime.protocol.ports import StatusSource
 from lighttime.protocol.services import NodeServices
-from lighttime.protocol.timers import CallbackTimer
-
-
-class NeighborHop(NextHop):
-    def __init__(self, neighbor: Neighbor) -> None:
-        self._neighbor = neighbor
-
-    def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
-        self._neighbor.forward_range(bundle_range, decision, reason)
-
-    def select_displaced(self, size: int, priority: int) -> list[BundleRange]:
-        return self._neighbor.select_displaced(size, priority)
-
-    def can_store(self, holding: Holding) -> bool:
-        return self._neighbor.can_store(holding)
-
-    def request_service(self) -> None:
-        self._neighbor.span.request_service()
 
 
 class NeighborStatus(StatusSource):
@@ -76,7 +52,6 @@ class Neighbor(SpanClient):
         self,
         services: NodeServices,
         peer: int,
-        state: NeighborState,
         radios: list[Radio],
         inbound_links: list[int],
         deliver_signal: Callable[[SignalBundle], None],
@@ -84,13 +59,12 @@ class Neighbor(SpanClient):
         custodian, forwarder = services.custodian, services.forwarder
         self._services = services
         self.peer = peer
-        self.state = state
+        self.hop = forwarder.get_hop(peer)
         self._context = services.context
         self._deliver_signal = deliver_signal
         self._reserved_sessions: set[int] = set()
         self._status_time = -1  # creation time of the latest signal
         self._was_status_empty = True
-        self._reroute_timer = CallbackTimer(self._reroute_outdated)
         self.span = span = Span(
             self._context, peer, radios, inbound_links, self, services.service_queue
         )
@@ -100,93 +74,47 @@ class Neighbor(SpanClient):
         self._advertiser = Advertiser(
             span, custodian.budget, services.division, services.advertisers, self.signals
         )
-        self.back_pressure = BackPressure(
-            span, state, custodian, forwarder, self.signals, self.enqueue_range
-        )
+        self.back_pressure = BackPressure(span, custodian, forwarder, self.signals)
         self.transfers = TransferTable(span, custodian, forwarder, self.signals, self.back_pressure)
         self.aggregator = Aggregator(
-            span, state, self.back_pressure, forwarder.router.orders_by_deadline
+            span, self.hop, self.back_pressure, forwarder.router.orders_by_deadline
         )
-        self._interruptions = InterruptionMonitor(
-            span, state, self.transfers, forwarder, self.reroute_queued
-        )
+        self._interruptions = InterruptionMonitor(span, self.transfers, forwarder)
         self._eviction = EvictionPeer(
-            span,
-            self.signals,
-            self._advertiser,
-            self.back_pressure,
-            self.list_outbound_ranges,
-            self.enqueue_range,
+            span, self.signals, self._advertiser, self.back_pressure, self.list_outbound_ranges
         )
         services.evictor.peers.append(self._eviction)
-        forwarder.next_hops[peer] = NeighborHop(self)
         services.signal_relay.spans[peer] = span
 
-    def can_store(self, holding: Holding) -> bool:
-        capacity = self.back_pressure.credit.capacity
-        if holding.destination != self.peer or 2 * holding.total_length < capacity:
-            return holding.charge <= capacity
-        return self._services.custodian.compute_required_charge(holding, self.peer) <= capacity
-
-    def forward_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
-        if self.back_pressure.must_hold(bundle_range):
-            self.back_pressure.hold_range(bundle_range)
-        else:
-            self.enqueue_range(bundle_range, decision, reason)
-
-    def enqueue_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
-        self._context.advance_timer(self._reroute_timer, decision.valid_until)
-        record_queueing(
-            bundle_range, self.peer, decision.arrival, reason | decision.basis << BASIS_SHIFT
-        )
-        self.aggregator.add_range(bundle_range, decision)
-        self._interruptions.watch_contact()
+    def handle_queue_change(self) -> None:
+        self.span.request_service()
+        if self.hop.queues:
+            self._interruptions.watch_contact()
 
     def list_outbound_ranges(self) -> list[BundleRange]:
         """Return the held, deferred, queued and unconfirmed ranges."""
-        ranges = self.back_pressure.list_ranges() + self.aggregator.list_ranges()
-        ranges += self._services.forwarder.list_deferred_ranges(self.peer, self.state.full_classes)
+        ranges = self.back_pressure.list_refused() + self.hop.list_ranges()
+        ranges += self._services.forwarder.list_held_ranges(self.peer)
         for transfer in self.transfers.transfers:
             ranges += transfer.ranges.list_ranges()
         return ranges
 
-    def select_displaced(self, size: int, priority: int) -> list[BundleRange]:
-        """Return the last `size` queued bytes below `priority`, in whole bundles."""
-        displaced = []
-        for bundle_range in reversed(self.aggregator.list_ranges()):
-            if size <= 0 or bundle_range.holding.priority >= priority:
-                break
-            count = (size + bundle_range.encoded_size - 1) // bundle_range.encoded_size
-            size -= bundle_range.count * bundle_range.encoded_size
-            displaced.append(
-                bundle_range.split(bundle_range.count - count)
-                if count < bundle_range.count
-                else bundle_range
-            )
-        return displaced[::-1]
-
-    def apply_plan_update(self) -> list[BundleRange]:
-        """Follow the context's new plan, and return the ranges that need a new route."""
+    def apply_plan_update(self) -> None:
         self.span.apply_plan_update()
         self.transfers.apply_plan_update()
         self._interruptions.apply_plan_update()
         self.back_pressure.apply_plan_update()
         self._advertiser.apply_plan_update()
-        return self.aggregator.list_ranges() + self.back_pressure.list_ranges()
-
-    def reroute_queued(self) -> None:
-        self._services.forwarder.reroute_ranges(
-            self.aggregator.list_ranges(), QUEUED_NEIGHBOR_SILENT
-        )
 
     def build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
         has_overflowed = bool(flags & STATUS_SCARCE) and not self._advertiser.is_passing_through()
         credit = self._advertiser.build_credit(stall is not None or has_overflowed)
         requests = self.back_pressure.build_requests(self._services.division)
-        if credit is None and not requests and not flags:
+        outages = self._services.forwarder.outages.take_unsent(self.peer)
+        if credit is None and not (requests or flags or outages):
             return EMPTY_STATUS
-        return encode_status(StorageStatus(flags, credit, requests, stall))
+        return encode_status(StorageStatus(flags, credit, requests, stall, outages))
 
     def get_signal_limit(self) -> int:
         # The sender must free its copies, or learn that this node is filling up.
@@ -212,21 +140,19 @@ class Neighbor(SpanClient):
 
     def has_expedited(self, type_bit: int) -> bool:
         return (
-            self.aggregator.has_expedited(type_bit)
-            or self.back_pressure.has_expedited(type_bit)
+            self.hop.has_expedited(type_bit)
+            or self.back_pressure.has_refused_expedited(type_bit)
             or self.transfers.expedited.is_resending(type_bit)
         )
 
     def open_block(self, priority: int, transmitter: Transmitter) -> bool:
-        if not self.state.backlog[priority]:
+        if not self.hop.queues:
             return False
         ranges = self.aggregator.select_block(priority, transmitter)
         if ranges:
             decision = ranges[0].decision
             needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage
-            self.transfers.start_transfer(ranges, needs_storage)
-            if self.aggregator.is_empty():
-                self._reroute_timer.cancel()
+            self.transfers.start_transfer(ranges, self.aggregator.block_key, needs_storage)
         return len(ranges) > 0
 
     def reserve_block(self, session: int, priority: int, charge: int) -> bool:
@@ -277,13 +203,21 @@ class Neighbor(SpanClient):
         self._interruptions.handle_silence()
 
     def handle_silence_end(self) -> None:
-        self.state.unavailable_until = 0
-        self._interruptions.handle_silence_end()
         self.span.request_service()
-        self._services.forwarder.retry_unrouted()
+
+    def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
+        """Process segments from `link` and return how many of their data bytes were redundant."""
+        redundant_size = self.span.receive_batch(link, arrival, batch)
+        # A neighbor that is heard may still be unable to hear this node.
+        tail = batch.tail if self._interruptions.silence_start < NEVER else None
+        if tail is not None and tail.type >= REPORT:
+            self._interruptions.handle_answer()
+        return redundant_size
 
     def _apply_status(self, status: StorageStatus, has_accepted: bool, has_refused: bool) -> None:
         services = self._services
+        for outage in status.outages:
+            services.forwarder.handle_outage(outage)
         services.division.set_requests(self.peer, status.requests)
         if status.requests:
             self._advertiser.handle_requests()
@@ -302,7 +236,3 @@ class Neighbor(SpanClient):
         self._advertiser.reserved_size += size
         self._services.custodian.budget.add_reservation(size)
         self._context.ledger.record_reservation(self._context.now, self.peer, session, size)
-
-    def _reroute_outdated(self) -> None:
-        ranges = self.aggregator.list_ranges()
-        self._services.forwarder.reroute_outdated(ranges, self._reroute_timer, QUEUED_CONTACT_ENDED)

@@ -1,16 +1,13 @@
-"""Bundles that wait for transmission to one neighbor, or for a local receiver."""
+"""Sorted queues of ranges, with prefix sums of their sizes."""
 
-from lighttime.ledger.schema import STATE_AT_DESTINATION, STATE_QUEUED
-from lighttime.plan.constants import NEVER
+from typing import Final
+
+from lighttime.ledger.schema import STATE_AT_DESTINATION
 from lighttime.protocol.custody.holdings import BundleRange, RangeOwner
-from lighttime.protocol.routing.interface import Decision, NeighborState
 
-
-class ClaimDecision(Decision):
-    """Sends bundles under a granted claim, whatever their route and their class's credit."""
-
-    # If False, the block reserves no storage, and the neighbor accepts only duplicates.
-    needs_storage: bool = True
+_MAX_CHUNK_LENGTH: Final = 512
+# A search for ranges that cross an expiry ends after this many that do not.
+_MAX_SCAN_LENGTH: Final = 8
 
 
 def _precedes(first: BundleRange, second: BundleRange) -> bool:
@@ -21,17 +18,54 @@ def _precedes(first: BundleRange, second: BundleRange) -> bool:
     return first.queue_order < second.queue_order
 
 
-def _get_sort_key(bundle_range: BundleRange) -> tuple[int, int, int]:
-    return bundle_range.queue_key, bundle_range.first, bundle_range.queue_order
+def _measure_range(bundle_range: BundleRange) -> int:
+    return bundle_range.count * bundle_range.encoded_size
+
+
+class _Chunk:
+    """Consecutive ranges of a queue, and their encoded bytes."""
+
+    def __init__(self, ranges: list[BundleRange]) -> None:
+        self.ranges = ranges
+        self.size = 0
+        for bundle_range in ranges:
+            self.size += _measure_range(bundle_range)
+
+    def find_index(self, bundle_range: BundleRange) -> int:
+        """Return how many ranges precede `bundle_range`."""
+        ranges = self.ranges
+        low, high = 0, len(ranges)
+        if ranges[0] is bundle_range:
+            return 0
+        if _precedes(ranges[high - 1], bundle_range):
+            return high
+        while low < high:
+            middle = (low + high) >> 1
+            if _precedes(ranges[middle], bundle_range):
+                low = middle + 1
+            else:
+                high = middle
+        return low
+
+    def count_below(self, key: int) -> int:
+        ranges = self.ranges
+        low, high = 0, len(ranges)
+        while low < high:
+            middle = (low + high) >> 1
+            if ranges[middle].queue_key < key:
+                low = middle + 1
+            else:
+                high = middle
+        return low
 
 
 class RangeQueue(RangeOwner):
-    """A binary heap of ranges, by rank. A placeholder is expanded when it is first."""
+    """Ranges by `get_key`, in sorted chunks. `size` is their encoded bytes."""
 
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
         self.size = 0
-        self._heap: list[BundleRange] = []
+        self._chunks: list[_Chunk] = []  # none is empty
         self._push_count = 0
 
     def get_key(self, bundle_range: BundleRange) -> int:
@@ -41,50 +75,120 @@ class RangeQueue(RangeOwner):
         self._push_count += 1
         bundle_range.queue_key = self.get_key(bundle_range)
         bundle_range.queue_order = self._push_count
-        self._heap.append(bundle_range)
-        self._sift_up(bundle_range, len(self._heap) - 1)
+        if not self._chunks:
+            self._chunks.append(_Chunk([bundle_range]))
+            return
+        index = self._find_chunk(bundle_range)
+        chunk = self._chunks[index]
+        chunk.ranges.insert(chunk.find_index(bundle_range), bundle_range)
+        chunk.size += _measure_range(bundle_range)
+        if len(chunk.ranges) > _MAX_CHUNK_LENGTH:
+            tail = _Chunk(chunk.ranges[_MAX_CHUNK_LENGTH // 2 :])
+            chunk.ranges = chunk.ranges[: _MAX_CHUNK_LENGTH // 2]
+            chunk.size -= tail.size
+            self._chunks.insert(index + 1, tail)
 
     def untrack_range(self, bundle_range: BundleRange) -> None:
-        heap = self._heap
-        last = heap.pop()
-        if last is bundle_range:
-            return
-        # The vacancy sinks to a leaf, which takes one comparison per level.
-        index = bundle_range.owner_index
-        while (left := index + index + 1) < len(heap):
-            child = heap[left]
-            if left + 1 < len(heap) and _precedes(heap[left + 1], child):
-                child = heap[left + 1]
-            index = self._move_range(child, index)
-        self._sift_up(last, index)
+        index = self._find_chunk(bundle_range)
+        chunk = self._chunks[index]
+        if len(chunk.ranges) == 1:
+            self._chunks.pop(index)
+        else:
+            chunk.ranges.pop(chunk.find_index(bundle_range))
+            chunk.size -= _measure_range(bundle_range)
+
+    def resize_range(self, bundle_range: BundleRange, count: int) -> None:
+        self._chunks[self._find_chunk(bundle_range)].size += count * bundle_range.encoded_size
 
     def add_size(self, size: int) -> None:
         self.size += size
 
-    def get_first_range(self) -> BundleRange:
-        """Return the next range of a non-empty queue."""
-        while self._heap[0].holding.expand_ranges():
-            pass
-        return self._heap[0]
+    def get_head(self) -> BundleRange:
+        """Return the first range of a non-empty queue. It may be a placeholder."""
+        return self._chunks[0].ranges[0]
 
-    def get_first_key(self) -> int:
-        return self.get_first_range().queue_key
+    def get_last_range(self) -> BundleRange:
+        return self._chunks[-1].ranges[-1]
+
+    def get_first_range(self) -> BundleRange:
+        """Return the first range of a non-empty queue, after expanding placeholders."""
+        while self.get_head().holding.expand_ranges():
+            pass
+        return self.get_head()
+
+    def find_range(self, key: int) -> BundleRange | None:
+        """Return the first range with at least `key`. It may be a placeholder."""
+        index = self._count_chunks_below(key)
+        if index == len(self._chunks):
+            return None
+        chunk = self._chunks[index]
+        return chunk.ranges[chunk.count_below(key)]
+
+    def find_offset(self, offset: int) -> tuple[BundleRange, int]:
+        """Return the range with byte `offset` of the queue, and that byte's offset in it."""
+        for chunk in self._chunks:
+            if offset < chunk.size:
+                for bundle_range in chunk.ranges:
+                    if offset < _measure_range(bundle_range):
+                        return bundle_range, offset
+                    offset -= _measure_range(bundle_range)
+            offset -= chunk.size
+        raise IndexError(f"offset {offset + self.size} is outside a queue of {self.size} bytes")
+
+    def measure_below(self, key: int) -> int:
+        """Return the bytes of the ranges whose key is less than `key`."""
+        size = 0
+        for chunk in self._chunks:
+            if chunk.ranges[-1].queue_key >= key:
+                for index in range(chunk.count_below(key)):
+                    size += _measure_range(chunk.ranges[index])
+                break
+            size += chunk.size
+        return size
+
+    def split_at_expiry(self, expiry: int) -> None:
+        """In a queue by expiry, split the ranges that have bundles on both sides of `expiry`."""
+        crossing: list[BundleRange] = []
+        remaining_count = _MAX_SCAN_LENGTH
+        chunk_index = min(self._count_chunks_below(expiry), len(self._chunks) - 1)
+        while chunk_index >= 0 and remaining_count:
+            chunk = self._chunks[chunk_index]
+            index = chunk.count_below(expiry) - 1
+            while index >= 0 and remaining_count:
+                if chunk.ranges[index].get_last_expiry() >= expiry > chunk.ranges[index].expiry:
+                    crossing.append(chunk.ranges[index])
+                else:
+                    remaining_count -= 1
+                index -= 1
+            chunk_index -= 1
+        for bundle_range in reversed(crossing):
+            bundle_range.split(bundle_range.holding.find_first_alive(expiry) - bundle_range.first)
 
     def list_ranges(self) -> list[BundleRange]:
-        """Return the ranges in transmission order."""
-        return sorted(self._heap, key=_get_sort_key)
+        return [bundle_range for chunk in self._chunks for bundle_range in chunk.ranges]
 
-    def _sift_up(self, bundle_range: BundleRange, index: int) -> None:
-        while index and _precedes(bundle_range, self._heap[(index - 1) >> 1]):
-            index = self._move_range(self._heap[(index - 1) >> 1], index)
-        self._move_range(bundle_range, index)
+    def _find_chunk(self, bundle_range: BundleRange) -> int:
+        """Return the index of the chunk that has `bundle_range`, or into which it belongs."""
+        chunks = self._chunks
+        low, high = 0, len(chunks) - 1
+        while low < high:
+            middle = (low + high) >> 1
+            if _precedes(chunks[middle].ranges[-1], bundle_range):
+                low = middle + 1
+            else:
+                high = middle
+        return low
 
-    def _move_range(self, bundle_range: BundleRange, index: int) -> int:
-        """Put `bundle_range` at `index` of the heap, and return its previous index."""
-        self._heap[index] = bundle_range
-        previous_index = bundle_range.owner_index
-        bundle_range.owner_index = index
-        return previous_index
+    def _count_chunks_below(self, key: int) -> int:
+        chunks = self._chunks
+        low, high = 0, len(chunks)
+        while low < high:
+            middle = (low + high) >> 1
+            if chunks[middle].ranges[-1].queue_key < key:
+                low = middle + 1
+            else:
+                high = middle
+        return low
 
 
 class ReadyQueue(RangeQueue):
@@ -92,42 +196,3 @@ class ReadyQueue(RangeQueue):
 
     def __init__(self) -> None:
         super().__init__(STATE_AT_DESTINATION, -1)
-
-
-class TransmissionQueue(RangeQueue):
-    """Ranges for one neighbor, by earliest expiry or first in, first out."""
-
-    def __init__(self, state: int, peer: int, by_deadline: bool) -> None:
-        super().__init__(state, peer)
-        self.by_deadline = by_deadline
-
-    def get_key(self, bundle_range: BundleRange) -> int:
-        key = (
-            bundle_range.get_expiry() - bundle_range.holding.expiry_spread
-            if self.by_deadline
-            else bundle_range.rank
-        )
-        return key if bundle_range.decision is None else bundle_range.decision.adjust_queue_key(key)
-
-
-class OutboundQueue(TransmissionQueue):
-    """The ranges of one priority and link mask that may be sent."""
-
-    def __init__(
-        self, peer: int, priority: int, link_mask: int, state: NeighborState, by_deadline: bool
-    ) -> None:
-        super().__init__(STATE_QUEUED, peer, by_deadline)
-        self.priority = priority
-        self.link_mask = link_mask
-        self.flush_time = NEVER  # when aggregation ends
-        self._backlog = state.backlog
-
-    def add_range(self, bundle_range: BundleRange, flush_time: int) -> None:
-        bundle_range.move_to(self)
-        self.flush_time = min(self.flush_time, flush_time)
-
-    def add_size(self, size: int) -> None:
-        super().add_size(size)
-        self._backlog[self.priority] += size
-        if not self.size:
-            self.flush_time = NEVER

@@ -10,9 +10,8 @@ from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.route_deferral import RouteDeferral
 
 
 class NodeServices:
@@ -33,7 +32,6 @@ class NodeServices:
         self.division = division
         self.commit_now = commit_now
         self.signal_relay = SignalRelay(self.context, forwarder.router, custodian.encoder)
-        self.route_deferral = RouteDeferral(self.context, forwarder)
         self.evictor = Evictor(custodian, delivery, forwarder)
         self.advertisers: dict[int, Advertiser] = {}  # of the neighbors that keep within credit
         self.service_queue: list[Span] = []
@@ -43,4 +41,4 @@ class NodeServices:
         if bundle_range.holding.destination == self.context.node:
             self.delivery.receive_range(bundle_range)
         else:
-            self.forwarder.route_range(bundle_range, reason)
+            self.forwarder.submit_range(bundle_range, reason)

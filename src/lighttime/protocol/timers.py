@@ -86,6 +86,12 @@ class Scheduler:
         if last is not timer:
             self._sift_timer(last, timer.heap_index)
 
+    def is_empty(self) -> bool:
+        return not self._heap
+
+    def get_next_timer(self) -> Timer:
+        return self._heap[0]
+
     def get_next_deadline(self) -> int:
         return self._heap[0].deadline if self._heap else NEVER
 

@@ -50,7 +50,7 @@ _TYPICAL_HOP_COUNT: Final = 3
 
 
 def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> dict[str, IntArray]:
-    """Return "forecast" and either "quotas" or "flow_schedule"; nothing without congestion."""
+    """Return "forecast" and "quotas"; nothing without congestion."""
     windows = search.windows
     commodities = group_flows_by_destination(plan)
     offered = sum(map(count_offered_bytes, commodities))
@@ -81,7 +81,7 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
         if result is not None:
             schedule, residual = result
             return {
-                "flow_schedule": schedule,
+                "quotas": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
     if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
@@ -95,6 +95,7 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
                 graph.vertices.get_nodes(graph.tail[arcs]),
                 np.full_like(arcs, destination),
                 graph.end[arcs],
+                np.zeros_like(arcs),
                 arrival + graph.end[arcs] - graph.start[arcs],
                 graph.window[arcs],
                 load[arcs],

@@ -20,13 +20,6 @@ from lighttime.protocol.routing.graph import (
     WINDOW_OFFSET,
 )
 from lighttime.protocol.routing.search import RouteSearch
-from lighttime.solvers.assignments import (
-    Assignment,
-    merge_assignments,
-    reassign_late_submissions,
-    round_route_sizes,
-    sum_route_sizes,
-)
 from lighttime.solvers.expansion import (
     BUNDLE_HEADER_SIZE,
     STORAGE_ARC,
@@ -34,6 +27,8 @@ from lighttime.solvers.expansion import (
     find_release_times,
 )
 from lighttime.solvers.path_flow import (
+    Demands,
+    PathFlow,
     PathFlowSolver,
     find_signal_times,
     split_demands,
@@ -54,13 +49,13 @@ _VALUE_PER_PRIORITY: Final = 0.5
 _HOP_COST: Final = 0.01
 _PLAN_DURATION_COST: Final = 0.05
 
-_FIELD_COUNT: Final = 9
+_FIELD_COUNT: Final = 7
 
 
 def build_schedule(
     plan: Plan, settings: Settings, search: RouteSearch, graph: TimeExpandedGraph, flows: list[Flow]
 ) -> tuple[IntArray, IntArray] | None:
-    """Return the "flow_schedule" table and each arc's residual capacity, if a schedule applies."""
+    """Return the "quotas" table and each arc's residual capacity, if a schedule applies."""
     destination_count = len({flow.destination.node for flow in flows})
     if destination_count * len(graph.tail) > _MAX_ARC_DESTINATION_COUNT:
         return None
@@ -95,11 +90,7 @@ def build_schedule(
     load = np.bincount(path_flow.arcs, weights, len(graph.tail)).astype(np.int64)
     residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
     release_times = _pace_arcs(plan, graph, residual, search.windows)
-    route_sizes = sum_route_sizes(graph, path_flow, release_times, search.windows)
-    assignments = round_route_sizes(route_sizes, demands, sizes)
-    assignments = reassign_late_submissions(assignments, flows, search)
-    table = _build_table(plan, search.windows, flows, merge_assignments(assignments))
-    return table, residual
+    return _build_quotas(graph, search.windows, flows, demands, path_flow, release_times), residual
 
 
 def _can_model(plan: Plan, settings: Settings, flows: list[Flow]) -> bool:
@@ -147,38 +138,44 @@ def _find_signal_arrival(
 def _pace_arcs(
     plan: Plan, graph: TimeExpandedGraph, residual: IntArray, windows: IntArray
 ) -> IntArray:
-    """Return each transmission arc's release time.
-
-    That is the start of its window, unless the window's load exceeds the receiver's storage.
-    """
+    """Return each transmission arc's release time, or 0 if its window's load fits the receiver."""
     is_transmission = graph.window != STORAGE_ARC
     indexes = graph.window[is_transmission]
     loads = np.bincount(indexes, (graph.capacity - residual)[is_transmission])[indexes]
     budgets = np.array([node.storage_bytes for node in plan.nodes])
     is_paced = loads > budgets[plan.link_destination[windows[LINK, indexes]]]
-    release_times = is_paced * find_release_times(graph, residual, windows)
-    return np.asarray(np.maximum(release_times, windows[START, indexes]))
+    return np.asarray(is_paced * find_release_times(graph, residual, windows))
 
 
-def _build_table(
-    plan: Plan,
+def _build_quotas(
+    graph: TimeExpandedGraph,
     windows: IntArray,
     flows: list[Flow],
-    assignments: list[Assignment],
+    demands: Demands,
+    path_flow: PathFlow,
+    release_times: IntArray,
 ) -> IntArray:
-    """Return one column per hop of `assignments`, with the fields of `ScheduleAllocator`."""
-    senders = plan.link_source[windows[LINK]]
-    streams = {flow.name: stream for stream, flow in enumerate(plan.flows)}
-    columns = []
-    for index, first, end, route in assignments:
-        flow = flows[index]
+    """Sum the paths by window, destination and last window, into the columns of "quotas"."""
+    quotas: dict[tuple[int, int, int, int, int], list[int]] = {}
+    for path in np.flatnonzero(path_flow.sizes).tolist():
+        demand = path_flow.demand.item(path)
+        flow = flows[demands.flow.item(demand)]
         if flow.priority == EXPEDITED:
             continue
-        last_expiry = flow.start + flow.lifetime + (end - 1) * flow.interval
-        due_time = NEVER  # the last departure from the next node that keeps the route
-        for depth, (window, release_time) in reversed(list(enumerate(route))):
-            arrival = windows[END, route[-1][0]] + windows[DELAY, route[-1][0]]
-            entry = (last_expiry, end - first, window, release_time, arrival, due_time)
-            columns.append((senders[window], streams[flow.name], depth, *entry))
-            due_time = min(due_time - windows.item(DELAY, window), windows.item(END, window))
+        arcs = path_flow.arcs[path_flow.offsets[path] : path_flow.offsets[path + 1]]
+        arcs = arcs[graph.window[arcs] != STORAGE_ARC]
+        last_window = graph.window.item(arcs[-1])
+        arrival = graph.end.item(arcs[-1]) + windows.item(DELAY, last_window)
+        arrival = min(arrival, flow.get_time(demands.first.item(demand)) + flow.lifetime)
+        senders = graph.vertices.get_nodes(graph.tail[arcs])
+        times = release_times[arcs]
+        times[-1] = 0  # the destination stores nothing
+        for sender, window, time in np.array([senders, graph.window[arcs], times]).T.tolist():
+            key = (sender, flow.destination.node, window, time, last_window)
+            quota = quotas.setdefault(key, [arrival, 0])
+            quota[:] = min(quota[0], arrival), quota[1] + round(path_flow.sizes.item(path))
+    columns = [
+        (sender, destination, windows.item(END, window), time, arrival, window, size)
+        for (sender, destination, window, time, _), (arrival, size) in quotas.items()
+    ]
     return np.array(sorted(columns), dtype=np.int64).reshape(-1, _FIELD_COUNT).T.copy()

@@ -13,7 +13,7 @@ from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import Holding
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from tests.support import audit_cases
 from tests.support.audit_cases import RELAY
 from tests.support.defects.registry import register_defect
@@ -65,12 +65,12 @@ def store_without_accepting(patcher):
 @register_defect(audit_cases.make_relay_run_config, "delivery.wrong_node")
 def deliver_at_relay(patcher):
     def route_ranges(call, forwarder, ranges, reason):
-        if forwarder._context.node != RELAY:
+        if forwarder.context.node != RELAY:
             return call(forwarder, ranges, reason)
         for bundle_range in ranges:
-            forwarder._receive_local(bundle_range)
+            forwarder._delivery.receive_range(bundle_range)
 
-    patcher.wrap_function(Forwarder, "route_ranges", route_ranges)
+    patcher.wrap_function(ClassForwarder, "_route_ranges", route_ranges)
 
 
 @register_defect(make_short_lifetime_run_config, "delivery.outside_lifetime")

@@ -19,7 +19,13 @@ from lighttime.scenario.run_config import RunConfig
 _AUDITED_KINDS: Final = sorted(
     schema.FIELDS.keys() - {schema.FEEDBACK, schema.TIMEOUT, schema.CRASH}
 )
-_KINDS_WITH_PEER: Final = (schema.MERGE, schema.DUPLICATE, schema.SIGNAL, schema.FORWARD)
+_KINDS_WITH_PEER: Final = (
+    schema.MERGE,
+    schema.DUPLICATE,
+    schema.SIGNAL,
+    schema.FORWARD,
+    schema.ROUTE,
+)
 # Sums and differences of these cannot wrap around once they are limited to 0 to NEVER.
 _QUANTITY_FIELDS: Final = (
     *("first", "custody_id", "offset", "length", "size", "data_size", "missing_size"),

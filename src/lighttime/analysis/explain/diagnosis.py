@@ -222,11 +222,16 @@ class FailureClassifier:
         return visits
 
     def _select_records(self, bundle: UndeliveredBundle, kind: int) -> Table:
-        records = self._index.select_submission(kind, bundle.node, bundle.stream, bundle.sequence)
+        """Return the records of `bundle` at its node. QUEUE includes the ROUTE records."""
+        submission = (bundle.node, bundle.stream, bundle.sequence)
+        if kind == schema.QUEUE:
+            records = self._index.select_decisions(*submission)
+        else:
+            records = self._index.select_submission(kind, *submission)
         return records if bundle.offset < 0 else records[records.offset == bundle.offset]
 
     def _find_next_hops(self, node: int, stream: int) -> set[int]:
-        decisions = self._index.select_stream(schema.QUEUE, node, stream)
+        decisions = self._index.measure_stream_decisions(node, stream)
         return set(np.unique(decisions.peer).tolist()) - {-1}
 
     def _is_link_fault(self, diagnosis: Diagnosis) -> bool:
@@ -276,7 +281,7 @@ class FailureClassifier:
         def is_full(node: int) -> bool:
             level, peak = self.compute_full_level(node), run.summary.nodes[node].peak_storage_bytes
             # One storage class can be full well below the node's budget.
-            decisions = self._index.select_stream(schema.QUEUE, path[-1], bundle.stream)
+            decisions = self._index.measure_stream_decisions(path[-1], bundle.stream)
             if ((decisions.reason == schema.HELD_NEIGHBOR_FULL) & (decisions.peer == node)).any():
                 level = min(level, peak // 2)
             return peak >= level and bool(

@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.explain.advice import Advice
+from lighttime.analysis.explain.decisions import measure_decisions
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.losses import select_gap_reports
@@ -23,9 +24,9 @@ _MIN_REPAIR_FRACTION: Final = 0.25  # of the storage budget
 
 def list_main_next_hops(run: FinishedRun, node: int) -> list[int]:
     """Return the peers to which `node` routed a significant part of its bytes, busiest first."""
-    decisions = run.read_records(schema.QUEUE, node)
+    decisions = measure_decisions(run, node, lambda kind: run.read_records(kind, node))
     decisions = decisions[decisions.peer >= 0]
-    sizes = np.bincount(decisions.peer, decisions.count * decisions.length, minlength=1)
+    sizes = np.bincount(decisions.peer, decisions.size, minlength=1)
     return [
         peer
         for peer in (-sizes).argsort(kind="stable").tolist()

@@ -8,7 +8,9 @@ import numpy as np
 import polars as pl
 
 from lighttime.analysis.audit.streams import format_stream
+from lighttime.analysis.explain.decisions import list_decisions
 from lighttime.analysis.recorded_run import RecordedRun
+from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
@@ -106,6 +108,26 @@ def filter_fragment(records: Sequence[Record], offset: int) -> list[Record]:
     ]
 
 
+def _apply_routes(
+    run: RecordedRun, node: int, records: list[Record], sequence: int
+) -> list[Record]:
+    """Add the ROUTE records that apply to one submission's `records`, as QUEUE records."""
+    queued = filter_records(records, schema.QUEUE)
+    if not queued:
+        return records
+
+    def select_kind(kind: int) -> Table:
+        rows = filter_records(records, kind)
+        return Table(
+            **{name: np.array([row.get(name, 0) for row in rows], np.int64) for name in queued[0]}
+        )
+
+    columns = list_decisions(run, node, select_kind, sequence).get_columns(queued[0])
+    decisions = [dict(zip(queued[0], row, strict=True)) for row in np.array(columns).T.tolist()]
+    others = [record for record in records if record["kind"] != schema.QUEUE]
+    return sorted(others + decisions, key=lambda record: record["row"])
+
+
 def trace_bundle(run: RecordedRun, stream: int, sequence: int) -> list[Record]:
     """Follow a submission from its source. Each node's records stay in execution order."""
     first = pl.col("first")
@@ -115,7 +137,8 @@ def trace_bundle(run: RecordedRun, stream: int, sequence: int) -> list[Record]:
     records: list[Record] = []
     for node in nodes:
         last_restart = run.read_records(schema.RESTART, node).row.max(initial=-1)
-        for record in select_records(run, node, _BUNDLE_KINDS, is_covered):
+        node_records = select_records(run, node, _BUNDLE_KINDS, is_covered)
+        for record in _apply_routes(run, node, node_records, sequence):
             if record["kind"] == schema.HELD and record["row"] < last_restart:
                 continue  # the run was stopped and then resumed
             records.append(record)

@@ -1,6 +1,5 @@
-"""Holds the bundles for which a neighbor has no storage, and queues them once it has."""
+"""Tracks the classes for which a neighbor has no storage, and the bundles that it has refused."""
 
-from collections.abc import Callable
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -14,27 +13,25 @@ from lighttime.protocol.custody.classes import is_expedited_class
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
-from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import CreditRequest
-from lighttime.protocol.forwarder import Forwarder, record_queueing
+from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.forwarder import Forwarder, record_queueing
+from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue
 from lighttime.protocol.ltp.messages import REASON_USER
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ports import TransferClient
-from lighttime.protocol.queues import ClaimDecision, TransmissionQueue
-from lighttime.protocol.routing.interface import Decision, NeighborState
 from lighttime.protocol.timers import CallbackTimer
 
-# Bundles held for a full neighbor cause a query after this long without an advertisement.
+# Bundles that wait for a full neighbor cause a query after this long without an advertisement.
 ADVERTISEMENT_TIMEOUT: Final = 15 * MINUTE
-REROUTE_SAMPLE_COUNT: Final = 8
 
 
-class HeldQueue(TransmissionQueue):
-    """Ranges of one class that wait for storage at the peer of `span`."""
+class RefusedRanges(RangeList):
+    """Ranges of one class that the peer of `span` has refused."""
 
-    def __init__(self, span: Span, by_deadline: bool) -> None:
-        super().__init__(STATE_NEIGHBOR_FULL, span.peer, by_deadline)
+    def __init__(self, span: Span) -> None:
+        super().__init__(STATE_NEIGHBOR_FULL, span.peer)
         self._span = span
         self.expedited_mask = 0  # the link types on which lower priorities must wait
 
@@ -50,234 +47,195 @@ class HeldQueue(TransmissionQueue):
             self._span.request_service()
 
 
-class BackPressure(TransferClient):
-    """A range is held if its class has no credit, or if the neighbor has refused it."""
+class FullClass:
+    """The queues of a class whose next bundle, of `charge` bytes, had no credit."""
+
+    def __init__(self) -> None:
+        self.charge = 0
+        self.encoded_size = 1
+        self.queues: dict[ClassQueue, None] = {}
+        self.is_blocked = False  # no advertisement has offered the queues since
+
+    def measure_charge(self, peer: int) -> int:
+        """Return the storage that the bundles which wait for `peer` would take."""
+        size = 0
+        for queue in list(self.queues):
+            assigned_size = queue.measure_assigned(peer)
+            size += assigned_size
+            if not assigned_size:
+                del self.queues[queue]
+        return int(size * (self.charge / self.encoded_size))
+
+
+class BackPressure:
+    """Bundles without credit stay in their queues, whose assignments leave the link's heap."""
 
     def __init__(
-        self,
-        span: Span,
-        state: NeighborState,
-        custodian: Custodian,
-        forwarder: Forwarder,
-        signals: SignalAggregator,
-        enqueue_range: Callable[[BundleRange, Decision, int], None],
+        self, span: Span, custodian: Custodian, forwarder: Forwarder, signals: SignalAggregator
     ) -> None:
         self._span = span
         self._context = span.context
-        self._state = state
+        self._hop = forwarder.get_hop(span.peer)
         self._custodian = custodian
         self._forwarder = forwarder
         self._signals = signals
-        self._enqueue_range = enqueue_range
         self.credit = StorageCredit(span.peer, custodian.create_budget(span.peer))
-        self._held: dict[int, HeldQueue] = {}  # by class; their ranges have a decision
-        self._refused: dict[int, HeldQueue] = {}
-        self._blocked_charges: dict[int, int] = {}  # what did not fit, for `state.full_classes`
+        self._full: dict[int, FullClass] = {}  # those of `NeighborState.full_classes`
+        self._refused: dict[int, RefusedRanges] = {}  # by class
         self._requested_classes: set[int] = set()  # a hold of these needs no new signal
         self._requested_charges: dict[int, int] = {}  # in the latest signal
         self._query_timer = CallbackTimer(self._request_advertisement)
-        self._reroute_timer = CallbackTimer(self._reroute_outdated)
+        self._retry_timer = CallbackTimer(self._retry_all_refused)
         self._preemption_timer = CallbackTimer(self._cancel_paused_blocks)
         self._blocked_since = NEVER  # a bundle did not fit, and none was accepted since
         self.refusal_count = 0
         self.is_overdue = False  # so it still was after `ADVERTISEMENT_TIMEOUT`
 
-    def must_hold(self, bundle_range: BundleRange) -> bool:
-        """Return whether the range lacks credit, or would overtake one that does."""
-        holding = bundle_range.holding
-        if holding.traffic_class not in self._blocked_charges:
-            return False
-        queue = self._held.get(holding.traffic_class)
-        if (
-            queue is not None
-            and queue.size
-            and queue.get_first_key() <= queue.get_key(bundle_range)
-        ):
-            return True
-        return not self.credit.count_sendable(holding.traffic_class, holding.charge)
+    def is_full(self, holding: Holding) -> bool:
+        return len(self._full) > 0 and holding.traffic_class in self._full
 
-    def hold_range(self, bundle_range: BundleRange) -> None:
-        """Keep `bundle_range` out of the queues. Without a decision, it was refused."""
+    def block_assignment(self, assignment: Assignment, head: BundleRange) -> None:
+        """Withdraw `assignment` until there is credit for `head`, its next range."""
+        if isinstance(head.decision, ClaimDecision):
+            self._forwarder.submit_range(head, QUEUED_NEIGHBOR_FULL)
+            return
+        assignment.cancel()
+        holding = head.holding
+        full = self._full.get(holding.traffic_class)
+        if full is None:
+            full = self._full[holding.traffic_class] = FullClass()
+            self._hop.state.full_classes.add(holding.traffic_class)
+        if not full.is_blocked or holding.charge < full.charge or not full.queues:
+            full.charge, full.encoded_size = holding.charge, head.encoded_size
+        full.is_blocked = True
+        full.queues[assignment.queue] = None
+        self._forwarder.handle_full_neighbor(assignment)
+        self._await_credit(holding)
+
+    def hold_refused(self, bundle_range: BundleRange) -> None:
+        """Keep a range that the neighbor has refused until it advertises storage."""
         context = self._context
         holding = bundle_range.holding
-        decision = bundle_range.decision
-        queues = self._refused if decision is None else self._held
-        queue = queues.get(holding.traffic_class)
-        if queue is None:
-            queue = HeldQueue(self._span, self._forwarder.router.orders_by_deadline)
-            queues[holding.traffic_class] = queue
+        refused = self._refused.get(holding.traffic_class)
+        if refused is None:
+            refused = self._refused[holding.traffic_class] = RefusedRanges(self._span)
         record_queueing(bundle_range, self._span.peer, 0, HELD_NEIGHBOR_FULL)
-        bundle_range.move_to(queue)
-        if decision is None:
-            self.refusal_count += 1
-            _, deadline = self._span.round_trip.outbound.find_window(context.now)
-            deadline = min(deadline, context.now + ADVERTISEMENT_TIMEOUT)
-        else:
-            hold_end = self._forwarder.router.estimate_hold_end(context.now)
-            deadline = decision.valid_until = min(decision.valid_until, hold_end)
-        context.advance_timer(self._reroute_timer, deadline)
-        self._await_credit(holding.traffic_class)
+        self._forwarder.refund_range(bundle_range)
+        bundle_range.move_to(refused)
+        self.refusal_count += 1
+        _, window_end = self._span.round_trip.outbound.find_window(context.now)
+        deadline = min(window_end, context.now + ADVERTISEMENT_TIMEOUT)
+        context.advance_timer(self._retry_timer, deadline)
+        self._await_credit(holding)
         if holding.priority == EXPEDITED:
             self._span.request_service()
-            context.advance_timer(self._preemption_timer, context.now)
 
     def apply_plan_update(self) -> None:
+        self._retry_all_refused()
         if self._blocked_since < NEVER:
             self._context.advance_timer(
                 self._query_timer, self._context.now + ADVERTISEMENT_TIMEOUT
             )
 
-    def end_flight(self, traffic_class: int, charge: int) -> None:
-        self.credit.add_in_flight(traffic_class, -charge)
-
-    def has_expedited(self, type_bit: int) -> bool:
-        """Return whether an expedited bundle that may use this link type is held."""
-        if self._held or self._refused:
-            for queue in self._list_queues():
-                if queue.expedited_mask & type_bit:
+    def has_refused_expedited(self, type_bit: int) -> bool:
+        if self._refused:
+            for refused in self._refused.values():
+                if refused.expedited_mask & type_bit:
                     return True
         return False
+
+    def has_expedited(self, type_bit: int) -> bool:
+        """Return whether an expedited bundle that may use this link type waits for storage."""
+        return self.has_refused_expedited(type_bit) or any(
+            queue.size > 0 and queue.peer == self._span.peer and queue.link_mask & type_bit
+            for key, full in self._full.items()
+            if full.is_blocked and is_expedited_class(key)
+            for queue in full.queues
+        )
 
     def is_idle(self) -> bool:
         return self._blocked_since == NEVER
 
     def is_blocking(self) -> bool:
         """Return whether bundles wait for storage at the neighbor, or avoid it."""
-        return len(self._blocked_charges) > 0 or len(self._list_queues()) > 0
+        return len(self._full) > 0 or any(refused.size for refused in self._refused.values())
 
-    def list_ranges(self) -> list[BundleRange]:
-        return [held for queue in self._list_queues() for held in queue.list_ranges()]
+    def list_refused(self) -> list[BundleRange]:
+        return [found for refused in self._refused.values() for found in refused.list_ranges()]
 
     def build_requests(self, division: StorageDivision) -> list[CreditRequest]:
         """Return the requests for a signal that is sent now."""
-        if not (
-            self._blocked_charges
-            or self._refused
-            or self._requested_charges
-            or self._requested_classes
-        ):
+        if not (self._full or self._refused or self._requested_charges or self._requested_classes):
             return []
-        charges = self._blocked_charges.copy()
-        sizes = dict.fromkeys(charges, 0)
-        for queue in self._list_queues():
-            head = queue.get_first_range()
-            key = head.holding.traffic_class
-            sizes[key] = sizes.get(key, 0) + queue.size * head.holding.charge // head.encoded_size
-            if key not in charges:
-                charges[key] = self._custodian.compute_required_charge(head.holding, queue.peer)
+        peer = self._span.peer
+        charges = {key: full.charge for key, full in self._full.items()}
+        sizes = {key: full.measure_charge(peer) for key, full in self._full.items()}
+        for key, refused in self._refused.items():
+            if refused.size:
+                head = refused.get_first_range()
+                size = refused.size * head.holding.charge // head.encoded_size
+                sizes[key] = sizes.get(key, 0) + size
+                if key not in charges:
+                    charges[key] = self._custodian.compute_required_charge(head.holding, peer)
         self._requested_classes = set(charges)
         for key, charge in self._requested_charges.items():
             if (
                 key not in charges
                 and not is_expedited_class(key)
-                and division.measure_backlog(key, self._span.peer)
+                and division.measure_backlog(key, peer)
             ):
                 charges[key] = charge
         self._requested_charges = charges
         requests = []
         for key, charge in charges.items():
-            size = sizes.get(key, 0) + division.measure_backlog(key, self._span.peer)
+            size = sizes.get(key, 0) + division.measure_backlog(key, peer)
             requests.append(CreditRequest(key, min(UNLIMITED, max(size, charge)), charge))
         return requests
-
-    def handle_exhausted_credit(self, bundle_range: BundleRange, queued: list[BundleRange]) -> None:
-        """Reroute or hold those `queued` ranges that are in the class of `bundle_range`."""
-        key = bundle_range.holding.traffic_class
-        if isinstance(bundle_range.decision, ClaimDecision):
-            self._forwarder.route_range(bundle_range, QUEUED_NEIGHBOR_FULL)
-            return
-        self._set_blocked_charges({**self._blocked_charges, key: bundle_range.holding.charge})
-        blocked = [
-            other
-            for other in queued
-            if other.holding.traffic_class == key and not isinstance(other.decision, ClaimDecision)
-        ]
-        sample, others = blocked[:REROUTE_SAMPLE_COUNT], blocked[REROUTE_SAMPLE_COUNT:]
-        for other in others:
-            self._forwarder.withdraw_range(other)
-        self._forwarder.reroute_ranges(sample, QUEUED_NEIGHBOR_FULL)
-        if all(
-            isinstance(routed.owner, HeldQueue) and routed.owner.peer == self._span.peer
-            for routed in sample
-        ):
-            for other in others:  # their decision has lapsed, so they are routed when they resume
-                other.decision = Decision(
-                    self._span.peer, other.count, self._context.now, NEVER, []
-                )
-                record_queueing(other, self._span.peer, 0, HELD_NEIGHBOR_FULL)
-                other.move_to(self._held[key])
-        else:
-            self._forwarder.reroute_ranges(others, QUEUED_NEIGHBOR_FULL)
-        self._await_credit(key)
 
     def handle_advertisement(self, has_progressed: bool) -> None:
         """React to a signal, after the credit has applied it."""
         if self._blocked_since == NEVER:
             return
         now = self._context.now
-        has_resumed = self._resume_held()
-        self._retry_refused()
+        has_resumed = self._resume_classes()
+        self._refused = {key: refused for key, refused in self._refused.items() if refused.size}
+        for bundle_range in self.list_refused():
+            if self._is_retry_due(bundle_range):
+                self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
         if has_progressed:
             self._blocked_since = now if self.is_blocking() else NEVER
             self.is_overdue = False
         elif not has_resumed and now - self._blocked_since >= ADVERTISEMENT_TIMEOUT:
             self.is_overdue = True
 
-    def _list_queues(self) -> list[HeldQueue]:
-        return [queue for queue in [*self._held.values(), *self._refused.values()] if queue.size]
+    def _resume_classes(self) -> bool:
+        """Offer the classes that have credit to the link; return whether any had bundles."""
+        peer, has_resumed = self._span.peer, False
+        free_classes: set[int] = set()
+        for key, full in self._full.items():
+            count = self.credit.count_sendable(key, full.charge)
+            if not count:
+                continue
+            if count >= full.measure_charge(peer) // full.charge:
+                free_classes.add(key)
+            if full.is_blocked:
+                full.is_blocked = False
+                for queue in full.queues:
+                    has_resumed = True
+                    for assignment in queue.assignments:
+                        if assignment.hop is self._hop and assignment.size > 0:
+                            self._forwarder.handle_credit(assignment)
+        for key in free_classes:
+            del self._full[key]
+        if free_classes:
+            self._requested_classes -= free_classes
+            self._hop.state.full_classes -= free_classes
+            self._forwarder.handle_free_storage(free_classes)
+        return has_resumed
 
-    def _resume_held(self) -> bool:
-        """Queue as many held bundles as there is credit for; return whether there were any."""
-        resumed: list[BundleRange] = []
-        blocked_charges: dict[int, int] = {}
-        for key, charge in self._blocked_charges.items():
-            queue = self._held.get(key)
-            while queue is not None and queue.size:
-                head = queue.get_first_range()
-                charge = head.holding.charge
-                count = self.credit.count_sendable(key, charge)
-                if not count:
-                    break
-                count = 1 if head.holding.is_fragment else count
-                if count < head.count:
-                    head.split(count)
-                head.move_to(None)
-                self.credit.add_in_flight(key, head.count * charge)
-                resumed.append(head)
-            is_served = len(resumed) > 0 and resumed[-1].holding.traffic_class == key
-            if (queue is not None and queue.size) or not (
-                is_served or self.credit.count_sendable(key, charge)
-            ):
-                blocked_charges[key] = charge
-            else:
-                self._held.pop(key, None)
-                self._requested_classes.discard(key)
-        unblocked = self._state.full_classes - set(blocked_charges)
-        self._set_blocked_charges({})
-        for head in resumed:
-            self.end_flight(head.holding.traffic_class, head.count * head.holding.charge)
-            if head.decision is not None and head.decision.valid_until > self._context.now:
-                self._enqueue_range(head, head.decision, QUEUED_RETRY)
-            else:
-                self._forwarder.route_range(head, QUEUED_RETRY)
-        self._set_blocked_charges(blocked_charges)
-        if unblocked:
-            self._forwarder.retry_unrouted(unblocked)
-        return len(resumed) > 0
-
-    def _set_blocked_charges(self, charges: dict[int, int]) -> None:
-        self._blocked_charges = charges
-        self._state.full_classes = set(charges)
-
-    def _retry_refused(self) -> None:
-        self._refused = {key: queue for key, queue in self._refused.items() if queue.size}
-        ranges = [
-            refused
-            for queue in self._refused.values()
-            for refused in queue.list_ranges()
-            if self._is_retry_due(refused)
-        ]
-        self._forwarder.reroute_ranges(ranges, QUEUED_RETRY)
+    def _retry_all_refused(self) -> None:
+        for bundle_range in self.list_refused():
+            self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
 
     def _is_retry_due(self, refused: BundleRange) -> bool:
         """Return False if the bundle would be sent and refused again; it waits for its timer."""
@@ -289,13 +247,15 @@ class BackPressure(TransferClient):
             return True
         return not credit.has_advertised_space(holding.traffic_class, holding.charge)
 
-    def _await_credit(self, traffic_class: int) -> None:
-        now = self._context.now
-        self._blocked_since = min(self._blocked_since, now)
-        self._context.advance_timer(self._query_timer, now + ADVERTISEMENT_TIMEOUT)
-        if traffic_class not in self._requested_classes:
-            self._requested_classes.add(traffic_class)
+    def _await_credit(self, holding: Holding) -> None:
+        context = self._context
+        self._blocked_since = min(self._blocked_since, context.now)
+        context.advance_timer(self._query_timer, context.now + ADVERTISEMENT_TIMEOUT)
+        if holding.traffic_class not in self._requested_classes:
+            self._requested_classes.add(holding.traffic_class)
             self._signals.request_signal(0)
+        if holding.priority == EXPEDITED:
+            context.advance_timer(self._preemption_timer, context.now)
 
     def _request_advertisement(self) -> None:
         context = self._context
@@ -310,22 +270,8 @@ class BackPressure(TransferClient):
         self._blocked_since = NEVER
         self.is_overdue = False
 
-    def _reroute_outdated(self) -> None:
-        """Route the refused ranges again, and held ones until a whole sample stays held."""
-        for queue in list(self._refused.values()):
-            self._forwarder.reroute_ranges(queue.list_ranges(), QUEUED_RETRY)
-        for queue in list(self._held.values()):
-            previous_size = queue.size + 1
-            while 0 < queue.size < previous_size:
-                previous_size = queue.size
-                sample: list[BundleRange] = []
-                while queue.size and len(sample) < REROUTE_SAMPLE_COUNT:
-                    sample.append(queue.get_first_range())
-                    sample[-1].move_to(None)
-                self._forwarder.reroute_ranges(sample, QUEUED_RETRY)
-
     def _cancel_paused_blocks(self) -> None:
-        """Free the reservations of the blocks that a held expedited bundle stops."""
+        """Free the reservations of the blocks that a waiting expedited bundle stops."""
         for export in list(self._span.exports.sessions.values()):
             if (
                 export.priority < EXPEDITED

@@ -21,7 +21,7 @@ from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian, LazyBundles
 from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
 from lighttime.protocol.custody.records import Hold, Location, SnapshotItem
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
 _BUNDLE_COLUMNS: Final = [3, 5, 6]
@@ -92,7 +92,8 @@ class BacklogSlice(Holding):
             and bundle_range.get_expiry() < bundle_range.decision.arrival < NEVER
         ]
         self._expanded_ranges = []
-        self._backlog.forwarder.reroute_ranges(late_ranges, QUEUED_RECOVERED)
+        for bundle_range in late_ranges:
+            self._backlog.forwarder.submit_range(bundle_range, QUEUED_RECOVERED)
 
     def record(
         self,
@@ -124,7 +125,7 @@ class BacklogSlice(Holding):
                 bundle_range.move_to(placeholder.owner)
                 expanded.append(bundle_range)
             placeholder.move_to(None)
-        self.rows = self._columns = np.empty(0, np.int64)  # frees the memory
+        self.rows = np.empty(0, np.int64)  # `_columns` remains for records that are still due
         return expanded
 
 

@@ -31,10 +31,9 @@ from lighttime.protocol.custody.storage_status import (
     StorageStatus,
 )
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.queues import ClaimDecision
-from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import CallbackTimer, Timer
 
 MAX_DISTANCE: Final = 32
@@ -72,14 +71,12 @@ class EvictionPeer:
         advertiser: Advertiser,
         back_pressure: BackPressure,
         list_ranges: Callable[[], list[BundleRange]],
-        enqueue_range: Callable[[BundleRange, Decision, int], None],
     ) -> None:
         self.span = span
         self.signals = signals
         self.advertiser = advertiser
         self.back_pressure = back_pressure
         self.list_ranges = list_ranges
-        self.enqueue_range = enqueue_range
         self.received: Stall | None = None  # in its latest signal
         self.requests: list[CreditRequest] = []
         self.sent: Stall | None = None  # in the latest signal to it
@@ -176,7 +173,7 @@ class Evictor(Timer):
             self._duplicate_check_time = NEVER
         else:
             for node in self._context.plan.get_neighbors(self._context.node):
-                self._forwarder.next_hops[node].request_service()  # adds it to `peers`
+                self._forwarder.get_hop(node).mark_changed()  # adds it to `peers`
             ranges.sort(key=_get_range_precedence, reverse=True)
             check_time = self._context.now + ADVERTISEMENT_TIMEOUT
             self._duplicate_check_time = min(self._duplicate_check_time, check_time)
@@ -380,10 +377,9 @@ class Evictor(Timer):
             bundle_range.split(count)
         if bundle_range.owner is not None and bundle_range.owner.state == STATE_AT_DESTINATION:
             self._delivery.withdraw_fragment(bundle_range)
-        self._forwarder.withdraw_range(bundle_range)
+        self._forwarder.refund_range(bundle_range)
         start, end = peer.span.round_trip.outbound.find_window(self._context.now)
         valid_until = min(end, start + ADVERTISEMENT_TIMEOUT)
         decision = ClaimDecision(peer.span.peer, bundle_range.count, valid_until, NEVER, [])
-        bundle_range.decision = decision
-        peer.enqueue_range(bundle_range, decision, QUEUED_EXCHANGE)
+        self._forwarder.bind_range(bundle_range, decision, QUEUED_EXCHANGE)
         return decision

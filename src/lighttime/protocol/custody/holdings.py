@@ -31,6 +31,9 @@ class RangeOwner:
     def untrack_range(self, bundle_range: BundleRange) -> None:
         """Forget a range that leaves."""
 
+    def resize_range(self, bundle_range: BundleRange, count: int) -> None:
+        """Note that a split or a join has changed a range's bundles by `count`."""
+
     def add_size(self, size: int) -> None:
         """Account for `size` encoded bytes that joined or, if negative, left."""
 
@@ -61,6 +64,14 @@ class RangeList(RangeOwner):
     def list_ranges(self) -> list[BundleRange]:
         return [bundle_range for bundle_range in self._ranges if bundle_range is not None]
 
+    def get_first_range(self) -> BundleRange:
+        """Return the oldest range of a non-empty list."""
+        if self._ranges[0] is None:
+            self._compact_ranges()
+        first = self._ranges[0]
+        assert first is not None
+        return first
+
     def _compact_ranges(self) -> None:
         ranges = self.list_ranges()
         for index, bundle_range in enumerate(ranges):
@@ -85,10 +96,11 @@ class BundleRange:
         self.attempt = 0
         self.is_recovered = False
         self.owner: RangeOwner | None = None
-        self.owner_index = 0  # position in the owner's list or heap
+        self.owner_index = 0  # position in the owner's list
         self.queue_key = 0
         self.queue_order = 0
         self.decision: Decision | None = None  # the route, until the range is sent
+        self.revisited = -1  # the node on its path through which its class's route leads
         self.rank = 0  # position in a first-in, first-out queue
 
     @property
@@ -121,8 +133,45 @@ class BundleRange:
         self.count = count
         self.holding.insert_range(tail)
         if self.owner is not None:
+            self.owner.resize_range(self, -tail.count)
             self.owner.track_range(tail)
         return tail
+
+    def find_joinable(self) -> BundleRange | None:
+        """Return the range of fragments that this one continues in the same state and owner."""
+        holding = self.holding
+        if not (holding.is_fragment and holding.interval) or holding.green_length:
+            return None
+        previous = holding.ranges[max(0, holding.find_index(self.first) - 1)]
+        if (
+            previous.first + previous.count == self.first
+            and previous.owner is self.owner
+            and previous.depth == self.depth
+            and previous.previous_hop == self.previous_hop
+            and previous.is_recovered == self.is_recovered
+            and not (previous.attempt or self.attempt)
+        ):
+            return previous
+        return None
+
+    def join(self, tail: BundleRange) -> None:
+        """Take the bundles of `tail`, whose `find_joinable` is this range."""
+        owner = self.owner
+        assert owner is not None
+        owner.untrack_range(tail)
+        tail.owner = None
+        self.holding.remove_range(tail)
+        self.count += tail.count
+        owner.resize_range(self, tail.count)
+
+    def get_first_expiry(self) -> int:
+        """Return the earliest expiry, which is less than `expiry` only for a placeholder."""
+        return self.expiry - self.holding.expiry_spread
+
+    def get_last_expiry(self) -> int:
+        if self.count == 1:
+            return self.expiry
+        return self.holding.get_expiry(self.first + self.count - 1)
 
     def get_expiry(self) -> int:
         """Return the last instant of the first bundle's lifetime."""

@@ -1,6 +1,6 @@
 """Decides on custody of the bundles in a received block."""
 
-from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_RETRY, STATE_UNCONFIRMED
+from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.encoder import get_trailer_size
@@ -86,8 +86,7 @@ class BlockReception:
             self._take_custody(part, first, part.end)
             services.custodian.discard_if_empty(holding)
         if self._unrouted:
-            may_defer = not services.division.is_scarce()
-            services.route_deferral.route_ranges(self._unrouted, self.charge, may_defer)
+            services.forwarder.submit_received(self._unrouted, QUEUED_NEW)
         self._signals.schedule_signal(self.charge, expiry)
 
     def _add_parts(self, indexes: list[int]) -> None:
@@ -134,7 +133,7 @@ class BlockReception:
         # The signal for the range's open transfer can no longer release it.
         if is_deeper and owner is not None and owner.state == STATE_UNCONFIRMED:
             bundle_range.previous_hop = self._peer
-            services.forwarder.route_range(bundle_range, QUEUED_RETRY)
+            services.forwarder.submit_range(bundle_range, QUEUED_RETRY)
 
     def _store_new(self, part: BlockPart, first: int, end: int) -> None:
         services = self._services

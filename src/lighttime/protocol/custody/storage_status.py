@@ -4,6 +4,8 @@ from typing import Final, NamedTuple
 
 import cbor2
 
+from lighttime.protocol.routing.outages import Outage
+
 STATUS_SCARCE: Final = 2  # the source has refused bundles
 
 # Negated priority, creation time, stream and sequence number. The lowest takes precedence.
@@ -49,6 +51,7 @@ class StorageStatus(NamedTuple):
     credit: Credit | None  # None while storage is not scarce
     requests: list[CreditRequest]
     stall: Stall | None
+    outages: list[Outage]  # around which the source diverts bundles to the receiver
 
 
 EMPTY_STATUS: Final = cbor2.dumps([0])
@@ -58,6 +61,7 @@ def encode_status(status: StorageStatus) -> bytes:
     """Return a CBOR array of the fields up to the last one that is not empty."""
     credit = None if status.credit is None else list(status.credit)  # lists encode faster
     fields: list[object] = [status.flags, credit, list(map(list, status.requests)), status.stall]
+    fields.append(status.outages)
     while len(fields) > 1 and not fields[-1]:
         fields.pop()
     return cbor2.dumps(fields)
@@ -65,7 +69,7 @@ def encode_status(status: StorageStatus) -> bytes:
 
 def decode_status(encoded: bytes) -> StorageStatus:
     fields = cbor2.loads(encoded)
-    flags, credit, requests, stall = fields + [None] * (4 - len(fields))
+    flags, credit, requests, stall, outages = fields + [None] * (5 - len(fields))
     if stall is not None:
         claims = [claim and Claim(tuple(claim[0]), *claim[1:]) for claim in stall[2:]]
         stall = Stall(stall[0], stall[1], claims[0], claims[1])
@@ -74,4 +78,5 @@ def decode_status(encoded: bytes) -> StorageStatus:
         None if credit is None else Credit(*credit),
         [CreditRequest(*request) for request in requests or ()],
         stall,
+        [Outage(*outage) for outage in outages or ()],
     )

@@ -21,15 +21,15 @@ from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.bp.block_offsets import find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
 from lighttime.protocol.context import Context
+from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.overtaking import ExpeditedTransfers
 from lighttime.protocol.custody.signaling import SignalAggregator
-from lighttime.protocol.forwarder import Forwarder
+from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ports import TransferClient
 from lighttime.protocol.ranges import covers_prefix, find_missing, find_present
 from lighttime.protocol.timers import Timer
 
@@ -85,10 +85,9 @@ class Transfer(ExportObserver):
         self.is_abandoned = False
         self.is_closed = False
 
-    def start(self, ranges: list[BundleRange], needs_storage: bool) -> None:
+    def start(self, ranges: list[BundleRange], key: int, needs_storage: bool) -> None:
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
         table = self._table
-        key = table.get_block_key(ranges[0])
         entries: list[Entry] = []
         length = charge = 0
         custody_id = self.custody_id
@@ -166,7 +165,7 @@ class Transfer(ExportObserver):
         if reason == REASON_SYSTEM:
             for bundle_range in self.ranges.list_ranges():
                 self._table.expedited.record_refusal(bundle_range)
-                self._table.client.hold_range(bundle_range)
+                self._table.back_pressure.hold_refused(bundle_range)
             self._close()
         else:
             self._abandon(QUEUED_SESSION_CANCELLED)
@@ -200,7 +199,7 @@ class Transfer(ExportObserver):
                 )
         for bundle_range in missing_ranges:
             if bundle_range.owner is self.ranges:
-                table.forwarder.route_range(bundle_range, QUEUED_SESSION_CANCELLED)
+                table.forwarder.submit_range(bundle_range, QUEUED_SESSION_CANCELLED)
 
     def fire(self) -> None:
         table = self._table
@@ -305,8 +304,7 @@ class Transfer(ExportObserver):
                 table.expedited.record_refusal(bundle_range)
                 # After a timeout, the range is queued or in a later transfer.
                 if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
-                    table.forwarder.refund_range(bundle_range)
-                    table.client.hold_range(bundle_range)
+                    table.back_pressure.hold_refused(bundle_range)
             elif sent.depth > bundle_range.depth and not _is_assembled(bundle_range):
                 table.forwarder.refund_range(bundle_range)
                 custody_id = bundle_range.first + sent.custody_offset
@@ -326,9 +324,9 @@ class Transfer(ExportObserver):
         for bundle_range in self.ranges.list_ranges():
             arrival = table.find_arrival(context.node, bundle_range.holding.destination, deadline)
             if not can_wait(context, bundle_range, arrival):
-                decision = table.forwarder.estimate_route(bundle_range)
-                is_repetition = decision.next_hop == table.peer and not self.query_count
-                if decision.has_route() and not is_repetition:
+                next_hop, arrival = table.forwarder.estimate_route(bundle_range)
+                is_repetition = next_hop == table.peer and not self.query_count
+                if arrival <= bundle_range.expiry and not is_repetition:
                     return True
         return False
 
@@ -348,7 +346,7 @@ class Transfer(ExportObserver):
         table.update_first_open_id()
         table.context.set_timer(self, table.context.now + DAY)
         for bundle_range in self.ranges.list_ranges():
-            table.forwarder.route_range(bundle_range, reason)
+            table.forwarder.submit_range(bundle_range, reason)
 
     def _end_export(self) -> None:
         self.export = None
@@ -362,7 +360,8 @@ class Transfer(ExportObserver):
 
     def _release_credit(self, sent: SentRange, count: int) -> None:
         if self._is_in_flight:
-            self._table.client.end_flight(sent.holding.traffic_class, count * sent.holding.charge)
+            credit = self._table.back_pressure.credit
+            credit.add_in_flight(sent.holding.traffic_class, -count * sent.holding.charge)
 
     def _close(self) -> None:
         self._end_flight(self._unsignalled)
@@ -410,7 +409,7 @@ class TransferTable:
         custodian: Custodian,
         forwarder: Forwarder,
         signals: SignalAggregator,
-        client: TransferClient,
+        back_pressure: BackPressure,
     ) -> None:
         self.span = span
         self.peer = span.peer
@@ -418,7 +417,7 @@ class TransferTable:
         self.custodian = custodian
         self.forwarder = forwarder
         self.signals = signals
-        self.client = client
+        self.back_pressure = back_pressure
         self.signal_delay: int = self.context.settings.custody_signal_delay
         self.observer = TransferObserver()
         self.expedited = ExpeditedTransfers(span)
@@ -430,22 +429,14 @@ class TransferTable:
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
         self.update_first_open_id()
 
-    def start_transfer(self, ranges: list[BundleRange], needs_storage: bool) -> None:
+    def start_transfer(self, ranges: list[BundleRange], key: int, needs_storage: bool) -> None:
         """Send `ranges`. Unless `needs_storage`, the peer accepts only duplicates among them."""
         transfer = Transfer(self, self._next_custody_id)
         self.transfers.append(transfer)
         self._custody_ids.append(transfer.custody_id)
         for bundle_range in ranges:
             self._next_custody_id += bundle_range.count
-        transfer.start(ranges, needs_storage)
-
-    def get_block_key(self, bundle_range: BundleRange) -> int:
-        """Return the queue key of a block that starts with `bundle_range`."""
-        if not self.forwarder.router.orders_by_deadline:
-            return 0
-        decision = bundle_range.decision
-        expiry = bundle_range.get_expiry()
-        return expiry if decision is None else decision.adjust_queue_key(expiry)
+        transfer.start(ranges, key, needs_storage)
 
     def remove_transfer(self, transfer: Transfer) -> None:
         self._closed_count += 1

@@ -1,33 +1,43 @@
-"""The `balanced` router."""
+"""The `balanced` router: what all plans of one node's classes share."""
 
-from lighttime.protocol.routing.allocation import Allocator
-from lighttime.protocol.routing.balanced_detours import estimate_hold_end
-from lighttime.protocol.routing.cache import RouteCache
-from lighttime.protocol.routing.decisions import BookedDecision
-from lighttime.protocol.routing.interface import Decision, Router, RouteRequest
+from typing import Final
+
+from lighttime.protocol.routing.graph import MIN_HOP_COST
+from lighttime.protocol.routing.interface import Router, RouterContext
+from lighttime.protocol.routing.outages import OutageTable
+from lighttime.protocol.routing.policies import PolicyRestrictions
+from lighttime.protocol.routing.quotas import QuotaTable
+from lighttime.protocol.routing.route import WindowLoads
+from lighttime.protocol.routing.search import RouteSearch
+
+_NO_HOP_COSTS: Final = [MIN_HOP_COST] * 2
 
 
 class BalancedRouter(Router):
-    """Routes bundles with `allocator`, and custody signals at `signal_hop_cost`."""
+    """It routes no single bundle: `ClassPlan` allocates routes to whole classes."""
 
-    def __init__(self, allocator: Allocator, cache: RouteCache, signal_hop_cost: int) -> None:
+    def __init__(self, context: RouterContext) -> None:
         super().__init__(orders_by_deadline=True, reroutes_blocks=True)
-        self._allocator = allocator
-        self._cache = cache
-        self._signal_hop_cost = signal_hop_cost
-
-    def route(self, now: int, request: RouteRequest) -> Decision:
-        return self._allocator.allocate_route(now, request)
-
-    def refund(self, decision: Decision, priority: int, size: int, count: int) -> None:
-        if isinstance(decision, BookedDecision):
-            decision.refund_volume(size * count)
-
-    def estimate_hold_end(self, now: int) -> int:
-        return estimate_hold_end(now)
-
-    def take_overbooked(self) -> list[tuple[int, int]]:
-        return self._cache.model.take_overbooked()
+        plan, settings, tables, node, neighbors = context
+        self.node = node
+        self.neighbors = neighbors
+        self.plan_end: int = plan.end
+        self.losses = plan.contacts.loss
+        self.segment_size: int = settings.ltp.segment_size
+        self.search = RouteSearch(tables, settings.processing_delay)
+        # On a congested plan, it finds only capacity that the forecast leaves spare.
+        self.spare_search = (
+            RouteSearch(tables, settings.processing_delay, uses_forecast=True)
+            if "forecast" in tables
+            else self.search
+        )
+        self.policies = PolicyRestrictions(plan, self.search)
+        self.quotas = QuotaTable(tables.get("quotas"), node)
+        self.loads = WindowLoads()
+        # For bulk and normal bundles, for expedited ones, and for those without slack.
+        hop_costs = tables["hop_costs"].tolist() if "hop_costs" in tables else _NO_HOP_COSTS
+        self.hop_costs: list[int] = [*hop_costs, MIN_HOP_COST]
+        self.outages = OutageTable()
 
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
-        return self._cache.search.find_first_hop(source, destination, time, self._signal_hop_cost)
+        return self.search.find_first_hop(source, destination, time, self.hop_costs[1])

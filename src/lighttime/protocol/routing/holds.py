@@ -4,7 +4,7 @@ from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.model import Plan
-from lighttime.protocol.routing.cache import Route, RouteCache
+from lighttime.protocol.routing.cache import CachedRoute, RouteCache
 from lighttime.protocol.routing.interface import Decision, RouteRequest
 from lighttime.protocol.timers import round_up
 
@@ -23,17 +23,17 @@ class HoldRule:
         self._plan_end: int = plan.end
         self._cache = cache
         # A bundle at this depth has been through a loop, whatever its previous hop.
-        self.loop_depth = len(plan.nodes) + 1 + DAMPING_DEPTH
+        self._loop_depth = len(plan.nodes) + 1 + DAMPING_DEPTH
 
-    def damp_loop(self, now: int, request: RouteRequest, route: Route) -> Decision | None:
+    def damp_loop(self, now: int, request: RouteRequest, route: CachedRoute) -> Decision | None:
         """Return a decision to hold bundles that may be in a routing loop, or None."""
         if request.depth < DAMPING_DEPTH or route.next_hop == request.destination:
             return None
-        if route.next_hop != request.previous_hop and request.depth < self.loop_depth:
+        if route.next_hop != request.previous_hop and request.depth < self._loop_depth:
             return None
         exponent = min((request.depth - DAMPING_DEPTH) // 2, _MAX_DAMPING_EXPONENT)
         # The hold must cost neither one of the route's windows nor the deadline.
-        departure_limit = route.find_departure_limit(route.arrival_step)
+        departure_limit = route.find_departure_limit()
         slack = min(departure_limit - now, request.expiry - route.arrival)
         period_count = max(0, slack) // (_MIN_SLACK_PERIODS * _DAMPING_PERIOD)
         exponent = min(exponent, period_count.bit_length() - 1)

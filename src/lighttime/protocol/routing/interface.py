@@ -141,6 +141,12 @@ class RouterContext(NamedTuple):
 class Router:
     """Chooses next hops for one node. Results depend only on the sequence of calls."""
 
+    # The agent reroutes waiting bundles when a neighbor falls silent or becomes usable again.
+    reads_silence: bool = True
+    # Timely bundles of one class and previous hop get equal decisions, whatever their size or
+    # number. When their decisions lapse, the agent asks only for the first.
+    ignores_volume: bool = False
+
     def __init__(self, orders_by_deadline: bool = False, reroutes_blocks: bool = False) -> None:
         # Queues are served by earliest expiry instead of first in, first out.
         self.orders_by_deadline = orders_by_deadline

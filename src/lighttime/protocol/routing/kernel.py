@@ -12,7 +12,6 @@ from lighttime.protocol.routing.graph import (
     BYTE_TIME,
     DELAY,
     END,
-    FIRST_ROW,
     FULL_TIME,
     IS_TRANSIT,
     LINK,
@@ -21,7 +20,6 @@ from lighttime.protocol.routing.graph import (
     OUTBOUND_OFFSET,
     PEER,
     RATE,
-    RECEIVER,
     REGION,
     SKIP,
     SPARE_VOLUME,
@@ -233,34 +231,3 @@ def search_route(
             label_count += 1
             heap_size += 1
     return NEVER, 0
-
-
-@compile_borrowing_kernel
-def summarize_route(
-    windows: IntArray,
-    links: IntArray,
-    nodes: IntArray,
-    route: IntArray,
-    hop_count: int,
-    time: int,
-    processing_delay: int,
-) -> tuple[int, int, int, int, int, float, float]:
-    """Replace the windows in `route` with their contacts, followed by their receivers.
-
-    For a zero-size bundle that is ready at `time`, return the fields of `LightRoute`.
-    """
-    first_start, first_byte_time = windows[START, route[0]], BYTE_TIME / windows[RATE, route[0]]
-    departure_limit = slack = storage = NEVER
-    latency, byte_time = 0, 0.0
-    for hop in range(hop_count):
-        window = route[hop]
-        receiver = links[RECEIVER, windows[LINK, window]]
-        route[hop], route[hop_count + hop] = windows[FIRST_ROW, window], receiver
-        time = max(time, windows[START, window])
-        departure_limit = min(departure_limit, windows[END, window] - latency)
-        slack = min(slack, windows[END, window] - time)
-        storage = min(storage, nodes[STORAGE, receiver])
-        byte_time += BYTE_TIME / windows[RATE, window]
-        latency += windows[DELAY, window] + processing_delay
-        time += windows[DELAY, window] + processing_delay
-    return first_start, departure_limit, latency, slack, storage, first_byte_time, byte_time

@@ -2,12 +2,16 @@
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
-from lighttime.protocol.routing.interface import RouteRequest
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.routing.search import RouteSearch
 
 
 def get_endpoint_key(source: Endpoint, destination: Endpoint) -> tuple[int, int, int, int]:
     return source.node, source.service, destination.node, destination.service
+
+
+def _get_header_key(header: Header) -> tuple[int, int, int, int]:
+    return header.source, header.source_service, header.destination, header.destination_service
 
 
 class PolicyRestrictions:
@@ -19,19 +23,15 @@ class PolicyRestrictions:
         for policy in plan.policies:
             key = get_endpoint_key(policy.source, policy.destination)
             self._policies.setdefault(key, []).append(policy)
+        self._indexes = {key: index for index, key in enumerate(self._policies, 1)}
 
-    def get_restrictions(self, request: RouteRequest) -> dict[int, int] | None:
+    def get_index(self, header: Header) -> int:
+        """Return a number that is equal for bundles with equal policies, and 0 without any."""
+        return self._indexes.get(_get_header_key(header), 0) if self._indexes else 0
+
+    def get_bundle_restrictions(self, header: Header) -> dict[int, int] | None:
         """Return the search's `ready_times` that exclude the forbidden links."""
-        if not self._policies:
-            return None
-        return self._find_restrictions(
-            (
-                request.source,
-                request.source_service,
-                request.destination,
-                request.destination_service,
-            )
-        )
+        return self._find_restrictions(_get_header_key(header)) if self._indexes else None
 
     def get_flow_restrictions(self, flow: Flow) -> dict[int, int] | None:
         return self._find_restrictions(get_endpoint_key(flow.source, flow.destination))

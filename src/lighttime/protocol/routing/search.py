@@ -38,6 +38,7 @@ class RouteSearch:
         self.nodes = view_read_only(tables["nodes"])
         self.forecast = view_read_only(tables["forecast"] if uses_forecast else _NO_FORECAST)
         self.processing_delay = processing_delay
+        self._window_count: int = self.windows.shape[1]
         self._outbound = view_read_only(tables["outbound"])
         self._node_labels = np.empty(2 * self.nodes.shape[1], dtype=np.int64)
         self._cost_tables = CostTables(tables, processing_delay) if "targets" in tables else None
@@ -107,4 +108,4 @@ class RouteSearch:
 
     def get_link_key(self, link: int) -> int:
         """Return the key of `ready_times` that restricts `link`."""
-        return len(self.windows[LINK]) + link
+        return self._window_count + link

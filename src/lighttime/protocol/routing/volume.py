@@ -1,18 +1,12 @@
-"""Volume models: what one node has booked on the windows of its routes."""
+"""Volume models: what `sabr` has booked on the windows of its routes."""
 
 from bisect import bisect_right
 from typing import Final
 
 from lighttime.plan.constants import CONTROL, NEVER
 from lighttime.protocol.routing import graph
-from lighttime.protocol.routing.busy_periods import BusyPeriods
 from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.routing.search import RouteSearch
-
-# A bundle is delayed only by the bookings at its own level or above. A priority's lowest level is
-# first in, first out. Bundles with much earlier deadlines have its higher levels.
-LEVELS_PER_PRIORITY: Final = 3
-LEVEL_COUNT: Final = CONTROL * LEVELS_PER_PRIORITY
 
 _MIN_PRUNE_COUNT: Final = 64
 _SABR_OVERHEAD_PERCENT: Final = 3
@@ -34,16 +28,15 @@ class Window:
         self.byte_time: float = graph.BYTE_TIME / fields[graph.RATE]
         self.latency = fields[graph.DELAY] + search.processing_delay
         self.receiver: int = search.links.item(graph.RECEIVER, self.link)
-        self.storage: int = search.nodes.item(graph.STORAGE, self.receiver)
         self.volume = int((self.end - self.start) / self.byte_time)
-        if search.forecast.size:
-            self.volume = search.forecast.item(graph.SPARE_VOLUME, index)
-        self.booked = [0] * LEVEL_COUNT  # bytes at each level or a higher one
-        # When the bookings are sent, by level. Kept only for parallel links, because a
+        self.booked = [0] * CONTROL  # bytes at each priority or a higher one
+        # When the bookings are sent, by priority. Kept only for parallel links, because a
         # neighbor's backlog does not say which of them will carry it.
-        self.drain_times = [self.start] * LEVEL_COUNT
-        self.busy_periods: dict[int, BusyPeriods] = {}  # by level, as a later hop
+        self.drain_times = [self.start] * CONTROL
         self.is_limiting = False  # its bookings or backlog have delayed or excluded a route
+
+    def get_residual_volume(self, priority: int) -> int:
+        return self.volume - self.booked[priority]
 
 
 class VolumeModel:
@@ -69,20 +62,17 @@ class VolumeModel:
         """Return the volume that a bundle of `size` encoded bytes consumes."""
         return 0
 
-    def get_residual_volume(self, window: Window, level: int) -> int:
-        return window.volume - window.booked[level]
-
-    def find_ready_time(self, window: Window, now: int, level: int, size: int) -> int:
+    def find_ready_time(self, window: Window, now: int, priority: int, size: int) -> int:
         """Return when `window` can start to carry `size` more bytes; NEVER if it is depleted."""
         return window.start
 
-    def book_volume(self, windows: list[Window], now: int, level: int, size: int) -> None:
-        """Book `size` bytes on the route `windows`; a negative `size` is a refund."""
+    def book_volume(self, windows: list[Window], now: int, priority: int, size: int) -> None:
+        """Book `size` bytes on the route `windows`."""
 
-    def detect_overbooking(self, window: Window, level: int, size: int) -> None:
-        """Record the bytes below `level` that a booking of `size` bytes displaced."""
+    def detect_overbooking(self, window: Window, priority: int, size: int) -> None:
+        """Record the bytes below `priority` that a booking of `size` bytes displaced."""
         excess = window.booked[0] - window.volume
-        if excess > 0 and window.booked[0] > window.booked[level]:
+        if excess > 0 and window.booked[0] > window.booked[priority]:
             self._overbooked.append((window.receiver, min(excess, size)))
 
     def take_overbooked(self) -> list[tuple[int, int]]:
@@ -91,8 +81,8 @@ class VolumeModel:
         return overbooked
 
 
-class BookingModel(VolumeModel):
-    """Bookings on every hop, and the queueing delay of the local backlog on the first."""
+class SabrModel(VolumeModel):
+    """CCSDS 734.3: bookings on every hop, and the local backlog's queueing delay on the first."""
 
     def __init__(self, search: RouteSearch, node: int, neighbors: dict[int, NeighborState]) -> None:
         super().__init__(search)
@@ -106,19 +96,19 @@ class BookingModel(VolumeModel):
         )
 
     def compute_consumption(self, size: int) -> int:
-        return size
+        return size + max(size * _SABR_OVERHEAD_PERCENT // 100, _SABR_MIN_OVERHEAD)
 
-    def find_ready_time(self, window: Window, now: int, level: int, size: int) -> int:
+    def find_ready_time(self, window: Window, now: int, priority: int, size: int) -> int:
         is_first_hop = self._first_link <= window.link < self._end_link
-        residual = self.get_residual_volume(window, level)
+        residual = window.get_residual_volume(priority)
         if residual <= 0 or residual + window.tail < size:
             return NEVER
         if not is_first_hop:
-            return self._find_downstream_ready_time(window, level)
+            return window.start
         queued = self._neighbors[window.receiver].backlog
         backlog = 0
-        for priority in range(-(-level // LEVELS_PER_PRIORITY), CONTROL):
-            backlog += queued[priority]
+        for higher in range(priority, CONTROL):
+            backlog += queued[higher]
         if not backlog:
             return window.start
         backlog = self.compute_consumption(backlog)
@@ -126,22 +116,19 @@ class BookingModel(VolumeModel):
             backlog = max(0, backlog - self._measure_prior_volume(window, now))
         ready_time = min(NEVER, max(now, window.start) + int(backlog * window.byte_time))
         if window.receiver in self._parallel_peers:
-            return min(ready_time, window.drain_times[level])
+            return min(ready_time, window.drain_times[priority])
         return ready_time
 
-    def book_volume(self, windows: list[Window], now: int, level: int, size: int) -> None:
-        for lower in range(level + 1):
+    def book_volume(self, windows: list[Window], now: int, priority: int, size: int) -> None:
+        for lower in range(priority + 1):
             for window in windows:
                 window.booked[lower] += size
         first = windows[0]
         if first.receiver in self._parallel_peers:
             times = first.drain_times
-            for lower in range(level + 1):
+            for lower in range(priority + 1):
                 drain_time = max(times[lower], now) + int(size * first.byte_time)
                 times[lower] = max(first.start, drain_time)
-
-    def _find_downstream_ready_time(self, window: Window, level: int) -> int:
-        return window.start + int(window.booked[level] * window.byte_time)
 
     def _measure_prior_volume(self, window: Window, now: int) -> int:
         """Return the bytes that the link of `window` carries from `now` until `window` starts."""
@@ -152,27 +139,3 @@ class BookingModel(VolumeModel):
             current = self._next_windows[window.link] = self.get_window(index, now)
         elapsed_volume = int(max(0, now - current.start) / current.byte_time)
         return window.position - current.position - elapsed_volume
-
-
-class SabrModel(BookingModel):
-    """CCSDS 734.3: estimated volume consumption, and no queueing delay after the first hop."""
-
-    def compute_consumption(self, size: int) -> int:
-        return size + max(size * _SABR_OVERHEAD_PERCENT // 100, _SABR_MIN_OVERHEAD)
-
-    def _find_downstream_ready_time(self, window: Window, level: int) -> int:
-        return window.start
-
-
-class BacklogModel(BookingModel):
-    """Trusts the backlog over the bookings on the first hop.
-
-    The agent sends on the first usable contact, so bundles may leave before their booked window.
-    """
-
-    def get_residual_volume(self, window: Window, level: int) -> int:
-        if self._first_link <= window.link < self._end_link:
-            backlog = self._neighbors[window.receiver].backlog[level // LEVELS_PER_PRIORITY]
-            if not level % LEVELS_PER_PRIORITY or not backlog:
-                return window.volume
-        return window.volume - window.booked[level]

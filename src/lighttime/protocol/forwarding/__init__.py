@@ -1,0 +1,1 @@
+"""Keeps waiting bundles, and assigns them to next hops."""

@@ -1,0 +1,408 @@
+"""Late binding, for `balanced`: bundles wait in their class, and decisions touch no bundle."""
+
+from __future__ import annotations
+
+from typing import Final
+
+from lighttime.ledger.schema import (
+    HELD_DEFERRED,
+    HELD_NEIGHBOR_FULL,
+    HELD_NO_ROUTE,
+    QUEUED_CONTACT_ENDED,
+    QUEUED_NEIGHBOR_FULL,
+    QUEUED_NEIGHBOR_SILENT,
+    QUEUED_NEW,
+    QUEUED_OVERBOOKED,
+    QUEUED_RETRY,
+    STATE_NEIGHBOR_FULL,
+    STATE_NO_ROUTE,
+    STATE_QUEUED,
+)
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import BundleRange, RangeList
+from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarding.forwarder import MIN_SLACK_PERIODS, Forwarder, record_queueing
+from lighttime.protocol.forwarding.hop_queue import Assignment, HopQueue
+from lighttime.protocol.forwarding.planned_queue import (
+    PlannedQueue,
+    PlanSchedule,
+    RouteAssignment,
+)
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.class_plan import ClassPlan
+from lighttime.protocol.routing.holds import DAMPING_DEPTH
+from lighttime.protocol.routing.interface import Router, RouterContext
+from lighttime.protocol.routing.outages import Outage
+from lighttime.protocol.routing.route import Volume
+from lighttime.protocol.routing.route_finder import RouteFinder
+from lighttime.protocol.timers import Timer, round_up
+
+_MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
+_MIN_PRUNE_COUNT: Final = 64
+# A bundle in a routing loop waits for a multiple of a period that doubles every second transfer.
+_DAMPING_PERIOD: Final = 15 * SECOND
+_MAX_DAMPING_EXPONENT: Final = 8
+
+_Arrival = tuple[BundleRange, int, PlannedQueue]  # with its bundle count at that time
+
+
+class _WakeUp(Timer):
+    """Causes an event, after which the forwarder does the work that is due."""
+
+    def fire(self) -> None:
+        pass
+
+
+class ClassForwarder(Forwarder):
+    def __init__(
+        self,
+        custodian: Custodian,
+        delivery: Delivery,
+        routing: RouterContext,
+        router: BalancedRouter,
+    ) -> None:
+        super().__init__(custodian, delivery, routing, router)
+        self._balanced = router
+        self.outages = router.outages
+        self._queues: dict[int, PlannedQueue] = {}  # by class, policy and visited node
+        self._prune_count = _MIN_PRUNE_COUNT
+        self._schedule = PlanSchedule(0)
+        self._wake_up = _WakeUp()
+        self._owners: dict[Volume, PlannedQueue] = {}  # of the booked volumes
+        self._unchecked: dict[int, list[RouteAssignment]] = {}  # by neighbor: fallback unknown
+        self._unroutable = self._get_lapse(NEVER).held  # until a plan update
+        self._deferred = RangeList(STATE_NO_ROUTE, -1)
+        self._deferral_end = NEVER
+        # A bundle at this depth has been through a loop, whatever its previous hop.
+        self._loop_depth = len(routing.plan.nodes) + 1 + DAMPING_DEPTH
+
+    def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
+        """Defer the searches that can wait, so that all nodes search in the same instants."""
+        now = self.context.now
+        time = round_up(now, self._period)
+        for bundle_range in ranges:
+            if time > now and self._can_defer(bundle_range, time):
+                bundle_range.move_to(self._deferred)
+                self._deferral_end = time
+            else:
+                self.submit_range(bundle_range, reason)
+
+    def drain_work(self) -> None:
+        context, schedule = self.context, self._schedule
+        if self._deferral_end <= context.now:
+            self._deferral_end = NEVER
+            for bundle_range in self._deferred.list_ranges():
+                self.submit_range(bundle_range, QUEUED_NEW)
+        while True:
+            if schedule.returning:
+                ranges, schedule.returning = schedule.returning, []
+                self._add_ranges(ranges, QUEUED_RETRY, True)
+            super().drain_work()
+            if schedule.get_next_deadline() > context.now:
+                break
+            self._plan_due_queues()
+            self._record_unroutable()
+        time = min(self._deferral_end, schedule.get_next_deadline())
+        if time != self._wake_up.deadline:
+            context.set_timer(self._wake_up, time)
+
+    def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
+        deadline = min(NEVER, bundle_range.expiry)
+        finder = RouteFinder(self._balanced, self.context.now, bundle_range, -1, deadline)
+        route = finder.find_route(bundle_range, deadline)
+        if route is None or route.arrival > deadline:
+            route = finder.find_unloaded_route(bundle_range, True)
+        return (-1, NEVER) if route is None else (route.next_hop, route.arrival)
+
+    def find_flush_deadline(self, bundle_range: BundleRange) -> int:
+        queue = bundle_range.owner
+        if isinstance(queue, PlannedQueue):
+            return max(0, queue.flush_deadline)
+        return -1 if queue is self._unroutable else NEVER
+
+    def handle_silence(self, hop: HopQueue) -> None:
+        context = self.context
+        self.handle_outage(Outage(context.node, hop.peer, context.now, hop.state.unavailable_until))
+
+    def handle_silence_end(self, hop: HopQueue) -> None:
+        self.handle_silence(hop)
+
+    def handle_outage(self, outage: Outage) -> None:
+        now = self.context.now
+        if self.outages.add_outage(now, outage):
+            for queue in self._queues.values():
+                if queue.depends_on(outage.sender, outage.receiver):
+                    reason = QUEUED_NEIGHBOR_SILENT if outage.until > now else QUEUED_RETRY
+                    queue.request_plan(now, reason)
+
+    def handle_full_neighbor(self, assignment: Assignment) -> None:
+        super().handle_full_neighbor(assignment)
+        queue = assignment.queue
+        if isinstance(queue, PlannedQueue) and assignment.hop.peer not in queue.full_hops:
+            queue.full_hops.append(assignment.hop.peer)
+            queue.request_plan(self.context.now, QUEUED_NEIGHBOR_FULL)
+
+    def apply_plan_update(self, routing: RouterContext, router: Router) -> None:
+        super().apply_plan_update(routing, router)
+        assert isinstance(router, BalancedRouter)
+        for queue in self._queues.values():
+            self._release_plan(queue)
+            queue.request_plan(self.context.now, QUEUED_RETRY)
+        router.outages = self.outages
+        self._balanced = router
+        self._deferral_end = 0
+
+    def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
+        self._add_ranges(ranges, reason, False)
+
+    def _add_ranges(self, ranges: list[BundleRange], reason: int, is_returning: bool) -> None:
+        """Queue `ranges`, plan their classes where necessary, and record their next hops."""
+        arrivals: list[_Arrival] = []
+        for bundle_range in ranges:
+            holding = bundle_range.holding
+            if holding.is_fragment and not self._can_store(holding.destination, holding):
+                bundle_range.move_to(self._unroutable)
+                self._schedule.unroutable.append(bundle_range)
+            elif reason != QUEUED_NEW or not self._damp_loop(bundle_range):
+                queue = self._get_queue(bundle_range, is_returning)
+                arrivals.append((bundle_range, bundle_range.count, queue))
+                self._add_range(bundle_range, queue, reason)
+        self._plan_due_queues()
+        returning: list[BundleRange] = []
+        for bundle_range, count, queue in arrivals:
+            queue.is_recorded = queue.size > 0
+            is_unroutable = bundle_range.owner is self._unroutable and bundle_range.count == count
+            if is_unroutable or not queue.planned:
+                continue
+            first = queue.planned[0]
+            is_whole = bundle_range.owner is queue and bundle_range.count == count
+            if is_whole and queue.visited < 0 and first.find_visited(bundle_range) >= 0:
+                bundle_range.revisited = first.find_visited(bundle_range)
+                bundle_range.move_to(None)
+                returning.append(bundle_range)
+                continue
+            is_full = queue.state == STATE_NEIGHBOR_FULL
+            bundle_range.holding.record_queueing(
+                bundle_range.first,
+                count,
+                queue.peer,
+                0 if is_full else queue.planned[-1].arrival,
+                first.encode_reason(HELD_NEIGHBOR_FULL if is_full else reason),
+            )
+        self._record_unroutable()
+        for bundle_range, _, queue in arrivals:
+            previous = bundle_range.find_joinable() if bundle_range.owner is queue else None
+            if previous is not None:
+                previous.join(bundle_range)
+        if returning:
+            self._add_ranges(returning, reason, True)
+
+    def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
+        holding = bundle_range.holding
+        key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
+        return key | self._balanced.policies.get_index(holding.header) << 40
+
+    def _get_queue(self, bundle_range: BundleRange, is_returning: bool) -> PlannedQueue:
+        visited = bundle_range.revisited if is_returning else -1
+        may_return = is_returning and bundle_range.depth < DAMPING_DEPTH
+        key = self._get_key(bundle_range, visited, may_return)
+        queue = self._queues.get(key)
+        if queue is None:
+            if len(self._queues) >= self._prune_count:
+                self._prune_queues()
+            index, holding = self._allocate_index(), bundle_range.holding
+            queue = PlannedQueue(index, holding, self._schedule, visited, may_return)
+            self._queues[key] = queue
+        return queue
+
+    def _prune_queues(self) -> None:
+        now = self.context.now
+        for key, queue in list(self._queues.items()):
+            if not queue.size and queue.departure_limit <= now:
+                self._release_plan(queue)
+                del self._queues[key]
+        self._prune_count = max(_MIN_PRUNE_COUNT, 2 * len(self._queues))
+
+    def _can_defer(self, bundle_range: BundleRange, time: int) -> bool:
+        """Return whether the latest route of the range's class will still be open at `time`."""
+        queue = self._queues.get(self._get_key(bundle_range, -1, False))
+        if queue is None or not queue.planned or queue.priority == EXPEDITED or queue.full_hops:
+            return False
+        arrival = max(time, queue.planned[0].arrival)
+        return (
+            time <= queue.flush_deadline
+            and arrival + MIN_SLACK_PERIODS * self._period < bundle_range.expiry
+            and self._deferred.size + bundle_range.count * bundle_range.encoded_size
+            <= min(_MAX_DEFERRED_SIZE, self._custodian.budget.get_free_size() // 8)
+        )
+
+    def _damp_loop(self, bundle_range: BundleRange) -> bool:
+        """Hold a range that is in a routing loop, and return whether it is."""
+        excess_depth = bundle_range.depth - self._loop_depth
+        if excess_depth < 0 or bundle_range.holding.priority == EXPEDITED:
+            return False
+        now = self.context.now
+        period = _DAMPING_PERIOD << min(excess_depth // 2, _MAX_DAMPING_EXPONENT)
+        if 8 * period > bundle_range.expiry - now:
+            return False
+        finder = RouteFinder(self._balanced, now, bundle_range, -1, min(NEVER, bundle_range.expiry))
+        route = finder.find_unloaded_route(bundle_range, True)
+        if route is None:
+            return False
+        limit = route.find_departure_limit(bundle_range.count * bundle_range.encoded_size)
+        time = min(round_up(now + 1, period), limit - 2 * _DAMPING_PERIOD)
+        if time <= now:
+            return False
+        bundle_range.move_to(self._get_lapse(time).held)
+        record_queueing(bundle_range, -1, 0, HELD_DEFERRED)
+        return True
+
+    def _add_range(self, bundle_range: BundleRange, queue: PlannedQueue, reason: int) -> None:
+        now = self.context.now
+        size = bundle_range.count * bundle_range.encoded_size
+        was_empty = not queue.size
+        bundle_range.move_to(queue)
+        if not self._extend_plan(queue, bundle_range, was_empty):
+            queue.request_plan(now, reason)
+            return
+        last = queue.planned[-1]
+        flush_time = self._find_flush_time(
+            queue, queue.flush_deadline, bundle_range.expiry - last.arrival
+        )
+        if was_empty:
+            queue.state = STATE_QUEUED
+            queue.schedule_review()
+        if was_empty or queue.get_head() is bundle_range:
+            for assignment in queue.planned:
+                if assignment.size > 0:
+                    assignment.hop.add_assignment(assignment, size, flush_time)
+        elif last.size > 0:
+            last.hop.add_assignment(last, size, flush_time)
+
+    def _extend_plan(self, queue: PlannedQueue, bundle_range: BundleRange, was_empty: bool) -> bool:
+        """Add a new range to the plan of `queue`, or return False if that needs another."""
+        now = self.context.now
+        size = bundle_range.count * bundle_range.encoded_size
+        queue.spare_size -= size
+        if queue.spare_size < 0 or queue.plan_time <= now or now >= queue.extension_end:
+            return False
+        first, last = queue.planned[0], queue.planned[-1]
+        is_head = queue.get_head() is bundle_range
+        allocation = (last if queue.is_complete else first).allocation
+        route = allocation.route
+        if (
+            was_empty and (allocation.is_booked or not queue.is_complete)
+        ) or bundle_range.holding.charge > route.max_size:
+            return False
+        if queue.is_complete or is_head:
+            airtime = route.compute_airtime(allocation.size + size)
+            arrival = max(route.arrival, now + route.latency) + airtime
+            if arrival + queue.min_slack > bundle_range.queue_key:
+                return False
+        if queue.is_complete:
+            last.extend_allocation(bundle_range)
+        return True
+
+    def _plan_due_queues(self) -> None:
+        now = self.context.now
+        while self._schedule.get_next_deadline() <= now:
+            queue = self._schedule.pop_queue()
+            if queue.size and (queue.plan_time <= now or queue.find_review_time() <= now):
+                self._plan_queue(queue)
+            elif queue.size:
+                queue.schedule_review()
+
+    def _release_plan(self, queue: PlannedQueue) -> None:
+        queue.detach_assignments()
+        loads = self._balanced.loads
+        for assignment in queue.planned:
+            allocation = assignment.allocation
+            assignment.is_current = False
+            if allocation.is_booked:
+                del self._owners[allocation]
+                loads.release_volume(allocation)
+            elif allocation.route.compute_airtime(allocation.sent_size) > SECOND:
+                loads.book_sent_volume(self.context.now, allocation)
+        queue.set_assignments([])
+
+    def _plan_queue(self, queue: PlannedQueue) -> None:
+        now, router = self.context.now, self._balanced
+        reason = queue.plan_reason if queue.plan_time <= now else QUEUED_CONTACT_ENDED
+        previous_peer, was_full = queue.peer, queue.state == STATE_NEIGHBOR_FULL
+        self._release_plan(queue)
+        plan = ClassPlan(router, now, queue, queue.visited, queue.may_return)
+        plan.allocate_routes()
+        for bundle_range in plan.unroutable:
+            self._schedule.unroutable.append(bundle_range)
+            bundle_range.move_to(self._unroutable)
+        assignments = [
+            RouteAssignment(queue, self.get_hop(allocation.route.next_hop), allocation)
+            for allocation in plan.allocations
+        ]
+        queue.apply_plan(now, plan, assignments)
+        if not assignments:
+            return
+        first = assignments[0]
+        queue.peer = first.hop.peer
+        is_full = was_full and queue.peer == previous_peer and queue.peer in plan.full_hops
+        queue.state = STATE_NEIGHBOR_FULL if is_full else STATE_QUEUED
+        if queue.is_recorded and (queue.peer != previous_peer or reason == QUEUED_CONTACT_ENDED):
+            self._record_change(first, reason, queue.peer != previous_peer)
+        slack = queue.get_head().queue_key - first.arrival
+        flush_time = self._find_flush_time(queue, queue.flush_deadline, slack)
+        for assignment in assignments:
+            if assignment.allocation.is_booked:
+                self._owners[assignment.allocation] = queue
+            self._check_fallbacks(assignment)
+            for avoided_hop in queue.avoided_hops:
+                if assignment.hop.peer != queue.destination:
+                    self.outages.report_outage(avoided_hop, assignment.hop.peer)
+            assignment.hop.add_assignment(assignment, min(queue.size, assignment.size), flush_time)
+        queue.schedule_review()
+        for volume in router.loads.displaced:
+            owner = self._owners.get(volume)
+            if owner is not None and owner is not queue:
+                owner.request_plan(round_up(now + 1, self._period), QUEUED_OVERBOOKED)
+        router.loads.displaced.clear()
+
+    def _check_fallbacks(self, assignment: RouteAssignment) -> None:
+        """Where a link has a backlog, find out which classes must not miss their route."""
+        hop, allocation = assignment.hop, assignment.allocation
+        unchecked = self._unchecked.setdefault(hop.peer, [])
+        if not hop.queues:
+            unchecked.clear()
+        if assignment is assignment.queue.assignments[0]:
+            unchecked.append(assignment)
+        if allocation.is_booked:
+            first = allocation.route.hops[0]
+            hop.busy_until = max(
+                hop.busy_until, first.departure + first.compute_airtime(allocation.size)
+            )
+        if hop.busy_until > self.context.now and (
+            len(unchecked) > 1 or not allocation.is_booked or hop.queues
+        ):
+            for other in unchecked:
+                if other.is_current and other.allocation.fallback_arrival < 0 and other.queue.size:
+                    other.find_fallback(self._balanced, self.context.now)
+                    if other.scheduler is not None:
+                        hop.add_assignment(other, 0, NEVER)
+            unchecked.clear()
+
+    def _record_change(self, assignment: RouteAssignment, reason: int, is_new_hop: bool) -> None:
+        queue = assignment.queue
+        if queue.priority != EXPEDITED or not is_new_hop:
+            self._record_route(assignment, reason)
+            return
+        # The priority audit follows each expedited bundle.
+        for bundle_range in queue.list_ranges():
+            self._record_arrival(bundle_range, assignment, assignment.arrival, reason)
+
+    def _record_unroutable(self) -> None:
+        unroutable = self._schedule.unroutable
+        for bundle_range in unroutable:
+            record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
+            previous = bundle_range.find_joinable()
+            if previous is not None:
+                previous.join(bundle_range)
+        unroutable.clear()

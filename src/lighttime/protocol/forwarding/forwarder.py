@@ -1,0 +1,269 @@
+"""The component that moves bundles between queues. Others only add to its work list."""
+
+from __future__ import annotations
+
+from typing import Final
+
+from lighttime.ledger.schema import (
+    HELD_NEIGHBOR_FULL,
+    HELD_NO_ROUTE,
+    QUEUED_CONTACT_ENDED,
+    QUEUED_RETRY,
+    STATE_NEIGHBOR_FULL,
+    STATE_NO_ROUTE,
+    STATE_QUEUED,
+)
+from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
+from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.forwarding.bound_queue import BoundQueue, ClaimDecision
+from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
+from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
+from lighttime.protocol.routing.interface import Decision, Router, RouterContext
+from lighttime.protocol.routing.outages import Outage, OutageTable
+from lighttime.protocol.timers import Timer, round_up
+
+# A bundle waits for aggregation only if its route has this many aggregation times of slack.
+MIN_SLACK_PERIODS: Final = 20
+
+
+def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: int) -> None:
+    bundle_range.holding.record_queueing(
+        bundle_range.first, bundle_range.count, peer, arrival, reason
+    )
+
+
+def _get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
+    holding = bundle_range.holding
+    created = bundle_range.expiry - holding.lifetime
+    return -holding.priority, created, holding.stream, bundle_range.first, holding.offset
+
+
+def sort_for_routing(ranges: list[BundleRange]) -> list[BundleRange]:
+    """Return `ranges` by priority and then by age."""
+    return sorted(ranges, key=_get_routing_order)
+
+
+class Lapse(Timer):
+    """The ranges whose decisions lapse at one time. It then joins `due_lapses`."""
+
+    def __init__(self, time: int, due_lapses: list[Lapse]) -> None:
+        super().__init__()
+        self.time = time
+        self.queues: list[BoundQueue] = []
+        self.open_queues: dict[tuple[int, int, int, int], BoundQueue] = {}  # for new ranges
+        self.held = RangeList(STATE_NO_ROUTE, -1)  # without a next hop
+        self.full_queues: dict[ClassQueue, None] = {}  # lapse if they still lack credit
+        self._due_lapses = due_lapses
+
+    def fire(self) -> None:
+        self._due_lapses.append(self)
+
+
+class Forwarder:
+    """Holds the work list and the bound bundles. A subclass chooses the next hops.
+
+    It calls no transmitter: the agent serves `changed_hops` after `drain_work`.
+    """
+
+    def __init__(
+        self, custodian: Custodian, delivery: Delivery, routing: RouterContext, router: Router
+    ) -> None:
+        self.context = custodian.context
+        self.router = router
+        self.hops: dict[int, HopQueue] = {}  # by neighbor, once used
+        self.changed_hops: list[HopQueue] = []
+        self.outages = OutageTable()
+        self._custodian = custodian
+        self._delivery = delivery
+        self._states = routing.neighbors
+        self._period: int = routing.settings.ltp.aggregation_time
+        self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
+        self._lapses: dict[int, Lapse] = {}  # by time
+        self._due_lapses: list[Lapse] = []
+        self._queue_count = 0
+
+    def submit_range(self, bundle_range: BundleRange, reason: int) -> None:
+        """Add a range to the work list, to be routed; `reason` is a QUEUED_* value."""
+        pending = self._pending.get(reason)
+        if pending is None:
+            pending = self._pending[reason] = RangeList(STATE_NO_ROUTE, -1)
+        self.refund_range(bundle_range)
+        bundle_range.move_to(pending)
+
+    def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
+        """Add ranges that a neighbor has sent. Their routing may await the end of aggregation."""
+        for bundle_range in ranges:
+            self.submit_range(bundle_range, reason)
+
+    def drain_work(self) -> None:
+        """Route the submitted ranges and those whose decisions have lapsed."""
+        while self._due_lapses:
+            self._submit_lapsed(self._due_lapses.pop())
+        while self._pending:
+            reason = next(iter(self._pending))
+            outbound: list[BundleRange] = []
+            for bundle_range in self._pending.pop(reason).list_ranges():
+                bundle_range.move_to(None)
+                if bundle_range.holding.destination != self.context.node:
+                    outbound.append(bundle_range)
+                else:  # its eviction has failed
+                    record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
+                    self._delivery.receive_range(bundle_range)
+            self._route_ranges(outbound, reason)
+
+    def estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
+        """Return the next hop and arrival of a range that is routed now, or (-1, NEVER)."""
+        if bundle_range.holding.destination == self.context.node:  # an evicted fragment
+            return -1, NEVER
+        return self._estimate_route(bundle_range)
+
+    def find_flush_deadline(self, bundle_range: BundleRange) -> int:
+        """Return until when a similar bundle keeps this one's route, or -1 if it has none."""
+        decision = bundle_range.decision
+        if decision is None:
+            return NEVER
+        return max(0, decision.flush_deadline) if decision.has_route() else -1
+
+    def handle_silence(self, hop: HopQueue) -> None:
+        """React to a later `unavailable_until` of the neighbor."""
+
+    def handle_silence_end(self, hop: HopQueue) -> None:
+        """React to a neighbor that answers again."""
+
+    def handle_outage(self, outage: Outage) -> None:
+        """React to an outage that a neighbor has reported."""
+
+    def handle_full_neighbor(self, assignment: Assignment) -> None:
+        """React to an assignment whose next bundle has no credit."""
+        self._set_state(assignment, STATE_NEIGHBOR_FULL, HELD_NEIGHBOR_FULL)
+
+    def handle_credit(self, assignment: Assignment) -> None:
+        """Offer an assignment again, because its class has credit."""
+        self._set_state(assignment, STATE_QUEUED, QUEUED_RETRY)
+        assignment.hop.add_assignment(assignment, 0, self.context.now)
+
+    def handle_free_storage(self, classes: set[int]) -> None:
+        """React to `classes` leaving a neighbor's `full_classes`."""
+
+    def apply_plan_update(self, routing: RouterContext, router: Router) -> None:
+        """Route all waiting bundles on the new plan."""
+        self.router = router
+        ranges: list[BundleRange] = []
+        for lapse in self._lapses.values():
+            ranges += lapse.held.list_ranges()
+            for queue in lapse.queues:
+                ranges += queue.list_ranges()
+        for bundle_range in sort_for_routing(ranges):
+            bundle_range.decision = None  # the new router has not booked it
+            self.submit_range(bundle_range, QUEUED_RETRY)
+
+    def refund_range(self, bundle_range: BundleRange) -> None:
+        """Return the volume that is booked for `bundle_range`, which leaves its queue unsent."""
+        decision = bundle_range.decision
+        if decision is not None:
+            bundle_range.decision = None
+            if decision.arrival < NEVER:
+                priority, size = bundle_range.holding.priority, bundle_range.encoded_size
+                self.router.refund(decision, priority, size, bundle_range.count)
+
+    def bind_range(self, bundle_range: BundleRange, decision: Decision, reason: int) -> None:
+        """Queue `bundle_range` for the next hop of `decision`, until that lapses."""
+        holding = bundle_range.holding
+        lapse = self._get_lapse(decision.valid_until)
+        variant = bundle_range.previous_hop if self.router.ignores_volume else -1
+        if isinstance(decision, ClaimDecision):
+            variant = -2
+        key = (decision.next_hop, holding.traffic_class, holding.link_mask, variant)
+        queue = lapse.open_queues.get(key)
+        if queue is None:
+            hop, by_deadline = self.get_hop(decision.next_hop), self.router.orders_by_deadline
+            queue = BoundQueue(self._allocate_index(), holding, hop, by_deadline)
+            lapse.open_queues[key] = queue
+            lapse.queues.append(queue)
+        bundle_range.move_to(None)
+        if not queue.size:
+            queue.state = STATE_QUEUED
+        bundle_range.decision = decision
+        bundle_range.move_to(queue)
+        assignment = queue.assignments[0]
+        assignment.basis = decision.basis
+        self._record_arrival(bundle_range, assignment, decision.arrival, reason)
+        deadline = min(decision.flush_deadline, decision.valid_until - MAX_BLOCK_AIRTIME - 1)
+        flush_time = self._find_flush_time(queue, deadline, bundle_range.expiry - decision.arrival)
+        size = bundle_range.count * bundle_range.encoded_size
+        assignment.hop.add_assignment(assignment, size, flush_time)
+
+    def get_hop(self, peer: int) -> HopQueue:
+        hop = self.hops.get(peer)
+        if hop is None:
+            hop = self.hops[peer] = HopQueue(peer, self._states[peer], self.changed_hops)
+        return hop
+
+    def list_held_ranges(self, peer: int) -> list[BundleRange]:
+        """Return the ranges that wait for `peer` although they have no next hop."""
+        return []
+
+    def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
+        raise NotImplementedError
+
+    def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
+        """Put `ranges`, which have no owner, into queues."""
+        raise NotImplementedError
+
+    def _submit_lapsed(self, lapse: Lapse) -> None:
+        del self._lapses[lapse.time]
+        queues: dict[ClassQueue, None] = dict.fromkeys(lapse.queues)
+        queues |= {queue: None for queue in lapse.full_queues if queue.state != STATE_QUEUED}
+        queued = [found for queue in queues for found in queue.list_ranges()]
+        for bundle_range in sort_for_routing(queued):
+            self.submit_range(bundle_range, QUEUED_CONTACT_ENDED)
+        for bundle_range in lapse.held.list_ranges():
+            self.submit_range(bundle_range, QUEUED_RETRY)
+
+    def _get_lapse(self, time: int) -> Lapse:
+        lapse = self._lapses.get(time)
+        if lapse is None:
+            lapse = self._lapses[time] = Lapse(time, self._due_lapses)
+            self.context.set_timer(lapse, time)
+        return lapse
+
+    def _allocate_index(self) -> int:
+        self._queue_count += 1
+        return self._queue_count
+
+    def _can_store(self, peer: int, holding: Holding) -> bool:
+        """Return whether `peer` would admit a bundle of `holding` when empty."""
+        capacity: int = self.context.plan.nodes[peer].storage_bytes
+        if holding.destination != peer or 2 * holding.total_length < capacity:
+            return holding.charge <= capacity
+        return self._custodian.compute_required_charge(holding, peer) <= capacity
+
+    def _find_flush_time(self, queue: ClassQueue, deadline: int, slack: int) -> int:
+        """Return when bundles end their wait for a fuller block, which is before `deadline`."""
+        now = self.context.now
+        # Flushing at multiples of the period makes coupled nodes work in the same rounds.
+        time = round_up(now, self._period)
+        is_urgent = time > deadline or slack < MIN_SLACK_PERIODS * self._period
+        return now if is_urgent or queue.priority == EXPEDITED else time
+
+    def _record_arrival(
+        self, bundle_range: BundleRange, assignment: Assignment, arrival: int, reason: int
+    ) -> None:
+        queue = assignment.queue
+        if queue.state == STATE_NEIGHBOR_FULL:
+            arrival, reason = 0, HELD_NEIGHBOR_FULL
+        record_queueing(bundle_range, queue.peer, arrival, assignment.encode_reason(reason))
+
+    def _set_state(self, assignment: Assignment, state: int, reason: int) -> None:
+        queue = assignment.queue
+        if queue.state != state and queue.peer == assignment.hop.peer:
+            queue.state = state
+            self._record_route(assignment, reason)
+
+    def _record_route(self, assignment: Assignment, reason: int) -> None:
+        arrival = 0 if reason == HELD_NEIGHBOR_FULL else assignment.arrival
+        self.context.ledger.record_route(
+            self.context.now, assignment.hop.peer, arrival, assignment.encode_reason(reason)
+        )

@@ -1,0 +1,176 @@
+"""What waits for each next hop: class queues, and the assignments through which links take them."""
+
+from __future__ import annotations
+
+from lighttime.ledger.schema import BASIS_SHIFT, QUEUE_INDEX_SHIFT, STATE_QUEUED
+from lighttime.plan.constants import EXPEDITED, NEVER, UNLIMITED
+from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.queues import RangeQueue
+from lighttime.protocol.routing.interface import BASIS_UNKNOWN, NeighborState
+from lighttime.protocol.timers import Scheduler, Timer
+
+
+class ClassQueue(RangeQueue):
+    """Waiting bundles with the storage class and link mask of `holding`.
+
+    `index` identifies the queue in the ledger. `peer` is the next hop that the ledger names.
+    """
+
+    def __init__(self, index: int, holding: Holding) -> None:
+        super().__init__(STATE_QUEUED, -1)
+        self.index = index
+        self.traffic_class = holding.traffic_class
+        self.destination = holding.destination
+        self.priority = holding.priority
+        self.link_mask = holding.link_mask
+        self.assignments: list[Assignment] = []
+
+    def add_size(self, size: int) -> None:
+        self.size += size
+        if not self.size:
+            self.detach_assignments()
+
+    def detach_assignments(self) -> None:
+        """Hide this queue from its next hops."""
+        for assignment in self.assignments:
+            assignment.hop.remove_assignment(assignment)
+
+    def measure_assigned(self, peer: int) -> int:
+        """Return the waiting bytes that `peer` may take."""
+        size = 0
+        for assignment in self.assignments:
+            if assignment.hop.peer == peer:
+                size = min(self.size, size + assignment.size)
+        return size
+
+
+class Assignment(Timer):
+    """Lets the links of `hop` take `size` more bytes from `queue`.
+
+    As a `Timer`, it is an entry of an `AssignmentHeap`, whose deadline is at most `get_key`.
+    """
+
+    def __init__(self, queue: ClassQueue, hop: HopQueue) -> None:
+        super().__init__()
+        self.queue = queue
+        self.hop = hop
+        self.size = UNLIMITED
+        self.arrival = NEVER  # projected, at the destination
+        self.basis = BASIS_UNKNOWN
+
+    def encode_reason(self, reason: int) -> int:
+        """Return the last field of a QUEUE or ROUTE record."""
+        return reason | self.basis << BASIS_SHIFT | self.queue.index << QUEUE_INDEX_SHIFT
+
+    def find_range(self, now: int) -> BundleRange | None:
+        """Return the range to send next, if there is one."""
+        return self.queue.get_first_range()
+
+    def get_key(self, bundle_range: BundleRange) -> int:
+        """Return the rank of `bundle_range` on the link, among those of its priority."""
+        return bundle_range.queue_key
+
+    def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
+        """Return how much later `bundle_range` could leave and still arrive as projected."""
+        return NEVER
+
+    def take_range(self, now: int, bundle_range: BundleRange) -> None:
+        """Remove `bundle_range`, which enters a block."""
+        bundle_range.move_to(None)
+
+
+class AssignmentHeap(Scheduler):
+    """The assignments of one hop, priority and link mask, by key."""
+
+    def __init__(self, priority: int, link_mask: int) -> None:
+        super().__init__(0)
+        self.priority = priority
+        self.link_mask = link_mask
+        self.flush_time = NEVER  # when aggregation ends
+        self.added_size = 0  # bytes since it was last empty
+
+    def find_next(self, now: int) -> tuple[Assignment, BundleRange] | None:
+        """Return the range with the least key. Assignments that have none leave the heap."""
+        while not self.is_empty():
+            assignment = self.get_next_timer()
+            assert isinstance(assignment, Assignment)
+            bundle_range = assignment.find_range(now)
+            if bundle_range is None:
+                assignment.cancel()
+                continue
+            key = assignment.get_key(bundle_range)
+            if key != assignment.deadline:
+                self.insert_timer(assignment, key, assignment.order)
+            if self.get_next_timer() is assignment:
+                return assignment, bundle_range
+        return None
+
+
+class HopQueue:
+    """Everything that waits for `peer`. After a change, it is in `changed_hops` once."""
+
+    def __init__(self, peer: int, state: NeighborState, changed_hops: list[HopQueue]) -> None:
+        self.peer = peer
+        self.state = state
+        self.heaps: list[AssignmentHeap] = []  # by descending priority
+        self.queues: dict[ClassQueue, None] = {}  # the non-empty ones with an assignment
+        self.busy_until = 0  # when the booked backlog is projected to have left
+        self.is_changed = False
+        self._changed_hops = changed_hops
+        self._expedited: dict[ClassQueue, None] = {}  # of `queues`, those that name `peer`
+        self._order = 0
+
+    def add_assignment(self, assignment: Assignment, size: int, flush_time: int) -> None:
+        """Offer an assignment of a non-empty queue, of which `size` bytes are new."""
+        queue = assignment.queue
+        heap = self._get_heap(queue.priority, queue.link_mask)
+        if heap.is_empty():
+            heap.flush_time, heap.added_size = NEVER, 0
+        heap.flush_time = min(heap.flush_time, flush_time)
+        heap.added_size += size
+        key = assignment.get_key(queue.get_head())
+        if assignment.scheduler is None:
+            self._order += 1
+            heap.insert_timer(assignment, key, self._order)
+            self.queues[queue] = None
+            if queue.priority == EXPEDITED and queue.peer == self.peer:
+                self._expedited[queue] = None
+        elif key < assignment.deadline:
+            heap.insert_timer(assignment, key, assignment.order)
+        self.mark_changed()
+
+    def remove_assignment(self, assignment: Assignment) -> None:
+        """Withdraw an assignment and its queue."""
+        queue = assignment.queue
+        assignment.cancel()
+        self.queues.pop(queue, None)
+        if queue.priority == EXPEDITED:
+            self._expedited.pop(queue, None)
+        # A transmitter may be idle because this queue had precedence, or did not fit its contact.
+        self.mark_changed()
+
+    def has_expedited(self, type_bit: int) -> bool:
+        if self._expedited:
+            for queue in self._expedited:
+                if queue.link_mask & type_bit:
+                    return True
+        return False
+
+    def list_ranges(self) -> list[BundleRange]:
+        return [bundle_range for queue in self.queues for bundle_range in queue.list_ranges()]
+
+    def mark_changed(self) -> None:
+        if not self.is_changed:
+            self.is_changed = True
+            self._changed_hops.append(self)
+
+    def _get_heap(self, priority: int, link_mask: int) -> AssignmentHeap:
+        index = 0
+        for heap in self.heaps:
+            if heap.priority == priority and heap.link_mask == link_mask:
+                return heap
+            if heap.priority >= priority:
+                index += 1
+        heap = AssignmentHeap(priority, link_mask)
+        self.heaps.insert(index, heap)
+        return heap

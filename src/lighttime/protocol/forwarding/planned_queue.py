@@ -1,0 +1,254 @@
+"""A class queue of `balanced`, and the assignments that follow its plan."""
+
+from __future__ import annotations
+
+from typing import Final
+
+from lighttime.ledger.schema import QUEUED_RETRY
+from lighttime.plan.constants import NEVER, SECOND
+from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.forwarding.forwarder import record_queueing
+from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
+from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
+from lighttime.protocol.timers import Scheduler, Timer
+
+# Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
+_CONNECTION_MARGIN: Final = 30 * SECOND
+_MIN_REUSE_TIME: Final = 5 * SECOND
+
+
+class _Review(Timer):
+    def __init__(self, queue: PlannedQueue) -> None:
+        super().__init__()
+        self.queue = queue
+
+
+class PlanSchedule(Scheduler):
+    """The forwarder's work list: when each queue's plan is reviewed, and ranges to move."""
+
+    def __init__(self, now: int) -> None:
+        super().__init__(now)
+        self.returning: list[BundleRange] = []  # their route leads through `revisited`
+        self.unroutable: list[BundleRange] = []  # whose ledger record is due
+
+    def pop_queue(self) -> PlannedQueue:
+        review = self.pop_timer()
+        assert isinstance(review, _Review)
+        return review.queue
+
+
+class PlannedQueue(ClassQueue):
+    """The bundles of one class, by expiry.
+
+    Those whose route would lead through a node that they have `visited` have a queue of their own.
+    """
+
+    def __init__(
+        self, index: int, holding: Holding, schedule: PlanSchedule, visited: int, may_return: bool
+    ) -> None:
+        super().__init__(index, holding)
+        self.schedule = schedule
+        self.visited = visited
+        self.may_return = may_return
+        self.planned: list[RouteAssignment] = []  # `assignments`, with their type
+        self.is_recorded = False  # the ledger names a next hop for some of its bundles
+        self.plan_time = 0  # from when it needs another plan, for `plan_reason`
+        self.plan_reason = QUEUED_RETRY
+        self.planning_time = -1  # of the current plan, which the other fields describe
+        self.extension_end = 0  # until when new bundles can join it
+        self.departure_limit = 0
+        self.flush_deadline = 0
+        self.avoided_hops: list[tuple[int, int]] = []  # for their outages
+        self.spare_size = 0
+        self.min_slack = 0
+        self.is_overloaded = False
+        self.is_complete = False
+        self.is_truncated = False
+        self.full_hops: list[int] = []
+        self._valid_until = NEVER
+        self._review = _Review(self)
+
+    def get_key(self, bundle_range: BundleRange) -> int:
+        return bundle_range.get_first_expiry()
+
+    def add_size(self, size: int) -> None:
+        super().add_size(size)
+        if not self.size:
+            self.is_recorded = False
+            self._review.cancel()
+
+    def set_assignments(self, assignments: list[RouteAssignment]) -> None:
+        self.planned = assignments
+        self.assignments = list(assignments)
+
+    def apply_plan(self, now: int, plan: ClassPlan, assignments: list[RouteAssignment]) -> None:
+        self.set_assignments(assignments)
+        self.planning_time = now
+        self.plan_time = NEVER if assignments else 0
+        if not assignments:
+            return
+        hop_cost = plan.finder.get_hop_cost()
+        self.spare_size = plan.spare_size
+        self.min_slack = MIN_SLACK_HOPS * hop_cost
+        self.is_overloaded = plan.is_overloaded
+        self.is_complete = plan.is_complete
+        self.is_truncated = plan.is_truncated
+        self.full_hops = [
+            assignment.hop.peer
+            for assignment in assignments
+            if self.traffic_class in assignment.hop.state.full_classes
+        ]
+        self._valid_until = plan.valid_until
+        first = assignments[0].allocation
+        route = first.route
+        self.avoided_hops = plan.finder.avoided_hops
+        self.departure_limit = first.departure_limit
+        queue_delay = route.hops[0].departure - route.hops[0].ready_time
+        airtime = route.compute_airtime(min(self.size, first.size)) * len(route.hops)
+        self.flush_deadline = first.departure_limit - queue_delay - airtime - _CONNECTION_MARGIN
+        # The cost still falls at each hop while the arrival slips by less than a hop cost.
+        self.extension_end = min(plan.valid_until, first.departure_limit)
+        if len(assignments) == 1 and self.is_complete:
+            reuse_end = route.arrival - route.latency + max(hop_cost, _MIN_REUSE_TIME)
+            self.extension_end = min(self.extension_end, reuse_end)
+
+    def depends_on(self, sender: int, receiver: int) -> bool:
+        """Return whether the plan uses or avoids the hop from `sender` to `receiver`."""
+        for assignment in self.planned:
+            for hop in assignment.allocation.route.hops:
+                if hop.receiver == receiver and hop.sender == sender:
+                    return True
+        return (sender, receiver) in self.avoided_hops
+
+    def request_plan(self, time: int, reason: int) -> None:
+        if time < self.plan_time or (self.size and self._review.deadline > time):
+            self.plan_time, self.plan_reason = min(time, self.plan_time), reason
+            if self.size:
+                self.schedule.advance_timer(self._review, time)
+
+    def find_review_time(self) -> int:
+        """Return when a bundle that is still waiting has missed its route."""
+        time = self._valid_until
+        for assignment in self.planned:
+            if assignment.size > 0:
+                time = min(time, assignment.allocation.departure_limit)
+                if assignment.allocation.release_time > self.planning_time:
+                    time = min(time, assignment.allocation.release_time)
+        first = self.planned[0].allocation
+        if not self.is_overloaded:
+            head_limit = self.get_head().queue_key - first.route.latency - self.min_slack
+            if head_limit > self.planning_time:
+                time = min(time, max(head_limit, self.planning_time + _CONNECTION_MARGIN))
+        return max(time, self.planning_time + SECOND)
+
+    def schedule_review(self) -> None:
+        self.schedule.set_timer(self._review, min(self.plan_time, self.find_review_time()))
+
+
+class RouteAssignment(Assignment):
+    def __init__(self, queue: PlannedQueue, hop: HopQueue, allocation: Allocation) -> None:
+        super().__init__(queue, hop)
+        self._queue = queue
+        self.allocation = allocation
+        self.size = allocation.size
+        self.arrival = allocation.route.arrival
+        self.basis = allocation.basis
+        self.is_current = True
+        self._connection_limit = -1
+
+    def extend_allocation(self, bundle_range: BundleRange) -> None:
+        allocation = self.allocation
+        allocation.size = max(0, allocation.size) + bundle_range.count * bundle_range.encoded_size
+        allocation.min_expiry = min(allocation.min_expiry, bundle_range.queue_key)
+        self.size = allocation.size
+
+    def find_fallback(self, router: BalancedRouter, now: int) -> None:
+        head, allocation = self.queue.get_head(), self.allocation
+        allocation.fallback_arrival = RouteFinder(router, now, head, -1, NEVER).find_arrival(
+            router.node, allocation.departure_limit, head.encoded_size, head.holding.charge, NEVER
+        )
+
+    def find_visited(self, bundle_range: BundleRange) -> int:
+        """Return the previous hop or source of `bundle_range` if the route has it, or -1."""
+        route = self.allocation.route
+        if route.visits_node(bundle_range.previous_hop):
+            return bundle_range.previous_hop
+        source = bundle_range.holding.source
+        return source if route.visits_node(source) else -1
+
+    def find_range(self, now: int) -> BundleRange | None:
+        queue, allocation = self._queue, self.allocation
+        route = allocation.route
+        if now < allocation.release_time:
+            return None
+        min_expiry = max(allocation.min_expiry, now + route.latency)
+        while queue.size:
+            bundle_range: BundleRange | None = queue.get_head()
+            if queue.get_head().queue_key < min_expiry:
+                queue.split_at_expiry(min_expiry)
+                bundle_range = queue.find_range(min_expiry)
+            if bundle_range is None or not route.can_carry(bundle_range):
+                self._end_assignment(now)
+                break
+            if bundle_range.holding.expand_ranges():
+                continue
+            visited = self.find_visited(bundle_range) if queue.visited < 0 else -1
+            if visited < 0:
+                return bundle_range
+            bundle_range.revisited = visited
+            bundle_range.move_to(None)
+            queue.schedule.returning.append(bundle_range)
+        return None
+
+    def get_key(self, bundle_range: BundleRange) -> int:
+        """Return an estimate of the bundle's last useful departure."""
+        allocation = self.allocation
+        expiry = max(bundle_range.queue_key, allocation.min_expiry)
+        key = expiry - allocation.route.latency
+        if expiry < allocation.fallback_arrival:
+            key = min(key, allocation.departure_limit)
+        return key + NEVER if allocation.is_excess else key
+
+    def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
+        route = self.allocation.route
+        slack = bundle_range.expiry - max(route.arrival, now + route.latency)
+        if self._connection_limit < 0:
+            self._connection_limit = route.find_departure_limit(self.allocation.bundle_size, 1)
+        connection_slack = self._connection_limit - route.hops[0].latency - now
+        return min(slack, connection_slack) if connection_slack > 0 else slack
+
+    def take_range(self, now: int, bundle_range: BundleRange) -> None:
+        queue, allocation = self._queue, self.allocation
+        size = bundle_range.count * bundle_range.encoded_size
+        if self.hop.peer != queue.peer:
+            reason = self.encode_reason(QUEUED_RETRY)
+            record_queueing(bundle_range, self.hop.peer, self.arrival, reason)
+        bundle_range.move_to(None)
+        self.size -= size
+        if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):
+            self.size = 0
+        allocation.size = self.size
+        allocation.sent_size += size
+        if allocation.route.quota is not None:
+            allocation.route.quota.size -= size
+        if not self.size:
+            self.cancel()
+            if queue.size:
+                self._end_assignment(now)
+
+    def _end_assignment(self, now: int) -> None:
+        """Request another plan if this leaves bundles, or a link that they need, without work."""
+        queue = self._queue
+        has_sent = self.allocation.sent_size > 0
+        self.size = self.allocation.size = 0
+        has_other = False
+        for other in queue.planned:
+            if other.size > 0:
+                has_other = True
+                if other.hop is self.hop:
+                    return
+        if not has_other or queue.is_truncated or self.hop.peer == queue.peer:
+            time = now if has_sent or now > queue.planning_time else now + SECOND
+            queue.request_plan(time, QUEUED_RETRY)

@@ -1,0 +1,362 @@
+"""Divides the backlog of one class among routes. The cost follows the routes, not the bundles."""
+
+from __future__ import annotations
+
+from typing import Final
+
+from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
+from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.queues import RangeQueue
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.graph import IS_TRANSIT, LINK, TYPE_BIT
+from lighttime.protocol.routing.interface import (
+    BASIS_DEADLINE,
+    BASIS_NEIGHBOR_FULL,
+    BASIS_QUOTA,
+    BASIS_SPARE,
+)
+from lighttime.protocol.routing.quotas import Quota
+from lighttime.protocol.routing.route import Route, RouteHop, Volume
+from lighttime.protocol.routing.route_finder import RouteFinder
+from lighttime.protocol.routing.search import get_first_hop_key, get_node_key
+from lighttime.protocol.timers import round_up
+
+# After this many routes, the rest of a backlog is offered only to the other neighbors.
+_MAX_ROUTE_COUNT: Final = 12
+# A route takes this much airtime, or half of the earlier routes', before the others are compared.
+_MIN_STEP: Final = MINUTE
+# Less airtime than this is not booked, if it is also under 1/n of the route's capacity.
+_MAX_LIGHT_AIRTIME: Final = 2 * SECOND
+_LIGHT_SHARE_DIVISOR: Final = 8
+# A backlog may grow by 1/n before it is divided again.
+_GROWTH_DIVISOR: Final = 8
+_FULL_NEIGHBOR_PERIOD: Final = 30 * MINUTE
+
+
+class Allocation(Volume):
+    """`size` bytes of a class may take `route`, if they expire at `min_expiry` or later."""
+
+    def __init__(self, route: Route, bundle: BundleRange, rank: int, size: int, basis: int) -> None:
+        super().__init__(route, bundle.holding.priority, rank, size)
+        self.basis = basis
+        self.min_expiry = route.arrival
+        self.bundle_size = bundle.encoded_size
+        self.departure_limit = min(
+            route.onward_limit, route.find_departure_limit(bundle.encoded_size)
+        )
+        self.release_time = 0 if route.quota is None else route.quota.start
+        # Bundles that expire before this have no timely route after the limit; -1 until known.
+        self.fallback_arrival = -1
+        self.is_excess = False  # it takes only airtime that the planned traffic leaves idle
+
+
+class ClassPlan:
+    """The allocations for the non-empty `queue`, most preferred first.
+
+    Bundles that no route can deliver in time move to `unroutable`.
+    """
+
+    def __init__(
+        self, router: BalancedRouter, now: int, queue: RangeQueue, visited: int, may_return: bool
+    ) -> None:
+        self._router = router
+        self._now = now
+        self._queue = queue
+        self._visited = visited
+        self._may_return = may_return
+        self._deadline = queue.get_last_range().get_last_expiry()
+        if queue.get_head().count > 1:
+            self._deadline = max(self._deadline, queue.get_head().get_last_expiry())
+        self._deadline = min(NEVER, self._deadline + max(0, self._deadline - now) // 4)
+        self.finder = RouteFinder(router, now, queue.get_head(), visited, self._deadline)
+        self.allocations: list[Allocation] = []
+        self.unroutable: list[BundleRange] = []
+        self.full_hops: list[int] = []  # the full neighbors that it has considered
+        self.valid_until = NEVER
+        self.spare_size = 0  # the further bytes that the plan remains valid for
+        self.is_overloaded = False  # some bundles will expire
+        self.is_complete = False  # the last allocation has the end of the queue
+        self.is_truncated = False
+        self._offset = 0  # the bytes of the queue that are allocated or skipped
+        self._airtime = 0
+        self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
+        self._may_search = True
+        self._waiting_route: Route | None = None  # through a full neighbor
+        self._quotas: list[Quota] = []
+
+    def allocate_routes(self) -> None:
+        queue, finder = self._queue, self.finder
+        if finder.priority != EXPEDITED:
+            self._quotas = self._router.quotas.list_quotas(self._now, finder.destination)
+        head = queue.get_head()
+        route = self._find_route(head, head.expiry)
+        if self._may_return and not self._quotas:
+            route = finder.allow_return(head, route)
+        route = self._allocate_head(route)
+        route_count = 0
+        while route is not None:
+            self._allocate_route(route)
+            if self._offset >= queue.size:
+                break
+            route_count += 1
+            if route_count % _MAX_ROUTE_COUNT == 0:
+                self.is_truncated = True
+                if route_count > _MAX_ROUTE_COUNT:
+                    break
+                for allocation in self.allocations:
+                    finder.ready_times[get_first_hop_key(allocation.route.next_hop)] = NEVER
+                self._quotas = []
+            bundle, expiry = self._find_bundle(self._offset)
+            route = self._find_route(bundle, expiry)
+        self.valid_until = min(self.valid_until, finder.valid_until)
+        while queue.size and not self.allocations:
+            self._quotas, self._may_search = [], False
+            self._offset = 0
+            self._allocate_head(None)
+        if self.allocations:
+            self._finish_plan()
+
+    def _find_bundle(self, offset: int) -> tuple[BundleRange, int]:
+        """Return the range at `offset` of the queue, and a lower bound of the expiry there."""
+        bundle, inner_offset = self._queue.find_offset(offset)
+        if bundle.holding.is_fragment or not inner_offset:
+            return bundle, bundle.expiry
+        return bundle, bundle.holding.get_expiry(bundle.first + inner_offset // bundle.encoded_size)
+
+    def _allocate_head(self, route: Route | None) -> Route | None:
+        """Return the first route. If it is late for the head, that gets one of its own or none."""
+        queue, finder = self._queue, self.finder
+        while queue.size:
+            head = queue.get_head()
+            if route is not None and route.arrival <= head.queue_key:
+                break
+            if head.holding.expand_ranges():
+                continue
+            unloaded = finder.find_unloaded_route(head, self._may_return)
+            if unloaded is not None and unloaded.arrival <= head.expiry:
+                self._allocate_late(head, unloaded, route)
+                break
+            self._remove_unroutable(head, 2 * NEVER if unloaded is None else unloaded.arrival)
+            if (
+                queue.size
+                and self._may_search
+                and (route is None or queue.get_head().encoded_size != head.encoded_size)
+            ):
+                route = self._find_route(queue.get_head(), queue.get_head().expiry)
+        return route if self._offset < queue.size else None
+
+    def _remove_unroutable(self, head: BundleRange, arrival: int) -> None:
+        """Remove the leading bundles that are as large as `head`, and expire before `arrival`."""
+        queue, size, first_expiry = self._queue, head.encoded_size, head.expiry
+        while queue.size:
+            head = queue.get_head()
+            if (
+                head.expiry >= arrival
+                or head.expiry > max(self._deadline, first_expiry)
+                or head.encoded_size < size
+            ):
+                break
+            if head.get_last_expiry() >= arrival:
+                head.split(head.holding.find_first_alive(arrival) - head.first)
+            head.move_to(None)
+            self.unroutable.append(head)
+
+    def _allocate_late(self, head: BundleRange, route: Route, loaded_route: Route | None) -> None:
+        """Give `route` to the bundles that are late on `loaded_route`, the best behind others."""
+        queue, router = self._queue, self._router
+        size = queue.size
+        if loaded_route is not None:
+            queue.split_at_expiry(loaded_route.arrival)
+            size = queue.measure_below(loaded_route.arrival)
+        allocation = Allocation(route, head, head.expiry, size, BASIS_DEADLINE)
+        self.find_fallback(allocation, head.holding.charge)
+        if allocation.fallback_arrival > head.expiry:
+            allocation.rank = allocation.departure_limit
+        arrival = route.arrival
+        route.project_bundle(
+            self._now, head.encoded_size, {}, router.loads, allocation.priority, allocation.rank
+        )
+        is_timely = route.arrival <= head.expiry and self.finder.search is router.search
+        if is_timely:
+            allocation.size = min(size, route.measure_capacity(head.expiry))
+            self._book_allocation(allocation)
+        else:
+            route.arrival = arrival
+            allocation.is_excess = True
+            self.allocations.append(allocation)
+            self.is_overloaded = True
+        self._offset = 0 if self._quotas and allocation.is_excess else size
+
+    def find_fallback(self, allocation: Allocation, charge: int) -> None:
+        allocation.fallback_arrival = self.finder.find_arrival(
+            self._router.node, allocation.departure_limit, allocation.bundle_size, charge, NEVER
+        )
+
+    def _find_route(self, bundle: BundleRange, expiry: int) -> Route | None:
+        """Return the route of the next quota, or the cheapest one."""
+        while self._quotas:
+            route = self._find_quota_route(self._quotas[-1], bundle, expiry)
+            if route is None:
+                self._quotas.pop()
+            elif route.arrival <= expiry or self.allocations:
+                return route
+            else:
+                spare = self.finder.find_route(bundle, expiry)
+                return spare if spare is not None and spare.arrival <= expiry else route
+        return self.finder.find_route(bundle, expiry)
+
+    def _find_quota_route(self, quota: Quota, bundle: BundleRange, expiry: int) -> Route | None:
+        router, finder = self._router, self.finder
+        search, hop = router.search, RouteHop(router.search, router.node, quota.window)
+        link: int = search.windows.item(LINK, quota.window)
+        size = quota.size - self._quota_excess.get(quota.window, 0)
+        load = router.loads.windows.get(quota.window)
+        for booking in [] if load is None else load.bookings:
+            other = booking.volume
+            if other.route.quota is quota:
+                size -= other.size if other.precedes(finder.priority, expiry) else 0
+        if size < 0:
+            self._quota_excess[quota.window] = max(
+                0, self._quota_excess.get(quota.window, 0) - quota.size
+            )
+        if (
+            size <= 0
+            or quota.arrival > self._deadline
+            or not search.links.item(TYPE_BIT, link) & bundle.holding.link_mask
+            or hop.receiver == self._visited
+            or not (
+                hop.receiver == finder.destination or search.nodes.item(IS_TRANSIT, hop.receiver)
+            )
+        ):
+            return None
+        time = (
+            max(self._now, max(hop.start, quota.start))
+            + hop.compute_airtime(bundle.encoded_size)
+            + hop.latency
+        )
+        arrival, windows = finder.find_windows(
+            hop.receiver, time, bundle.encoded_size, bundle.holding.charge, self._deadline
+        )
+        route = Route(search, router.node, [quota.window])
+        route.project_bundle(
+            self._now, bundle.encoded_size, {}, router.loads, finder.priority, expiry
+        )
+        if max(arrival, route.arrival) >= NEVER or bundle.holding.charge > route.max_size:
+            return None
+        whole_route = Route(search, router.node, [quota.window, *windows])
+        whole_route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
+        if finder.add_outages(whole_route, {}, quota.end):
+            return None
+        route.quota, route.latency = quota, whole_route.latency
+        route.onward_limit = whole_route.find_departure_limit(bundle.encoded_size)
+        route.arrival = max(route.arrival, max(arrival, quota.arrival))
+        route.relay_capacity = min(route.measure_capacity(NEVER), size)
+        return route
+
+    def _allocate_route(self, route: Route) -> None:
+        """Give `route` the next bytes that it can deliver in time."""
+        queue, finder = self._queue, self.finder
+        bundle, expiry = self._find_bundle(self._offset)
+        if route.quota is not None:
+            self._allocate_quota(route, bundle, expiry)
+            return
+        if self._must_wait(route, bundle, expiry):
+            return
+        if expiry < route.arrival:
+            queue.split_at_expiry(route.arrival)
+            offset = max(self._offset, queue.measure_below(route.arrival))
+            self.is_overloaded = True
+            self._offset = offset
+            if offset >= queue.size:
+                return
+            bundle, expiry = self._find_bundle(offset)
+        step = max(max(_MIN_STEP, finder.get_hop_cost()), self._airtime // 2)
+        unit, rest = bundle.encoded_size, queue.size - self._offset
+        capacity = route.measure_capacity(route.arrival + step)
+        last_expiry = self._find_bundle(self._offset + min(rest, capacity) - 1)[1]
+        if last_expiry < route.arrival + step:
+            capacity = route.measure_capacity(last_expiry)
+        size = rest if rest <= capacity + unit // 2 else max(unit, capacity // unit * unit)
+        basis = finder.basis if finder.search is self._router.search else BASIS_SPARE
+        allocation = Allocation(route, bundle, expiry, size, basis)
+        if self.allocations:
+            allocation.min_expiry = max(route.arrival, bundle.queue_key)
+        self._offset += size
+        self.is_complete = self._offset >= queue.size
+        self.spare_size = max(0, capacity - size) // 2
+        light_size = min(
+            int(_MAX_LIGHT_AIRTIME / route.byte_time), capacity // _LIGHT_SHARE_DIVISOR
+        )
+        if queue.size < light_size and not self.allocations:
+            self.spare_size = light_size - size
+            self.allocations.append(allocation)
+        else:
+            self._book_allocation(allocation)
+
+    def _allocate_quota(self, route: Route, bundle: BundleRange, expiry: int) -> None:
+        """Fill a quota. Quotas are in order of departure, so a later one may arrive earlier."""
+        queue, unit = self._queue, bundle.encoded_size
+        self._quotas.pop()
+        queue.split_at_expiry(route.arrival)
+        rest = queue.size - max(self._offset, queue.measure_below(route.arrival))
+        # Rounding up keeps a bottleneck downstream busy.
+        size = min(rest, -(-route.relay_capacity // unit) * unit)
+        self._quota_excess[route.hops[0].window] = max(0, size - route.relay_capacity)
+        if size > 0:
+            allocation = Allocation(route, bundle, max(expiry, route.arrival), size, BASIS_QUOTA)
+            self._offset += size
+            self.is_complete = self._offset >= queue.size
+            self.spare_size = max(0, route.relay_capacity - size)
+            self._book_allocation(allocation)
+
+    def _book_allocation(self, allocation: Allocation) -> None:
+        route, ready_times = allocation.route, self.finder.ready_times
+        airtime = route.compute_airtime(allocation.size)
+        self._airtime += airtime
+        slack = allocation.departure_limit - route.hops[0].departure
+        slack = min(slack, allocation.rank - route.arrival)
+        allocation.tolerance = max((slack - airtime) // 2, airtime // _GROWTH_DIVISOR)
+        self._router.loads.book_volume(self._now, allocation)
+        self.allocations.append(allocation)
+        if self._offset < self._queue.size:
+            for hop in route.hops:
+                time = hop.departure + hop.compute_flow_time(allocation.size)
+                ready_times[hop.window] = max(time, ready_times.get(hop.window, 0))
+
+    def _must_wait(self, route: Route, bundle: BundleRange, expiry: int) -> bool:
+        """Handle a route through a full neighbor, and a detour from one that is not worthwhile."""
+        now, peer, waiting = self._now, route.next_hop, self._waiting_route
+        hold_end = round_up(now, _FULL_NEIGHBOR_PERIOD) + _FULL_NEIGHBOR_PERIOD
+        is_full = bundle.holding.traffic_class in self._router.neighbors[peer].full_classes
+        if is_full and peer not in self.full_hops:
+            # Whichever can send first takes the bundles: this neighbor, or a detour.
+            self.full_hops.append(peer)
+            self.allocations.append(Allocation(route, bundle, expiry, UNLIMITED, self.finder.basis))
+            self._waiting_route = waiting or route
+            self.finder.ready_times[get_node_key(peer)] = hold_end
+            self.finder.basis = BASIS_NEIGHBOR_FULL
+            self.valid_until = hold_end
+            return True
+        if waiting is None or (not is_full and len(route.hops) <= len(waiting.hops)):
+            return False
+        # A longer route would take other routes' storage, so it needs a deadline at risk.
+        fill_count = 1 + (self._queue.size - self._offset) // waiting.hops[0].storage
+        wait = fill_count * (max(waiting.arrival, hold_end) - now)
+        last_expiry = self._queue.get_last_range().expiry
+        if (
+            2 * wait < min(last_expiry, self._router.plan_end) - now
+            and 2 * (max(route.arrival, hold_end) - now) < expiry - now
+        ):
+            self._offset = self._queue.size
+            return True
+        return False
+
+    def _finish_plan(self) -> None:
+        queue, allocations = self._queue, self.allocations
+        # The first allocation is the one that the ledger names.
+        for index, allocation in enumerate(allocations):
+            if allocation.is_booked:
+                allocations.insert(0, allocations.pop(index))
+                break
+        if not self.is_complete:
+            self.spare_size = queue.size if self.full_hops else queue.size // _GROWTH_DIVISOR

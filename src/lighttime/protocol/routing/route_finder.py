@@ -1,0 +1,321 @@
+"""Finds the routes of one class at one time, around backlog, failures and fragile contacts."""
+
+from __future__ import annotations
+
+from typing import Final
+
+from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, SECOND
+from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.graph import END, LINK, MIN_HOP_COST, START, WINDOW_OFFSET
+from lighttime.protocol.routing.interface import (
+    BASIS_CHEAPEST,
+    BASIS_DEADLINE,
+    BASIS_FRAGILE,
+    BASIS_NEIGHBOR_SILENT,
+    BASIS_VISITED,
+)
+from lighttime.protocol.routing.route import Route, RouteHop
+from lighttime.protocol.routing.search import RouteSearch, get_node_key
+
+# A hop cost applies only if the route arrives this many hop costs before the expiry.
+MIN_SLACK_HOPS: Final = 2
+# A projection that is later than its search by more than this causes another search.
+_TOLERANCE: Final = 5 * SECOND
+_MAX_SEARCH_COUNT: Final = 24  # for one route
+_MAX_FRAGILE_COUNT: Final = 4  # windows that the search for one route excludes
+# A late bundle has waited for its whole submission and for two repairs on each hop.
+_REPAIR_LATENCIES: Final = 4
+_HOP_MARGIN: Final = 4 * SECOND
+_MIN_RISK_GAIN: Final = 4  # a detour must have 1/n of the risk
+_MIN_LOSS_COUNT: Final = 0.2  # of a bundle's segments, from which it is expected to need a repair
+# After an outage, bundles return if that saves this time or 1/n of their remaining lifetime.
+_MIN_RETURN_GAIN: Final = 2 * HOUR
+_RETURN_GAIN_DIVISOR: Final = 8
+
+
+class RouteFinder:
+    """Searches for the class of `head`. Its bundles have come through `visited`, or -1.
+
+    `ready_times` accumulates what the searches must respect; `search.py` defines its keys.
+    """
+
+    def __init__(
+        self, router: BalancedRouter, now: int, head: BundleRange, visited: int, deadline: int
+    ) -> None:
+        holding = head.holding
+        self.router = router
+        self.now = now
+        self.destination = holding.destination
+        self.priority = holding.priority
+        self.search = router.search if holding.priority == EXPEDITED else router.spare_search
+        self.cost_index = 1 if holding.priority == EXPEDITED else 0
+        self.basis = BASIS_CHEAPEST  # the reason for the latest route
+        self.valid_until = NEVER  # when the first outage that it avoids ends
+        self.avoided_hops: list[tuple[int, int]] = []  # (sender, receiver) of those outages
+        self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
+        self.ready_times = self.forbidden.copy()
+        self._link_mask = holding.link_mask
+        self._visited = visited
+        self._deadline = deadline
+        self._checked_windows: list[int] = []  # that have a fallback
+        self._avoided_keys: list[int] = []  # of `ready_times`: fragile windows
+        self._is_cautious = True  # it avoids them
+        if visited >= 0:
+            self.ready_times[get_node_key(visited)] = NEVER
+            self.basis = BASIS_VISITED
+
+    def get_hop_cost(self) -> int:
+        return self.router.hop_costs[self.cost_index]
+
+    def find_route(self, bundle: BundleRange, expiry: int) -> Route | None:
+        """Return the best route behind this node's bookings. It may arrive after `expiry`."""
+        route = self._find_cheapest(bundle, expiry)
+        if self._avoided_keys and (route is None or route.arrival > expiry):
+            self._is_cautious = False  # the backlog needs all routes
+            for key in self._avoided_keys:
+                del self.ready_times[key]
+            self._avoided_keys = []
+            route = self._find_cheapest(bundle, expiry)
+        if route is not None and route.arrival <= expiry and self._is_cautious:
+            return self._avoid_risk(route, bundle, expiry)
+        return route
+
+    def allow_return(self, bundle: BundleRange, route: Route | None) -> Route | None:
+        """Return `route` or, after an outage, a much earlier one through `visited`."""
+        if self._visited < 0 or not self.avoided_hops:
+            return route
+        key = get_node_key(self._visited)
+        remaining_time = min(bundle.expiry, self.router.plan_end) - self.now
+        gain = min(_MIN_RETURN_GAIN, remaining_time // _RETURN_GAIN_DIVISOR)
+        del self.ready_times[key]
+        other = self._find_cheapest(bundle, bundle.expiry)
+        if other is not None and (route is None or other.arrival + gain < route.arrival):
+            self.basis = BASIS_NEIGHBOR_SILENT
+            return other
+        self.ready_times[key] = NEVER
+        return route
+
+    def add_outages(self, route: Route, ready_times: dict[int, int], time: int = 0) -> bool:
+        """Add the outages on `route` that last beyond `time`; return whether any is new."""
+        outages, is_new = self.router.outages, False
+        if outages.is_empty():
+            return False
+        for hop in route.hops:
+            resume_time = outages.get_resume_time(hop.sender, hop.receiver)
+            if resume_time > max(
+                max(time, self.now), max(hop.start, ready_times.get(hop.link_key, 0))
+            ):
+                ready_times[hop.link_key], is_new = resume_time, True
+                self.valid_until = min(self.valid_until, resume_time)
+                if (hop.sender, hop.receiver) not in self.avoided_hops:
+                    self.avoided_hops.append((hop.sender, hop.receiver))
+        return is_new
+
+    def find_unloaded_route(self, bundle: BundleRange, may_return: bool) -> Route | None:
+        """Return a route on which `bundle` is timely if nothing delays it, or else the earliest.
+
+        It avoids outages and `visited` if it can. If not, it prefers to return if `may_return`.
+        """
+        earliest = self._search_unloaded(bundle, self.forbidden)
+        if earliest is None or earliest.arrival > bundle.expiry:
+            return earliest
+        unvisited = self.forbidden | {get_node_key(self._visited): NEVER}
+        options = [(unvisited, True), (self.forbidden, True), (unvisited, False)]
+        for restrictions, avoids_outages in options if may_return else options[::2]:
+            ready_times = restrictions.copy()
+            route: Route | None = earliest
+            if restrictions is unvisited and earliest.visits_node(self._visited):
+                route = self._search_unloaded(bundle, ready_times)
+            while route is not None and avoids_outages and self.add_outages(route, ready_times):
+                route = self._search_unloaded(bundle, ready_times)
+            if route is not None and route.arrival <= bundle.expiry:
+                return route
+        return earliest
+
+    def find_arrival(self, node: int, time: int, size: int, charge: int, deadline: int) -> int:
+        """Return the arrival from `node` at `time`, without any backlog or failure."""
+        return self.find_windows(node, time, size, charge, deadline)[0]
+
+    def find_windows(
+        self, node: int, time: int, size: int, charge: int, deadline: int
+    ) -> tuple[int, list[int]]:
+        router = self.router
+        return router.search.find_route(
+            node,
+            self.destination,
+            time,
+            size,
+            charge,
+            ready_times=self.forbidden,
+            hop_cost=router.hop_costs[self.cost_index],
+            deadline=deadline,
+        )
+
+    def _search_route(
+        self,
+        search: RouteSearch,
+        bundle: BundleRange,
+        ready_times: dict[int, int],
+        hop_cost: int,
+        deadline: int,
+    ) -> tuple[int, list[int]]:
+        return search.find_route(
+            self.router.node,
+            self.destination,
+            self.now,
+            bundle.encoded_size,
+            bundle.holding.charge,
+            self._link_mask,
+            ready_times,
+            hop_cost,
+            deadline,
+        )
+
+    def _search_unloaded(self, bundle: BundleRange, ready_times: dict[int, int]) -> Route | None:
+        router = self.router
+        arrival, windows = self._search_route(
+            router.search, bundle, ready_times, router.hop_costs[1], self._deadline
+        )
+        if bundle.expiry < arrival < NEVER:
+            _, windows = self._search_route(
+                router.search, bundle, ready_times, MIN_HOP_COST, arrival
+            )
+        if not windows:
+            return None
+        route = Route(router.search, router.node, windows)
+        route.project_bundle(self.now, bundle.encoded_size, ready_times, None, 0, 0)
+        return route if route.arrival < NEVER else None
+
+    def _find_cheapest(self, bundle: BundleRange, expiry: int) -> Route | None:
+        """Lower the hop cost until the route arrives well before `expiry`."""
+        deadline = min(expiry, self.router.plan_end)
+        while True:
+            hop_cost = self.get_hop_cost()
+            latest_arrival = deadline - MIN_SLACK_HOPS * hop_cost
+            if self.now <= latest_arrival or hop_cost == MIN_HOP_COST:
+                route = self._search_loaded(bundle, expiry, hop_cost)
+                if route is None or route.arrival <= latest_arrival or hop_cost == MIN_HOP_COST:
+                    return route
+            self.cost_index += 1
+            self.basis = BASIS_DEADLINE
+
+    def _search_loaded(self, bundle: BundleRange, rank: int, hop_cost: int) -> Route | None:
+        """Search until the result meets no delay that the search did not know."""
+        router, ready_times = self.router, self.ready_times
+        for _ in range(_MAX_SEARCH_COUNT):
+            arrival, windows = self._search_route(
+                self.search, bundle, ready_times, hop_cost, self._deadline
+            )
+            if not windows:
+                break
+            route = Route(router.search, router.node, windows)
+            if self.add_outages(route, ready_times):
+                self.basis = BASIS_NEIGHBOR_SILENT
+                continue
+            has_delay = route.project_bundle(
+                self.now, bundle.encoded_size, ready_times, router.loads, self.priority, rank
+            )
+            if has_delay and route.arrival > min(arrival + _TOLERANCE, max(arrival, rank)):
+                self._add_later_windows(route, rank)
+            elif route.arrival >= NEVER:
+                ready_times[self._find_missed_window(route)] = NEVER
+            else:
+                return route
+        return None
+
+    def _find_missed_window(self, route: Route) -> int:
+        window = route.hops[0].window
+        for hop in route.hops:
+            if hop.ready_time:
+                window = hop.window
+        return window
+
+    def _add_later_windows(self, route: Route, rank: int) -> None:
+        """Add the backlog on the following windows of each link, to save a search for each."""
+        loads = self.router.loads.windows
+        for hop in route.hops:
+            window = hop.window + 1
+            while window in loads and window not in self.ready_times:
+                start: int = self.search.windows.item(START, window)
+                time, _ = loads[window].find_idle_time(self.now, start, self.priority, rank)
+                self.ready_times[window] = time
+                window += 1
+
+    def _avoid_risk(self, route: Route, bundle: BundleRange, expiry: int) -> Route:
+        """Exclude fragile windows one at a time, and return the route with the least risk."""
+        risk, window = self._measure_risk(route, bundle, expiry)
+        if window < 0:
+            return route
+        state = self.ready_times.copy(), self._avoided_keys.copy(), self.cost_index, self.basis
+        for _ in range(_MAX_FRAGILE_COUNT):
+            self.ready_times[window] = NEVER
+            self._avoided_keys.append(window)
+            detour = self._find_cheapest(bundle, expiry)
+            if (
+                detour is None
+                or detour.arrival + detour.compute_airtime(bundle.encoded_size) > expiry
+            ):
+                break
+            detour_risk, window = self._measure_risk(detour, bundle, expiry)
+            if _MIN_RISK_GAIN * detour_risk < risk:
+                route, risk = detour, detour_risk
+                state = (
+                    self.ready_times.copy(),
+                    self._avoided_keys.copy(),
+                    self.cost_index,
+                    BASIS_FRAGILE,
+                )
+            if window < 0:
+                break
+        self.ready_times, self._avoided_keys, self.cost_index, self.basis = state
+        self._is_cautious = risk == 0
+        return route
+
+    def _measure_risk(self, route: Route, bundle: BundleRange, expiry: int) -> tuple[float, int]:
+        """Return the worst window that a late bundle would miss, with no timely route after it.
+
+        Its risk is the time that the bundle may need there, over the time that it has. Without such
+        a window, the result is (0, -1).
+        """
+        holding, router = bundle.holding, self.router
+        size = max(bundle.encoded_size, holding.total_length)
+        late_time, sender = self.now, router.node
+        risk, window = 0.0, -1
+        for hop in route.hops:
+            latency_count = _REPAIR_LATENCIES if router.losses.item(hop.first_row) else 0
+            late_time = max(late_time, hop.departure) + latency_count * hop.latency
+            late_time += 2 * hop.compute_flow_time(size) + _HOP_MARGIN
+            if late_time > hop.get_pass_end():
+                hop_risk = (late_time - hop.departure) / (hop.get_pass_end() - hop.departure)
+                late_time = hop.end
+                if hop_risk > risk and hop.window not in self._checked_windows:
+                    time = self._find_fallback_time(hop, bundle.encoded_size)
+                    deadline = min(expiry, router.plan_end)
+                    if self.find_arrival(sender, time, size, holding.charge, deadline) >= NEVER:
+                        risk, window = hop_risk, hop.window
+                    else:
+                        self._checked_windows.append(hop.window)
+            if sender != router.node:
+                hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
+                if hop_risk > max(1.0, risk):
+                    risk, window = hop_risk, hop.window
+            late_time += hop.latency
+            sender = hop.receiver
+        if late_time > expiry:
+            risk = max(risk, (late_time - route.arrival) / (1 + expiry - route.arrival))
+        return risk, window
+
+    def _find_fallback_time(self, hop: RouteHop, size: int) -> int:
+        """Return when a bundle that has missed `hop` is routed again.
+
+        On a long-delay link, one that lacks segments first waits for a repair in the next window.
+        """
+        router = self.router
+        windows, index = router.search.windows, hop.window + 1
+        loss_count = router.losses.item(hop.first_row) * size / router.segment_size
+        if hop.latency <= MAX_SHORT_DELAY or loss_count < _MIN_LOSS_COUNT:
+            return hop.end
+        if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):
+            return hop.end
+        return windows.item(END, index)

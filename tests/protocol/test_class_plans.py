@@ -1,0 +1,192 @@
+"""How `balanced` divides a class among the next hops of the node "source"."""
+
+from random import Random
+
+import pytest
+
+from lighttime.plan.constants import BULK, EXPEDITED, SECOND
+from lighttime.protocol.routing import interface
+from tests.protocol.test_routers import FAST, NODES, SINK, SLOW, SOURCE, TWO_PATHS
+from tests.support.class_plans import ClassPlanner, count_allocated, get_next_hop, list_allocations
+from tests.support.scenarios import both_ways, make_run_config
+
+SIZES = pytest.mark.parametrize("size", [100, 10_000], ids=["unbooked", "booked"])
+
+
+def create_planner(contacts=TWO_PATHS, now=0, **options):
+    run_config = make_run_config(contacts, nodes=NODES, payload_mode="virtual", **options)
+    return ClassPlanner(run_config, SOURCE, SINK, now)
+
+
+def make_triangle(direct_start):
+    return [
+        ("source", "fast", 0, 9000),
+        ("fast", "sink", 0, 9000),
+        ("source", "sink", direct_start, 9000),
+    ]
+
+
+def test_backlog_fills_each_path():
+    assert count_allocated(create_planner().add_bundles(5000)) == {FAST: 9, SLOW: 97}
+
+
+def test_slower_path_takes_only_what_the_faster_one_cannot_carry():
+    assert count_allocated(create_planner().add_bundles(9)) == {FAST: 9}
+    assert count_allocated(create_planner().add_bundles(12)) == {FAST: 9, SLOW: 3}
+
+
+def test_downstream_volume_limits_a_route():
+    planner = create_planner([*TWO_PATHS[:2], ("fast", "sink", 200, 235, 8000), TWO_PATHS[3]])
+    assert count_allocated(planner.add_bundles(50)) == {FAST: 3, SLOW: 47}
+
+
+def test_later_window_is_booked_only_from_the_arrival_at_its_sender():
+    contacts = [("source", "fast", 900, 999), ("fast", "sink", 0, 1000, 8000), *TWO_PATHS[1::2]]
+    assert 7 <= count_allocated(create_planner(contacts).add_bundles(30))[FAST] <= 9
+
+
+def test_only_the_bundles_that_expire_before_arrival_are_held():
+    planner = create_planner()
+    assert get_next_hop(planner.add_bundles(expiry=195 * SECOND)) == -1
+    assert get_next_hop(planner.add_bundles(expiry=205 * SECOND)) == FAST
+
+
+def test_expedited_bundles_displace_bulk_to_the_slower_path():
+    planner = create_planner()
+    bulk = planner.add_bundles(9)
+    assert count_allocated(planner.add_bundles(5, priority=EXPEDITED)) == {FAST: 5}
+    planner.advance_clock(30 * SECOND)
+    assert count_allocated(bulk)[SLOW] >= 5
+
+
+def test_early_deadline_displaces_the_backlog():
+    planner = create_planner()
+    backlog = planner.add_bundles(9)
+    assert count_allocated(planner.add_bundles(9, expiry=500 * SECOND)) == {FAST: 9}
+    planner.advance_clock(30 * SECOND)
+    assert count_allocated(backlog) == {SLOW: 9}
+
+
+@SIZES
+def test_previous_hop_is_used_only_without_a_timely_alternative(size):
+    planner = create_planner()
+    assert get_next_hop(planner.add_bundles(size=size)) == FAST
+    assert get_next_hop(planner.add_bundles(size=size, previous_hop=FAST)) == SLOW
+    urgent = planner.add_bundles(size=size, previous_hop=FAST, expiry=500 * SECOND)
+    assert get_next_hop(urgent) == FAST
+
+
+@SIZES
+def test_loop_damping_delays_bulk_but_not_expedited_bundles(size):
+    planner = create_planner(TWO_PATHS[::2], SECOND)
+    fields = {"size": size, "previous_hop": FAST, "depth": 13}
+    bulk = planner.add_bundles(**fields)
+    assert get_next_hop(bulk) == -1
+    assert get_next_hop(planner.add_bundles(priority=EXPEDITED, **fields)) == FAST
+    planner.advance_clock(60 * SECOND)
+    assert get_next_hop(bulk) == FAST
+
+
+def test_damping_never_costs_a_contact():
+    planner = create_planner(TWO_PATHS[::2], SECOND)
+    bundles = planner.add_bundles(depth=500)
+    planner.advance_clock(71 * SECOND)
+    assert get_next_hop(bundles) == FAST
+    assert get_next_hop(planner.add_bundles(depth=500)) == FAST
+
+
+def test_backlog_spreads_over_a_second_path():
+    hops = [("source", "sink"), ("source", "fast"), ("fast", "sink")]
+    planner = create_planner([(*ends, 0, 9000, 10**8, 0.1) for ends in hops])
+    bundles = planner.add_bundles(2000, 1_000_000)
+    assert get_next_hop(bundles) == SINK
+    assert count_allocated(bundles)[FAST] > 0
+
+
+@SIZES
+def test_silent_neighbor_is_avoided_until_it_is_expected_to_answer(size):
+    planner = create_planner()
+    planner.set_silence(FAST, 100)
+    assert get_next_hop(planner.add_bundles(size=size)) == SLOW
+    planner = create_planner()
+    planner.set_silence(FAST, 20)
+    assert get_next_hop(planner.add_bundles(size=size)) == FAST
+
+
+@SIZES
+def test_only_the_class_that_is_full_avoids_a_neighbor(size):
+    traffic_class = create_planner().add_bundles().holding.traffic_class
+    planner = create_planner()
+    planner.get_state(FAST).full_classes.add(traffic_class)
+    assert count_allocated(planner.add_bundles(size=size))[SLOW] == 1
+    assert count_allocated(planner.add_bundles(size=size, priority=EXPEDITED)) == {FAST: 1}
+
+
+def test_route_is_not_reused_through_a_relay_that_cannot_store_the_charge():
+    planner = create_planner(storage={"fast": 10_200})
+    small, large = planner.add_bundles(size=100), planner.add_bundles(size=10_000)
+    assert get_next_hop(small) == FAST
+    assignment = small.owner.planned[0]
+    assignment.take_range(0, assignment.find_range(0))
+    assert large.encoded_size < 10_200 < large.holding.charge
+    assert assignment.find_range(0) is None
+    planner.advance_clock(SECOND)
+    assert get_next_hop(large) == SLOW
+
+
+def test_backlog_takes_half_of_a_small_relay_and_then_another_route():
+    planner = create_planner(storage={"fast": 82_000})
+    assert count_allocated(planner.add_bundles(9)) == {FAST: 4, SLOW: 5}
+
+
+def test_only_transit_nodes_forward():
+    planner = create_planner(non_transit=["source", "fast", "sink"])
+    assert get_next_hop(planner.add_bundles()) == SLOW
+
+
+@pytest.mark.parametrize("size", [100, 500_000])
+@pytest.mark.parametrize(
+    ("direct_start", "fields", "expected"),
+    [
+        (250, {}, (SINK, interface.BASIS_CHEAPEST)),
+        (350, {}, (FAST, interface.BASIS_CHEAPEST)),
+        (40, {"priority": EXPEDITED}, (SINK, interface.BASIS_CHEAPEST)),
+        (70, {"priority": EXPEDITED}, (FAST, interface.BASIS_CHEAPEST)),
+        (250, {"expiry": 400 * SECOND}, (FAST, interface.BASIS_DEADLINE)),
+        (40, {"expiry": 60 * SECOND}, (FAST, interface.BASIS_DEADLINE)),
+    ],
+)
+def test_extra_hop_must_save_its_cost(size, direct_start, fields, expected):
+    planner = create_planner(make_triangle(direct_start), settings=["routing.hop_cost=5 min"])
+    (allocation,) = list_allocations(planner.add_bundles(size=size, **fields))
+    assert (allocation.route.next_hop, allocation.basis) == expected
+
+
+@pytest.mark.parametrize(("later_contacts", "expected"), [([], SLOW), ([(5000, 5100)], FAST)])
+def test_tight_connection_needs_a_timely_fallback(later_contacts, expected):
+    downlink = [("fast", "sink", *times) for times in [(0, 14), *later_contacts]]
+    planner = create_planner([TWO_PATHS[0], *downlink, *TWO_PATHS[1::2]])
+    assert get_next_hop(planner.add_bundles()) == expected
+
+
+@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
+def test_independent_decisions_revisit_no_node(priority):
+    random = Random(priority)
+    contacts = [
+        contact
+        for node in range(2, 40)
+        for parent in random.sample(range(node), 2)
+        for start in range(random.randrange(3000), 40_000, 3000)
+        for contact in both_ways(f"n{node}", f"n{parent}", start, start + 1000, 1e6, 0.01)
+    ]
+    run_config = make_run_config(contacts, payload_mode="virtual")
+    for created in range(0, 20_000 * SECOND, 50 * SECOND):
+        source, destination = random.sample(range(40), 2)
+        path, now = [source], created
+        while path[-1] != destination:
+            # Without a previous hop or source, only the falling cost prevents a loop.
+            planner = ClassPlanner(run_config, path[-1], destination, now)
+            route = list_allocations(planner.add_bundles(1, 1, priority))[0].route
+            assert route.next_hop not in path
+            path.append(route.next_hop)
+            now = max(now, route.hops[0].start) + SECOND * 101 // 100

@@ -1,0 +1,92 @@
+"""Delivery by `balanced` where lifetimes or storage bind."""
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import run_in_process
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def make_mixed_lifetimes(loss=0.0, **options):
+    """The early downlink has capacity for one flow. The last 100 of "short" miss the only pass."""
+    contacts = [
+        *both_ways("long", "early", 400, 700),
+        *both_ways("short", "early", 897, 1200),
+        *both_ways("long", "late", 2000, 2300),
+        *both_ways("early", "earth", 3000, 3034, 1_000_000, 12, loss),
+        *both_ways("late", "earth", 9000, 9600),
+    ]
+    flows = [
+        make_flow("long", "earth", count=300, size=10_000),
+        make_flow("short", "earth", count=500, size=10_000, interval=3, lifetime=3200),
+    ]
+    return make_run_config(contacts, flows, payload_mode="virtual", **options)
+
+
+def make_small_relay(**options):
+    """The custody signals for the first pass reach "small" after the second pass."""
+    contacts = [
+        *both_ways("flexible", "large", 400, 700),
+        *both_ways("captive", "small", 1000, 1300),
+        *both_ways("flexible", "small", 2200, 2500),
+        *both_ways("small", "earth", 2000, 4000, 1_000_000, 600),
+        *both_ways("large", "earth", 9000, 9600),
+        *options.pop("contacts", []),
+    ]
+    flows = [make_flow(node, "earth", count=300, size=10_000) for node in ("captive", "flexible")]
+    storage = {"small": 3_050_000}
+    return make_run_config(contacts, flows, storage=storage, payload_mode="virtual", **options)
+
+
+def run_and_audit(run_config):
+    summary = audit_ledgers(run_config, run_in_process(run_config))
+    assert summary.has_passed
+    return summary.bundles
+
+
+def test_short_lived_bundles_get_the_early_contact():
+    run_config = make_mixed_lifetimes()
+    assert run_and_audit(run_config).delivered == 700
+
+
+def test_storage_of_unconfirmed_copies_is_counted():
+    assert run_and_audit(make_small_relay()).delivered >= 585
+
+
+def test_bundles_of_a_lost_contact_take_a_later_one():
+    run_config = make_small_relay(
+        contacts=both_ways("flexible", "large", 6000, 6600),
+        faults=[make_fault("flexible", "large", 0, 1000)],
+    )
+    assert run_and_audit(run_config).delivered >= 585
+
+
+def test_bundles_for_an_ending_downlink_overtake_older_ones():
+    contacts = [
+        *both_ways("rover", "relay", 1000, 1100),
+        *both_ways("relay", "near", 1000, 1050),
+        *both_ways("relay", "far", 2000, 2040),
+    ]
+    flows = [
+        make_flow("rover", "far", count=600, size=10_000, interval=0.1, lifetime=2050),
+        make_flow("rover", "near", count=300, size=10_000, lifetime=5000),
+    ]
+    run_config = make_run_config(contacts, flows, payload_mode="virtual")
+    assert run_and_audit(run_config).delivered >= 770
+
+
+@pytest.mark.parametrize(
+    ("uplink_delay", "downlink_delay", "expected"), [(0, 0, 500), (300, 30, 280)]
+)
+def test_small_relay_forwards_many_times_its_storage_in_one_contact(
+    uplink_delay, downlink_delay, expected
+):
+    contacts = [
+        *both_ways("rover", "relay", 100, 3000, 1_000_000, uplink_delay),
+        *both_ways("relay", "earth", 1500, 2500, 1_000_000, downlink_delay),
+    ]
+    flows = [make_flow("rover", "earth", count=500, size=10_000, interval=0.1)]
+    run_config = make_run_config(
+        contacts, flows, storage={"relay": 300_000}, payload_mode="virtual"
+    )
+    assert run_and_audit(run_config).delivered >= expected

@@ -1,0 +1,58 @@
+"""The tables of remaining costs, which node processes share."""
+
+import os
+
+import numpy as np
+import pytest
+
+from lighttime.emulator.shared_cost_tables import share_cost_tables
+from lighttime.plan.constants import SECOND
+from lighttime.plan.settings import Settings
+from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT, CostTables
+from lighttime.scenario.generators.stress import generate_stress
+from lighttime.solvers.tables import build_routing_tables
+
+
+@pytest.fixture
+def tables():
+    return build_routing_tables(generate_stress(0, nodes=40, days=0.1).plan, Settings())
+
+
+def test_forked_process_shares_the_cost_tables_that_it_builds(tables):
+    share_cost_tables(tables)
+    cost_tables, hop_cost = CostTables(tables, SECOND), tables["hop_costs"].item(0)
+    assert cost_tables.ring.find_table(0, 0)[1] == 0
+    child = os.fork()
+    if not child:
+        try:
+            cost_tables.get_table(0, hop_cost, 0)
+        finally:
+            os._exit(0)
+    os.waitpid(child, 0)
+    private_tables = CostTables(tables | {"targets": tables["targets"].copy()}, SECOND)
+    expected, _ = private_tables.get_table(0, hop_cost, 0)
+    np.testing.assert_equal(cost_tables.ring.find_table(0, 0)[0], expected)
+
+
+def test_overwritten_cost_table_is_detected_and_built_again(tables):
+    cost_tables, hop_cost = CostTables(tables, SECOND), tables["hop_costs"].item(0)
+    table, position = cost_tables.get_table(0, hop_cost, 0)
+    expected = table.copy()
+    while cost_tables.ring.is_intact(position):
+        np.testing.assert_equal(table, expected)
+        cost_tables.ring.add_table(1, 99, np.full(999, -1))
+    assert cost_tables.ring.find_table(0, 0)[1] == 0
+    np.testing.assert_equal(cost_tables.get_table(0, hop_cost, 0)[0], expected)
+
+
+def test_prefetched_period_needs_no_further_table(tables):
+    cost_tables, hop_costs = CostTables(tables, SECOND), tables["hop_costs"].tolist()
+    for start in range(0, 8000 * SECOND, 500 * SECOND):
+        for part in range(2):
+            cost_tables.prefetch_tables(start, start + 500 * SECOND, part, 2)
+    cost_tables.ring.add_table(0, 31, np.zeros(1, dtype=np.int64))
+    _, end_position = cost_tables.ring.find_table(0, 31)
+    for target in np.flatnonzero(tables["targets"][MIN_ENTRY_COUNT]).tolist():
+        for time in range(0, 8000 * SECOND, 799 * SECOND):
+            _, position = cost_tables.get_table(target // 2, hop_costs[target % 2], time)
+            assert 0 < position < end_position
