@@ -80,13 +80,14 @@ def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
 def test_new_coordinator_sends_no_round_until_its_nodes_have_resent_their_frames(tmp_path_factory):
     directory = tmp_path_factory.mktemp("host")
     table, loop, open_mesh = SyncTable(directory, 2), EventLoop(), Mock()
-    table.header[GENERATION] = 5
+    table.header[GENERATION] = 4
     run_config = make_run_config(both_ways("a", "b", 0, 1000))
     context = CoordinatorContext(
         run_config, 0, [0, 1], table, directory, memoryview(b""), open_mesh
     )
     schedule = create_schedule(table, [0])
     exchange = HostExchange(context, schedule, loop, Sleeper(table, table.coordinator, loop))
+    table.header[GENERATION] = 5  # the coordinator begins its generation once the socket exists
     for generation in (4, 5):
         schedule.generations[0] = generation
         exchange.send_output(False, np.zeros(2, np.int64))
