@@ -22,6 +22,7 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Hold, Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
+from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
 from lighttime.scenario.run_config import PlanRevision, RunConfig
@@ -193,10 +194,10 @@ class EmulatedNode(ChannelOutput):
                 self._crash()
                 return
             if self._inbox.get_next_deadline() == time:
-                self._process_frame(True)
+                self._run_frame_event()
             else:
                 self.context.fire_next()
-            self.agent.finish_event()
+                self.agent.finish_event()
         self.commit_if_requested()
 
     def advance_clock(self, time: int) -> None:
@@ -309,7 +310,15 @@ class EmulatedNode(ChannelOutput):
         self.committer.write_commit(self.now, True)
         self.has_crashed = True
 
-    def _process_frame(self, is_up: bool) -> None:
+    def _run_frame_event(self) -> None:
+        """Other processes do not wait for a passive frame's effects, so it must have none."""
+        deadline, frame_count = self.context.get_next_deadline(), len(self.outbox)
+        batch = self._process_frame(True)
+        self.agent.finish_event()
+        if deadline > self.now and is_passive(batch):
+            assert len(self.outbox) == frame_count and self.context.get_next_deadline() >= deadline
+
+    def _process_frame(self, is_up: bool) -> Batch:
         inbound = self._inbox.pop_timer()
         assert isinstance(inbound, InboundFrame)
         peer, link, frame = inbound.peer, inbound.link, inbound.frame
@@ -333,3 +342,4 @@ class EmulatedNode(ChannelOutput):
             )
         if frame.pieces is not None:
             self.payloads.finish_frame(peer, frame.batch.session)
+        return frame.batch

@@ -23,7 +23,7 @@ from lighttime.protocol.custody.storage_status import (
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.interruption import InterruptionMonitor
-from lighttime.protocol.ltp.messages import REPORT, Batch
+from lighttime.protocol.ltp.messages import REPORT, Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span, SpanClient
 from lighttime.protocol.ltp.transmitter import Transmitter
@@ -210,7 +210,7 @@ class Neighbor(SpanClient):
         redundant_size = self.span.receive_batch(link, arrival, batch)
         # A neighbor that is heard may still be unable to hear this node.
         tail = batch.tail if self._interruptions.silence_start < NEVER else None
-        if tail is not None and tail.type >= REPORT:
+        if tail is not None and tail.type >= REPORT and not is_passive(batch):
             self._interruptions.handle_answer()
         return redundant_size
 
