@@ -202,3 +202,14 @@ def test_detour_from_a_silent_neighbor_does_not_lead_back(detour):
     run = assert_full_delivery(make_scenario(contacts, flows, faults=faults))
     assert max(record.time for record in run.select_records(schema.DELIVER)) < 6000 * SECOND
     assert not run.select_records(schema.FORWARD, peer=0)
+
+
+def test_range_between_two_that_expire_first_keeps_its_timely_bundles():
+    """After the restart, only the last 19 bundles of the long range outlive the next contact."""
+    flows = [make_flow("a", "b", size=100, start=start, lifetime=1300) for start in (0, 2)]
+    flows.append(make_flow("a", "b", size=100, start=1, count=90, interval=10, lifetime=1300))
+    contacts = [*both_ways("a", "b", 1020, 1100), *both_ways("a", "b", 2000, 2100)]
+    run_config = build_run_config(make_scenario(contacts, flows, crashes=[("a", 1015, 200)]))
+    summary = audit_ledgers(run_config, RecordedRun(run_config).ledgers)
+    assert summary.has_passed
+    assert summary.bundles.delivered == 19

@@ -65,6 +65,7 @@ class RangeQueue(RangeOwner):
     def __init__(self, state: int, peer: int) -> None:
         super().__init__(state, peer)
         self.size = 0
+        self.max_expiry = 0  # of all bundles since it was last empty
         self._chunks: list[_Chunk] = []  # none is empty
         self._push_count = 0
 
@@ -76,8 +77,10 @@ class RangeQueue(RangeOwner):
         bundle_range.queue_key = self.get_key(bundle_range)
         bundle_range.queue_order = self._push_count
         if not self._chunks:
+            self.max_expiry = bundle_range.get_last_expiry()
             self._chunks.append(_Chunk([bundle_range]))
             return
+        self.max_expiry = max(self.max_expiry, bundle_range.get_last_expiry())
         index = self._find_chunk(bundle_range)
         chunk = self._chunks[index]
         chunk.ranges.insert(chunk.find_index(bundle_range), bundle_range)

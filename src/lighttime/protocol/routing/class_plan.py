@@ -64,10 +64,7 @@ class ClassPlan:
         self._queue = queue
         self._visited = visited
         self._may_return = may_return
-        self._deadline = queue.get_last_range().get_last_expiry()
-        if queue.get_head().count > 1:
-            self._deadline = max(self._deadline, queue.get_head().get_last_expiry())
-        self._deadline = min(NEVER, self._deadline + max(0, self._deadline - now) // 4)
+        self._deadline = min(NEVER, queue.max_expiry + max(0, queue.max_expiry - now) // 4)
         self.finder = RouteFinder(router, now, queue.get_head(), visited, self._deadline)
         self.allocations: list[Allocation] = []
         self.unroutable: list[BundleRange] = []
@@ -147,14 +144,10 @@ class ClassPlan:
 
     def _remove_unroutable(self, head: BundleRange, arrival: int) -> None:
         """Remove the leading bundles that are as large as `head`, and expire before `arrival`."""
-        queue, size, first_expiry = self._queue, head.encoded_size, head.expiry
+        queue, size, charge = self._queue, head.encoded_size, head.holding.charge
         while queue.size:
             head = queue.get_head()
-            if (
-                head.expiry >= arrival
-                or head.expiry > max(self._deadline, first_expiry)
-                or head.encoded_size < size
-            ):
+            if head.expiry >= arrival or head.encoded_size < size or head.holding.charge < charge:
                 break
             if head.get_last_expiry() >= arrival:
                 head.split(head.holding.find_first_alive(arrival) - head.first)
