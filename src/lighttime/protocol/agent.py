@@ -28,7 +28,7 @@ from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarding.bundle_forwarder import BundleForwarder
 from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from lighttime.protocol.forwarding.forwarder import Forwarder, sort_for_routing
-from lighttime.protocol.ltp.messages import Batch
+from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.neighbor import Neighbor
 from lighttime.protocol.peer_table import PeerTable
@@ -120,6 +120,8 @@ class Agent:
 
     def receive_batch(self, peer: int, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
+        if peer not in self.neighbors and is_passive(batch):
+            return 0  # after a restart; a new neighbor would start timers
         return self.neighbors[peer].receive_batch(link, arrival, batch)
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
