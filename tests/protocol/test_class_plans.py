@@ -126,11 +126,7 @@ def test_route_is_not_reused_through_a_relay_that_cannot_store_the_charge():
     planner = create_planner(storage={"fast": 10_200})
     small, large = planner.add_bundles(size=100), planner.add_bundles(size=10_000)
     assert get_next_hop(small) == FAST
-    assignment = small.owner.planned[0]
-    assignment.take_range(0, assignment.find_range(0))
     assert large.encoded_size < 10_200 < large.holding.charge
-    assert assignment.find_range(0) is None
-    planner.advance_clock(SECOND)
     assert get_next_hop(large) == SLOW
 
 

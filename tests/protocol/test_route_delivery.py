@@ -213,3 +213,10 @@ def test_range_between_two_that_expire_first_keeps_its_timely_bundles():
     summary = audit_ledgers(run_config, RecordedRun(run_config).ledgers)
     assert summary.has_passed
     assert summary.bundles.delivered == 19
+
+
+def test_large_bundle_does_not_wait_behind_one_that_fits_a_smaller_relay():
+    contacts = [*make_chain("abd", 1000, 2000), *both_ways("a", "c", 100, 200)]
+    contacts += both_ways("c", "d", 5000, 6000)
+    flows = [make_flow("a", "d", size=100), make_flow("a", "d", size=300_000, start=1)]
+    assert_full_delivery(make_scenario(contacts, flows, storage={"b": 200_000, "d": 302_000}))

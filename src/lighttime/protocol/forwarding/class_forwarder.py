@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -65,7 +66,8 @@ class ClassForwarder(Forwarder):
         super().__init__(custodian, delivery, routing, router)
         self._balanced = router
         self.outages = router.outages
-        self._queues: dict[int, PlannedQueue] = {}  # by class, policy and visited node
+        self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
+        self._budgets = sorted(routing.plan.storage_budgets)
         self._prune_count = _MIN_PRUNE_COUNT
         self._schedule = PlanSchedule(0)
         self._wake_up = _WakeUp()
@@ -199,9 +201,13 @@ class ClassForwarder(Forwarder):
             self._add_ranges(returning, reason, True)
 
     def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
-        holding = bundle_range.holding
+        """Return a key that is equal for bundles which may use the same links and relays."""
+        holding, budgets = bundle_range.holding, self._budgets
         key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
-        return key | self._balanced.policies.get_index(holding.header) << 40
+        variant = self._balanced.policies.get_index(holding.header) * (len(budgets) + 1)
+        if holding.charge > budgets[0]:
+            variant += bisect_left(budgets, holding.charge)
+        return key | variant << 40
 
     def _get_queue(self, bundle_range: BundleRange, is_returning: bool) -> PlannedQueue:
         visited = bundle_range.revisited if is_returning else -1
