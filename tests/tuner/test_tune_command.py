@@ -5,6 +5,7 @@ import pytest
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.trials.log import claim_directory
 from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.runner import Observer, open_runner
@@ -84,14 +85,18 @@ def test_bad_input_is_refused(run_tune, options, message):
 
 
 def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
-    scenario, trial = make_relay_scenario(0.01), Trial(Settings(), Sample(1))
+    scenario, trial = make_relay_scenario(0.01, seed=1), Trial(Settings(), Sample(1))
     runner = create_runner(scenario)
     runner.select_driver(trial, tmp_path, max_seconds=0)
     assert isinstance(runner._workers[0], ProcessDriver)
     assert (
         runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
     )
-    assert not list(tmp_path.iterdir())
+    observer = Observer()
+    observer.show_progress = lambda *_: pytest.fail("the trial's run was not reused")
+    confirmation = run_confirmation(scenario, "lighttime", tmp_path, observer, 0, Settings())
+    assert confirmation.summary.digest == replay_scenario(scenario, None).digest
+    assert [str(path) for path in tmp_path.iterdir()] == [confirmation.run_directory]
 
 
 def test_trial_on_a_host_equals_the_local_one(tmp_path):

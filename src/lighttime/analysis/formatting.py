@@ -1,23 +1,18 @@
 """Display formats that reports, explanations and comparisons share."""
 
 from collections.abc import Iterable
-from typing import Final
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.formats.times import format_timestamp
 
-_MAX_LISTED_NAMES: Final = 4
 
-
-def join_names(names: Iterable[str]) -> str:
-    """List the first few distinct `names`, and count the others."""
+def join_names(names: Iterable[str], max_count: int = 4) -> str:
+    """List the first `max_count` distinct `names`, and count the others."""
     unique = list(dict.fromkeys(names))
-    omitted_count = len(unique) - _MAX_LISTED_NAMES
-    return ", ".join(unique[:_MAX_LISTED_NAMES]) + f" and {omitted_count:,} more" * (
-        omitted_count > 0
-    )
+    omitted_count = len(unique) - max_count
+    return ", ".join(unique[:max_count]) + f" and {omitted_count:,} more" * (omitted_count > 0)
 
 
 def format_plan_time(time: int) -> str:

@@ -11,13 +11,11 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.targets import Target, apply_link_timing
-from lighttime.tuner.trials.log import compute_digest, compute_source_digest
-from lighttime.tuner.trials.processes import run_on_processes
+from lighttime.tuner.trials.processes import LATEST_RUN_NAME, has_run, run_on_processes
 from lighttime.tuner.trials.runner import Observer
 
 CONFIRMATION_NAME: Final = "confirmation"
 _PENDING_NAME: Final = ".pending-confirmation"  # until its settings are written too
-_KEY_NAME: Final = "tuning.key"
 MIN_CONFIRMATION_SECONDS: Final = 60  # a confirming run gets this long, even beyond the budget
 
 
@@ -52,17 +50,16 @@ def run_confirmation(
     Return None if `deadline` stops the run.
     """
     scenario = apply_link_timing(scenario, settings, target)
-    key = compute_digest((scenario, settings, compute_source_digest()))
-    run_directory = directory / _PENDING_NAME
-    for path in directory / CONFIRMATION_NAME, run_directory:
-        if (path / _KEY_NAME).exists() and (path / _KEY_NAME).read_text() == key:
-            return Confirmation(str(path), read_summary(path))
-    shutil.rmtree(run_directory, ignore_errors=True)
-    observer.show_progress("Confirming on node processes", 0, 1)
     run_config = build_run_config(scenario, settings, payload_mode="virtual")
-    seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
-    if not run_on_processes(run_config, run_directory, seconds, observer.show_message):
-        shutil.rmtree(run_directory)
-        return None
-    (run_directory / _KEY_NAME).write_text(key)
+    run_directory = directory / _PENDING_NAME
+    if has_run(directory / CONFIRMATION_NAME, run_config):
+        run_directory = directory / CONFIRMATION_NAME
+    elif has_run(directory / LATEST_RUN_NAME, run_config):
+        shutil.rmtree(run_directory, ignore_errors=True)
+        (directory / LATEST_RUN_NAME).rename(run_directory)
+    elif not has_run(run_directory, run_config):
+        observer.show_progress("Confirming on node processes", 0, 1)
+        seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
+        if not run_on_processes(run_config, run_directory, seconds, observer.show_message):
+            return None
     return Confirmation(str(run_directory), read_summary(run_directory))

@@ -1,5 +1,6 @@
 """The tuner's output directory."""
 
+import shutil
 from dataclasses import replace
 from functools import reduce
 from pathlib import Path
@@ -30,6 +31,7 @@ from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.trials.log import archive_outputs
+from lighttime.tuner.trials.processes import LATEST_RUN_NAME
 
 SETTINGS_NAME: Final = "settings.toml"
 REMEDIES_NAME: Final = "remedies"
@@ -62,6 +64,7 @@ def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> di
 
 def _replace_confirmation(directory: Path, result: TuningResult) -> None:
     """Archive the earlier outputs, and give the result's run its final name."""
+    shutil.rmtree(directory / LATEST_RUN_NAME, ignore_errors=True)
     path = directory / CONFIRMATION_NAME
     run_directory = Path(result.confirmation.run_directory) if result.confirmation else None
     archive_outputs(directory, [name for name in OUTPUT_NAMES if directory / name != run_directory])

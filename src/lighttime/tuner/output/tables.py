@@ -11,7 +11,6 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import classify_names
-from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import split_assignment
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.resolve import resolve_plan
@@ -62,9 +61,8 @@ def tabulate_comparison(result: TuningResult) -> TextTable:
     return TextTable(title, ("", "Before", "After"), rows)
 
 
-def _describe_values(plan: Plan, settings: Settings, keys: list[str]) -> str:
-    values = {value for key in keys for value in list_effective_values(plan, settings, key)}
-    return join_names(sorted(value or "not set" for value in values))
+def _describe_values(values: set[str | None]) -> str:
+    return (values.pop() or "not set") if len(values) == 1 else f"{len(values):,} values"
 
 
 def tabulate_changes(plan: Plan, result: TuningResult) -> TextTable:
@@ -77,11 +75,12 @@ def tabulate_changes(plan: Plan, result: TuningResult) -> TextTable:
         details = [item.gain, item.cost, f"{item.sample_count or ''}", item.change.description]
         for keys in keys_by_field.values():
             old, new = (
-                _describe_values(plan, side, keys)
+                {value for key in keys for value in list_effective_values(plan, side, key)}
                 for side in (result.starting_settings, result.settings)
             )
             if old != new:
-                rows.append((join_names(keys), old, new, *(text or NO_VALUE for text in details)))
+                cells = join_names(keys, 1), _describe_values(old), _describe_values(new)
+                rows.append((*cells, *(text or NO_VALUE for text in details)))
                 details = ["see above", "", "", ""] if item.gain else details
     headers = "Setting", "Before", "After", "Gain per sample", "Cost", "Samples", "Reason"
     return TextTable("Changes in settings.toml", headers, rows)

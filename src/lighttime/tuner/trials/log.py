@@ -2,19 +2,16 @@
 
 import contextlib
 import fcntl
-import functools
 from collections.abc import Iterable, Iterator
 from itertools import chain, count
 from pathlib import Path
 from typing import Final
 
 import msgspec
-import numpy as np
-import xxhash
 
-import lighttime
 from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.errors import InputError
+from lighttime.tuner.trials.digests import compute_context_digest, compute_digest
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -28,27 +25,12 @@ class _Entry(msgspec.Struct):
     result: TrialResult
 
 
-def compute_digest(value: object) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(value, enc_hook=_encode_array))
-
-
-def _encode_array(array: object) -> bytes:
-    return np.asarray(array).tobytes()
-
-
-@functools.cache
-def compute_source_digest() -> str:
-    """Identify the package's code: a result is valid only for the code that produced it."""
-    sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
-    return compute_digest([source.read_bytes() for source in sources])
-
-
 class TrialLog:
     """Without a `directory`, the results are kept only in memory."""
 
     def __init__(self, directory: Path | None, model: SampleModel) -> None:
         self.path = directory / TRIAL_LOG_NAME if directory else None
-        self._context = compute_digest((model, compute_source_digest()))
+        self._context = compute_context_digest(model)
         self.results: dict[str, TrialResult] = {}
         if self.path and self.path.exists():
             for line in self.path.read_bytes().splitlines():

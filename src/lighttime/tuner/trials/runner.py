@@ -100,7 +100,10 @@ class TrialRunner:
         self.observer.show_progress("Timing a replay", 0, 1)
         result = worker.run_trial(self.model, trial, None, ReplayLimits(TIMING_SECONDS))
         if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
-            self._executor, self._workers = InlineExecutor(), [ProcessDriver(directory)]
+            self._executor, self._workers = (
+                InlineExecutor(),
+                [ProcessDriver(directory, self.model.scenario.seed)],
+            )
 
     def start_trials(self, trials: Sequence[Trial]) -> None:
         """Queue `trials` in the executor, for a later `run_trials` to collect."""
