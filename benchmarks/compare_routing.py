@@ -17,12 +17,12 @@ from congested_plans import FAMILIES, generate_congested
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE
 from lighttime.plan.settings import RoutingSettings, Settings
 from lighttime.protocol.routing.factory import warm_up
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers.capacity import compute_capacity_bound
-from lighttime.solvers.expansion import BUNDLE_HEADER_SIZE
 from lighttime.solvers.path_bound import compute_path_bound
 
 ALGORITHMS = ("cgr", "sabr", "balanced")

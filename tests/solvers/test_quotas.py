@@ -1,10 +1,11 @@
 """Quotas steer a source that has a choice away from a relay that another source depends on."""
 
+import numpy as np
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
-from lighttime.plan.constants import NORMAL, SECOND
+from lighttime.plan.constants import NEVER, NORMAL, SECOND
 from tests.support.class_plans import ClassPlanner, get_next_hop
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -73,3 +74,31 @@ def test_quota_does_not_return_a_bundle_to_its_previous_hop():
 def test_only_a_congested_plan_gets_quotas():
     assert "quotas" in make_shared_relay("balanced").routing_tables
     assert "quotas" not in make_shared_relay("balanced", count=10).routing_tables
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_quotas_of_an_earlier_release_are_converted(release):
+    run_config = make_shared_relay("balanced")
+    tables = run_config.routing_tables
+    expected = tables["quotas"]
+    node, destination, end, _, arrival, window, size = expected
+    if release == "0.1.0":
+        tables["quotas"] = np.array([node, destination, end, arrival, window, end - SECOND, size])
+        del tables["outbound"], tables["inbound"]
+    else:
+        tables["quotas"] = np.array([node, destination, end, arrival, window, size])
+    assert count_delivered(run_config) >= 198
+    assert tables["quotas"].tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize("last_fields", [[NEVER, 100_000], [NEVER]], ids=["0.1.0", "0.2.0"])
+def test_schedule_of_an_earlier_release_is_converted(last_fields):
+    run_config = make_shared_relay("balanced")
+    tables, flow = run_config.routing_tables, run_config.plan.flows[0]
+    tables["flow_schedule"] = np.array(
+        [
+            [node, 0, 0, flow.lifetime, round(size / flow.size), window, 0, arrival, *last_fields]
+            for node, _, _, _, arrival, window, size in tables.pop("quotas").T.tolist()
+        ]
+    ).T
+    assert count_delivered(run_config) >= 198

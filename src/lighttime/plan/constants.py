@@ -29,3 +29,5 @@ ALL_LINK_TYPES: Final = (1 << 60) - 1
 # Storage charged per stored bundle on top of its payload length. It covers the bundle's headers
 # and, after expiry, its expiry report, whose whole charge is this value.
 BUNDLE_STORAGE_OVERHEAD: Final = 256
+# The typical encoded size of a bundle's headers, for estimates of traffic volume.
+BUNDLE_HEADER_SIZE: Final = 90

@@ -25,7 +25,6 @@ from lighttime.protocol.routing.graph import (
 )
 
 STORAGE_ARC: Final = -1
-BUNDLE_HEADER_SIZE: Final = 90
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, MINUTE, NEVER
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
@@ -25,7 +25,6 @@ from lighttime.protocol.routing.graph import (
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.contention import estimate_contention
 from lighttime.solvers.expansion import (
-    BUNDLE_HEADER_SIZE,
     STORAGE_ARC,
     TimeExpandedGraph,
     choose_vertices,

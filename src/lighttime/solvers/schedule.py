@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED, NEVER, SECOND
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SELECTIVE_DIRECT_WAIT
@@ -21,7 +21,6 @@ from lighttime.protocol.routing.graph import (
 )
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.expansion import (
-    BUNDLE_HEADER_SIZE,
     STORAGE_ARC,
     TimeExpandedGraph,
     find_release_times,

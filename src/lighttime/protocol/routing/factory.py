@@ -7,16 +7,16 @@ from lighttime.plan.model import IntArray
 from lighttime.plan.plugins import ROUTERS
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.cgr import ContactGraphRouter
-from lighttime.protocol.routing.graph import MIN_HOP_COST, TAIL, index_windows
+from lighttime.protocol.routing.graph import MIN_HOP_COST, TAIL
 from lighttime.protocol.routing.interface import Router, RouterContext
+from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.search import RouteSearch
 
 
 def create_router(context: RouterContext) -> Router:
     """Return the router that the settings of `context` name."""
     plan, settings, tables, _, _ = context
-    if "outbound" not in tables:  # from a run directory of format version 1
-        tables.update(index_windows(plan, tables["windows"]))
+    upgrade_tables(plan, tables)
     name = settings.routing.algorithm
     if name == "balanced":
         return BalancedRouter(context)
