@@ -6,11 +6,13 @@ Rejected designs are in `experiments/`.
 
 | Entry | Subject |
 |---|---|
+| [ambiguous-cells](ambiguous-cells.md) | Cells that have two readings |
 | [audit](audit.md) | One audit for 1,000 records and for 85 million |
 | [balanced-routing](balanced-routing.md) | Balanced routing and the capacity bound |
 | [baseline](baseline.md) | The baseline |
 | [benchmark-generators](benchmark-generators.md) | Benchmark generators |
 | [block-cost](block-cost.md) | Cost per block and per signal |
+| [bottleneck](bottleneck.md) | One bottleneck, and storage in the bound |
 | [bundle-cost](bundle-cost.md) | Cost per bundle |
 | [check](check.md) | `check` at 1,000 nodes |
 | [client-api](client-api.md) | Client API |
@@ -18,6 +20,7 @@ Rejected designs are in `experiments/`.
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
+| [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
 | [first-release-figures](first-release-figures.md) | Figures of the first release |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
@@ -25,6 +28,8 @@ Rejected designs are in `experiments/`.
 | [history-check](history-check.md) | History check |
 | [hop-costs](hop-costs.md) | Hop costs, cost tables and bookings |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
+| [input-buffers](input-buffers.md) | Input buffers |
+| [late-binding](late-binding.md) | Late binding |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [mirroring](mirroring.md) | Mirroring |
@@ -34,6 +39,9 @@ Rejected designs are in `experiments/`.
 | [placement](placement.md) | Placing nodes on hosts |
 | [plan-dialects](plan-dialects.md) | Reading other people's plans |
 | [plan-updates](plan-updates.md) | Plan updates |
+| [priority-overtaking](priority-overtaking.md) | Bulk behind a declined expedited bundle |
+| [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
+| [released-bytes](released-bytes.md) | Released bytes across a kill |
 | [reports](reports.md) | Reports and failure diagnosis |
 | [route-search](route-search.md) | Route search and cache |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
@@ -43,6 +51,7 @@ Rejected designs are in `experiments/`.
 | [status](status.md) | Detecting a stall from one sample |
 | [storage-classes](storage-classes.md) | Storage classes |
 | [storage-deadlock](storage-deadlock.md) | Storage deadlocks |
+| [storage-rule](storage-rule.md) | One storage rule |
 | [store-log](store-log.md) | The commit log |
 | [store-payloads](store-payloads.md) | Payload I/O |
 | [supervision](supervision.md) | Supervising node processes |
