@@ -54,6 +54,13 @@ def extend_bulk_burst_and_clear_masks(editor):
     editor.add_to_fields(ROVER, schema.QUEUE, slice(None), link_mask=-masks)
 
 
+def requeue_at_bulk_start(editor):
+    """Extend the expedited bundle's wait, with a second record at the bulk segment's start."""
+    expedited_time, bulk_time = editor.get_values(RELAY, schema.FORWARD, "time")
+    editor.add_to_fields(RELAY, schema.QUEUE, -1, time=bulk_time - expedited_time)
+    editor.add_to_fields(RELAY, schema.FORWARD, time=bulk_time - expedited_time + 1)
+
+
 def relabel_expedited_burst(editor):
     """Turn the first burst of an expedited block into a bulk repair."""
     index = editor.get_values(ROVER, schema.TRANSMIT, "priority").tolist().index(2)
@@ -164,6 +171,7 @@ EDITS = [
     ("priority.bulk_first", "priority", extend_bulk_burst),
     ("priority.bulk_first", "priority", extend_bulk_burst_and_clear_masks),
     ("priority.bulk_first", "late_expedited", hold_expedited_bundle(RELAY)),
+    ("priority.bulk_first", "return", requeue_at_bulk_start),
     ("priority.withheld", "late_expedited", hold_expedited_bundle(-1)),
     ("priority.interleaved", "priority", relabel_expedited_burst),
     ("priority.overtaken", "refusal", store_declined_bulk),

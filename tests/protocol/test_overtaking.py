@@ -5,7 +5,7 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import EXPEDITED
-from tests.support.audit_cases import make_refusal_run_config
+from tests.support.audit_cases import make_refusal_run_config, make_return_run_config
 from tests.support.records import RecordedRun
 from tests.support.scenarios import make_fault
 
@@ -59,3 +59,9 @@ def test_bulk_resumes_after_the_declined_bundle_has_expired():
     run = RecordedRun(make_refusal_run_config(lifetime=500))
     assert run.select_records(schema.EXPIRE, node="a", stream=1)
     assert run.sum_field(schema.DELIVER, stream=0) == 150
+
+
+def test_bulk_waits_while_an_expedited_bundle_changes_its_queue():
+    run = RecordedRun(make_return_run_config())
+    assert [sent.stream for sent in run.select_records(schema.FORWARD, node="relay")] == [0, 1]
+    assert_full_delivery(run)

@@ -75,6 +75,16 @@ def make_duplicate_run_config():
     )
 
 
+def make_return_run_config():
+    """After an outage, an expedited bundle returns to its source, for which bulk waits too."""
+    contacts = [*both_ways("rover", "relay", 0, 50), *both_ways("relay", "earth", 100, 200)]
+    contacts += [*both_ways("relay", "rover", 1000, 1100), *both_ways("rover", "earth", 2000, 2100)]
+    flows = [make_flow("rover", "earth", size=100, priority=EXPEDITED)]
+    flows.append(make_flow("relay", "rover", size=100, start=60, priority=BULK))
+    faults = [make_fault("relay", "earth", 100, 200, announced=True)]
+    return make_run_config(contacts, flows, faults=faults)
+
+
 def make_refusal_run_config(size=90_000, lifetime=None, **options):
     """The relay is full when the expedited bundle arrives, and drains before `a` can know."""
     contacts = [

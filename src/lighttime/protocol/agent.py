@@ -154,7 +154,7 @@ class Agent:
             forwarder.drain_work()
             while forwarder.changed_hops:
                 hop = forwarder.changed_hops.pop()
-                hop.is_changed = False
+                hop.is_changed, hop.moving_mask = False, 0
                 self.neighbors[hop.peer].handle_queue_change()
             while forwarder.outages.due_peers:
                 self.neighbors[forwarder.outages.due_peers.pop()].signals.request_signal(0)

@@ -69,10 +69,11 @@ def _find_waits(shard: Shard) -> Table:
     shard.findings.require("priority.unqueued", forwards, is_queued)
 
     is_wait = is_expedited & (history.kind != schema.FORWARD) & (history.kind != schema.RELEASE)
-    # Consecutive records without a next hop are one wait.
-    is_unrouted = is_wait & (history.peer < 0)
+    # Consecutive records with the same next hop, or with none, are one wait.
     is_repeat = np.zeros(len(history) + 1, bool)
-    is_repeat[1:-1] = is_unrouted[1:] & is_unrouted[:-1] & ~history.is_last[:-1]
+    is_repeat[1:-1] = is_wait[1:] & is_wait[:-1] & ~history.is_last[:-1]
+    is_repeat[1:-1] &= np.diff(history.peer.clip(-1)) == 0
+    is_repeat[1:-1] &= (np.diff(history.link_mask) == 0) | (history.peer[1:] < 0)
     waits = history[is_wait & ~is_repeat[:-1]]
     last_rows = (is_wait & ~is_repeat[1:]).nonzero()[0]
     is_open = history.is_last.take(last_rows)

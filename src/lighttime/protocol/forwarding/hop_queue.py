@@ -116,6 +116,7 @@ class HopQueue:
         self.queues: dict[ClassQueue, None] = {}  # the non-empty ones with an assignment
         self.busy_until = 0  # when the booked backlog is projected to have left
         self.is_changed = False
+        self.moving_mask = 0  # the link types of its expedited ranges that are on the work list
         self._changed_hops = changed_hops
         self._expedited: dict[ClassQueue, None] = {}  # of `queues`, those that name `peer`
         self._order = 0
@@ -154,7 +155,7 @@ class HopQueue:
             for queue in self._expedited:
                 if queue.link_mask & type_bit:
                     return True
-        return False
+        return self.moving_mask & type_bit != 0
 
     def list_ranges(self) -> list[BundleRange]:
         return [bundle_range for queue in self.queues for bundle_range in queue.list_ranges()]

@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.ledger.schema import QUEUED_RETRY
-from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
@@ -200,6 +200,9 @@ class RouteAssignment(Assignment):
             bundle_range.revisited = visited
             bundle_range.move_to(None)
             queue.schedule.returning.append(bundle_range)
+            if queue.priority == EXPEDITED:
+                self.hop.moving_mask |= queue.link_mask
+                self.hop.mark_changed()
         return None
 
     def get_key(self, bundle_range: BundleRange) -> int:
