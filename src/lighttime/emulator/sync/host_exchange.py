@@ -35,6 +35,8 @@ _BUSY_ROUND_PERIOD: Final = MILLISECOND // 4
 # It also waits for them to reach the target time of the last round, but no longer than this.
 _MAX_ROUND_DELAY: Final = 20 * MILLISECOND
 _LOG_PERIOD: Final = 250 * MILLISECOND
+# A recomputed host retains all frames of the run so far, and scans them for 1/50 of its time.
+_TRIM_PERIOD_FACTOR: Final = 50
 
 
 class Hello(msgspec.Struct, array_like=True, tag=1):
@@ -92,7 +94,7 @@ class HostExchange(MeshHandler):
         # Closed nodes neither report nor resend the frames that the previous coordinator has lost.
         self._has_started_after_halt = bool(table.header[IS_CLOSING])
         self._generation = 0
-        self._round_time = self._log_time = 0
+        self._round_time = self._log_time = self._trim_time = 0
 
     def deliver_input(self) -> bool:
         """Pass received frames and bounds to the scheduler. Return whether it may grant times."""
@@ -246,7 +248,9 @@ class HostExchange(MeshHandler):
             if link.log is not None:
                 link.log.write_chunk(end_time)
                 self._table.logged_times[self._host_nodes[host]] = link.log.end_time
-        self._outbox.drop_logged_messages()
+        if (start := time.monotonic_ns()) >= self._trim_time:
+            self._outbox.drop_logged_messages()
+            self._trim_time = start + (time.monotonic_ns() - start) * _TRIM_PERIOD_FACTOR
 
     def _watch_loop(self, loop: EventLoop, is_watched: bool) -> None:
         if is_watched == (loop in self._watched_loops):
