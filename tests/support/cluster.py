@@ -151,16 +151,18 @@ class Testbed(contextlib.AbstractContextManager):
         OPEN_TESTBEDS.append(self)
         return self
 
-    def __exit__(self, exception_type, *_):
+    def __exit__(self, _type, error, _traceback):
         OPEN_TESTBEDS.remove(self)
         for command in self._commands:
             command.kill()
         for host in find_local_hosts(self.directory):
             host.kill_nodes(host.get_status().epoch)
         self._reservations.close()
-        if exception_type is None:
-            exceptions = self.take_exceptions()
-            assert not exceptions, "\n".join(exceptions)
+        exceptions = "\n".join(self.take_exceptions())
+        if exceptions and error is not None:
+            error.add_note(exceptions)
+        else:
+            assert not exceptions, exceptions
 
     def scan_logs(self):
         """Record the logged exceptions. Call it before a fault erases a host's logs."""

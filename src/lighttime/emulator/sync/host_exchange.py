@@ -17,7 +17,7 @@ from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round, Rounds
-from lighttime.emulator.sync.scheduler import Schedule
+from lighttime.emulator.sync.scheduler import UNREPORTED_COUNT, Schedule
 from lighttime.emulator.sync.table import GENERATION, IS_CLOSING
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import IntArray
@@ -141,7 +141,7 @@ class HostExchange(MeshHandler):
                 or bounds[self._schedule.nodes].min() >= self._rounds.target_time
             )
         )
-        if is_due and not self._outbox.posts and self._rounds.can_start_round():
+        if is_due and self._are_frames_posted() and self._rounds.can_start_round():
             self._round_time = now + _BUSY_ROUND_PERIOD * len(self._links)
             record = self._start_round()
         for host, link in self._links.items():
@@ -190,6 +190,14 @@ class HostExchange(MeshHandler):
                 self._relay.deliver_message(descriptor)
         else:
             self._answer_hello(peer, record)
+
+    def _are_frames_posted(self) -> bool:
+        """A restarted node reports too late an event time until its lost frames are resent."""
+        header = self._table.header
+        has_resent = header[IS_CLOSING] or (
+            self._generation == header[GENERATION] and not self._schedule.counters[UNREPORTED_COUNT]
+        )
+        return bool(has_resent) and not self._outbox.posts
 
     def _answer_hello(self, host: int, hello: Hello) -> None:
         is_unpaced = self._context.run_config.speed is None
