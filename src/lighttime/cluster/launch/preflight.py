@@ -23,7 +23,7 @@ from lighttime.solvers.traffic_profile import sample_traffic
 _TIME_STEP_COUNT: Final = 256
 _BASE_DESCRIPTOR_COUNT: Final = 24
 # Freed space that a node of a small run cannot reuse yet, because its disk lags behind its events.
-_UNSYNCED_DISK: Final = 256_000_000
+_UNSYNCED_DISK: Final = 1_000_000_000
 _MAX_SMALL_NODE_COUNT: Final = 32
 _MIN_NODE_DISK: Final = 1_500_000
 _MIN_NODE_MEMORY: Final = 2_000_000
@@ -35,9 +35,13 @@ _MIN_TRANSIT_TIME: Final = 5 * MINUTE
 _MAX_TRANSIT_TIME: Final = 6 * HOUR
 _NODE_DISK: Final = {"virtual": 4_000_000, "real": 7_000_000}
 _TRANSFER_DISK: Final = 450  # ledger and frame log, per range of bundles and hop
+_EXPORT_SHARE: Final = 0.75  # of that, added by the export while stores and frame logs still exist
 _CONTACT_DISK: Final = 220  # in the run's input
 _BASE_MEMORY: Final = 190_000_000
-_NODE_MEMORY: Final = 9_000_000
+_NODE_MEMORY: Final = 10_000_000
+# Checkpoints, retained frames and protocol state, per byte of ledgers and frame logs.
+_MEMORY_PER_RECORD_BYTE: Final = 0.4
+_MAX_NODE_MEMORY_GROWTH: Final = 8_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
 _AUDIT_WORKER_MEMORY: Final = 80_000_000
 _DISK_PER_AUDIT_WORKER: Final = 12_000_000
@@ -145,8 +149,9 @@ class ResourceModel:
             len(os.sched_getaffinity(0)),
             MAX_WORKER_COUNT,
         )
+        growth = min(int(_MEMORY_PER_RECORD_BYTE * record_bytes), _MAX_NODE_MEMORY_GROWTH * count)
         # The audit starts when the nodes have ended.
-        memory = max(_NODE_MEMORY * count, _AUDIT_WORKER_MEMORY * worker_count)
+        memory = max(_NODE_MEMORY * count + growth, _AUDIT_WORKER_MEMORY * worker_count)
         disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
             self._plan.contacts.start
         )
@@ -157,7 +162,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count,
             expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
             min_disk_bytes=_MIN_NODE_DISK * count + int(backlog),
-            expected_disk_bytes=disk + record_bytes + int(live),
+            expected_disk_bytes=disk + int((1 + _EXPORT_SHARE) * record_bytes + live),
         )
 
 
