@@ -120,3 +120,71 @@ waits: the reuse of an extent or of a log segment. That needs one time per node 
     nodes' statuses before and after the export.
 - Writes waited on a full disk, but `mkdir`, `open` and `rename` did not.
 - The ledger comparison included `REPAIR` rows, which are not recomputed.
+
+## Stores that were trusted
+
+Independent checks found four ways to fail a run or to change its digest, all of one kind: only a
+node's start allowed for a store that is not the one that it wrote. A checkpoint's takeover, a scripted
+crash's successor, a fast-forward and the export now check too, and restart the node or its host.
+
+A checkpoint was also forked while commits awaited the writer thread, so its store could be behind it
+without any disk fault. Keeping the unsynced rows in the checkpoint would take up to 11 MB per node.
+The node now waits for one sync before it forks. The period counts the main thread's CPU time only,
+since a replay moves no payloads.
+
+## Faults that the next 573 randomized runs found
+
+| Runs | Result | Cause |
+|---|---|---|
+| 150 | One failed with a gap in the frames; one logged a frame in a node's past | A new coordinator began its generation before its socket existed, so a node could skip its resend. A 0.3 s sleep there reproduced it. |
+| | Three logged `BrokenPipeError` | Audit workers of a killed launcher |
+| 216 | One had another digest | See below |
+| 207 | All equal | |
+
+The second result was visible only because logged exceptions now fail a run's check.
+
+### An unexplained digest
+
+Seed 2072 ran a ten-node `crossing` plan with scripted crashes on two hosts. Just after a node had
+restarted on one host, and as a node's files were erased, a node of the other host ran past 16 frames from
+it. It emitted four frames that its next incarnation did not, and their receiver kept them. The audit
+failed with `link.untransmitted`. A later fault erased that host's logs.
+
+Reading found one way to run past a frame: a round between hosts could carry a restarted node's event
+time before its lost frames were resent. That is fixed, but the frame logs do not fit it well, and 240
+directed faults did not reproduce the failure on the old code. The check now prints the exceptions of
+erased logs when a run fails.
+
+## What binds at 1,000 nodes
+
+The figures are in `docs/performance.md`. A node whose checkpoint survives is back within 24 s. Every
+other recovery starts at plan time 0:
+
+- **One node's serial replay.** The busiest node had used 141 CPU seconds, and replayed in 108 s. No
+  number of cores brings a replay from 0 under 60 s.
+- **Cost tables, probably.** With 250 nodes, replaying all took 35% of the live CPU time, and a fifth of
+  that was Numba kernels. With 1,000 nodes it was unfinished after 300 s on 32 cores, and a host of 42 nodes
+  took three times as long as its busiest node would alone. The shared cache holds about three
+  epochs, and replaying nodes are at different plan times. Replaying in lockstep was not built, since
+  the first limit remains.
+- **A lost disk** needs the host's nodes to run again under their coordinator, at about 470x. It ran at 9x
+  at first: the coordinator scanned the week's retained frames four times a second.
+
+Only checkpoints on disk would meet 60 s. `experiments/compiled_checkpoints.py` shows that compiled nodes
+can be pickled after all, by calling mypyc's private allocator through ctypes. For 250 nodes that took
+40 ms and 90 kB per node, and 20 ms to restore; the restored nodes were not run. It is not in the
+product. It leaves out 37 views and arrays per node, depends on mypyc's object layout, and would need synced
+frame logs and picklable plugins. It also cannot help a lost disk, because nothing from the network is
+unpickled.
+
+## Cost without a failure, on an idle machine
+
+`experiments/recovery_off.patch` removes frame logs, retention, ledger hashes and checkpoints. Halcyon shows
+no cost. At 1,000 nodes two series gave 10.4% and 9.9% in wall time, and 9% and 6% in CPU time, so **under
+10% is not shown there**. The VM's host delayed more of the runs with logs. The two least delayed pairs of
+the second series differ by 2% and 10%. A profile of 250 nodes finds about 3% in that code, of which zstd
+is a third.
+
+`check`'s estimate for the week was 9.8 GB of memory and 19.8 GB of disk, against 17.5 and 30 GB. It lacked
+the export, during which stores, frame logs and Parquet files coexist, and memory that grows with the
+traffic. Checkpoints are a quarter of that growth.
