@@ -125,3 +125,15 @@ def test_cancellation_without_a_return_contact_is_discarded():
     )
     assert run.select_records(schema.CANCEL, node="b")
     assert list_residual_state(run) == []
+
+
+def test_green_timeout_closes_a_session_whose_report_has_no_link_left():
+    contacts = [("a", "b", 0, 30, 8000), ("a", "b", 5000, 30_000, 8000), ("b", "a", 0, 30)]
+    run = run_scenario(
+        [*contacts, ("b", "a", 6000, 7000)],
+        [make_flow("a", "b", size=40_000, green_size=39_900)],
+        faults=[make_fault("a", "b", 2)],
+        plan_updates=[(100, contacts)],
+    )
+    assert run.sum_field(schema.DELIVER) == 1
+    assert list(find_residual_state(run.simulation.nodes[1])) == []

@@ -189,7 +189,7 @@ class ImportSession(Timer):
             context.set_timer(self, deadline)
         elif awaits_green:
             self._deliver_block()
-            if not self.reports:
+            if not self.reports or context.now >= self.hop.round_trip.outbound.last_end:
                 self.close()
         else:
             context.ledger.record_timeout(
