@@ -63,6 +63,10 @@ def match_arrivals(evidence: Evidence) -> Evidence:
     is_decided = join_table(decisive, link=arrivals.link, start=arrivals.start).is_found
     data_size = (arrivals.size * (burst.data_size / burst.size.clip(1))).astype(np.int64)
     arrivals.set_columns(session=burst.session, data_size=data_size)
+    # So does the rest of its session, which a checkpoint reopens if the node has forgotten it.
+    decisive = arrivals[arrivals.is_decisive > 0]
+    keys = [[table.link, table.session, table.time] for table in (decisive, arrivals)]
+    is_decided |= decisive[search_rows(*keys)].is_found
     is_checkpoint = (arrivals.is_decisive > 0) & (burst.use == schema.USE_CHECKPOINT_RESEND)
     names = ("node", "time", "position", "link", "session", "free_size", "data_size")
     return {
