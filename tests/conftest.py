@@ -1,8 +1,15 @@
+import os
 import subprocess
 import sys
 
 import pytest
 from hypothesis import HealthCheck, settings
+
+from lighttime.plan.garbage_collection import reduce_garbage_collection
+
+reduce_garbage_collection()
+# As in the `lighttime` command; no test uses BLAS.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 # Hypothesis's deadline and its health checks depend on wall time.
 settings.register_profile(

@@ -86,7 +86,8 @@ def test_existing_files_are_not_replaced(run_command, tmp_path, command):
 @pytest.mark.parametrize("name", ["relay-overflow", "timer-storm", "short-contact"])
 def test_failure_scenario_comes_with_naive_settings(run_command, name):
     run_command(f"generate {name} --scale 0.01 --out failure")
-    assert "is valid" in run_command("check failure --settings failure/naive-settings.toml")
+    options = "--settings failure/naive-settings.toml --duration 1h"
+    assert "is valid" in run_command(f"check failure {options}")
 
 
 @pytest.mark.parametrize(

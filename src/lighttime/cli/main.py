@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from lighttime.plan.errors import InputError
+from lighttime.plan.garbage_collection import reduce_garbage_collection
 
 EXIT_BAD_INPUT: Final = 2
 EXIT_INTERRUPTED: Final = 130
@@ -63,6 +64,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
     """Run the subcommand in `arguments` (default: the process's arguments)."""
     # No command uses BLAS; its idle thread pool costs start-up time and prevents a safe fork.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    reduce_garbage_collection()
     if isinstance(sys.stdout, io.TextIOWrapper):  # the locale may lack a character of a name
         sys.stdout.reconfigure(errors="backslashreplace")
     name, *rest = (sys.argv[1:] if arguments is None else arguments) or ["--help"]

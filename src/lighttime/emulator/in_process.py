@@ -4,8 +4,9 @@ import gc
 from heapq import heappop, heappush
 
 from lighttime.emulator.frame import carries_signal
-from lighttime.emulator.node import GC_THRESHOLDS, EmulatedNode
+from lighttime.emulator.node import EmulatedNode
 from lighttime.plan.constants import NEVER
+from lighttime.plan.garbage_collection import GC_THRESHOLDS
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 

@@ -28,8 +28,6 @@ from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
 from lighttime.scenario.run_config import PlanRevision, RunConfig
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
-# Events create few reference cycles; at the default thresholds, collection takes 9% of the time.
-GC_THRESHOLDS: Final = (20_000, 20, 100)
 FRAME_COUNT_BITS: Final = 40
 # A frame that waits to be sent: (peer, frame, real payload bytes).
 OutboundFrame = tuple[int, Frame, memoryview | list[PayloadRange] | None]

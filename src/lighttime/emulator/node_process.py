@@ -25,7 +25,7 @@ from lighttime.emulator.context import (
     NodeContext,
 )
 from lighttime.emulator.ledger_prefix import LedgerMismatchError, OutdatedStoreError
-from lighttime.emulator.node import GC_THRESHOLDS, EmulatedNode
+from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pattern import get_pad
@@ -46,6 +46,7 @@ from lighttime.emulator.tcpcl.service import TcpclService
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
 from lighttime.plan.constants import NEVER
+from lighttime.plan.garbage_collection import GC_THRESHOLDS
 from lighttime.protocol.custody import record_index
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.routing import factory

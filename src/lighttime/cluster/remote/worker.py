@@ -5,6 +5,8 @@ import sys
 import threading
 from pathlib import Path
 
+from lighttime.plan.garbage_collection import reduce_garbage_collection
+
 
 def run_trial(directory: Path) -> None:
     from lighttime.cluster.remote.trials import serve_trial
@@ -25,5 +27,6 @@ def _exit_with_daemon() -> None:
 
 
 if __name__ == "__main__":
+    reduce_garbage_collection()
     threading.Thread(target=_exit_with_daemon, daemon=True).start()
     {"trial": run_trial, "export": export_run}[sys.argv[1]](Path(sys.argv[2]))
