@@ -1,4 +1,7 @@
-"""Write version-1-runs.tar.xz. Run this with lighttime at commit f0a6cc7, in an empty directory."""
+"""`write_runs.py N` writes version-N-runs.tar.xz in the current directory, which must be empty.
+
+Run it with lighttime at commit f0a6cc7 for format version 1, and at 12d4a8f for version 2.
+"""
 
 import json
 import os
@@ -6,10 +9,13 @@ import subprocess
 import sys
 import tarfile
 import time
+from importlib import import_module
 from pathlib import Path
 
 from lighttime.client import Client, Submission
 
+VERSION = sys.argv[1]
+HOST_MODULES = {"1": "lighttime.cluster.local_host", "2": "lighttime.cluster.local.local_host"}
 CONTACTS = """source,destination,start,end,rate,delay
 rover,relay,0,5000,1 Mbit/s,0.02
 relay,rover,0,5000,1 Mbit/s,0.02
@@ -18,7 +24,7 @@ earth,relay,0,2000,1 Mbit/s,30
 relay,earth,4000,5000,1 Mbit/s,30
 earth,relay,4000,5000,1 Mbit/s,30
 """
-SCENARIO = """name = "version-1"
+SCENARIO = f"""name = "version-{VERSION}"
 [files]
 planned_contacts = "contacts.csv"
 [[flows]]
@@ -66,16 +72,14 @@ def write_run(name):
 
 
 def kill_processes(directory):
-    from lighttime.cluster.local_host import LocalHost
-
     run_id = json.loads((directory / "run.json").read_text())["layout"]["run_id"]
-    LocalHost(directory, run_id).kill_processes()
+    import_module(HOST_MODULES[VERSION]).LocalHost(directory, run_id).kill_processes()
 
 
 if __name__ == "__main__":
     Path("contacts.csv").write_text(CONTACTS)
     Path("scenario.toml").write_text(SCENARIO)
-    with tarfile.open("version-1-runs.tar.xz", "w:xz") as archive:
+    with tarfile.open(f"version-{VERSION}-runs.tar.xz", "w:xz") as archive:
         for run_name in ("finished", "interrupted"):
             write_run(run_name)
             archive.add(run_name)

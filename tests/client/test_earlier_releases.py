@@ -1,4 +1,4 @@
-"""Run directories of format version 1 with client bundles in custody; see data/write_runs.py."""
+"""Run directories of earlier releases with client bundles in custody; see data/write_runs.py."""
 
 import tarfile
 from pathlib import Path
@@ -13,10 +13,10 @@ AT_DESTINATION = ["handed over", "green"]
 AT_RELAY = ["fragmented", *map(str, range(300))]
 
 
-@pytest.fixture
-def fetch_files(tmp_path, capsys):
+@pytest.fixture(params=["version-1-runs.tar.xz", "version-2-runs.tar.xz"])
+def fetch_files(request, tmp_path, capsys):
     """Unpack the runs. Return a function that checks the files which a command saves."""
-    with tarfile.open(Path(__file__).parent / "data/version-1-runs.tar.xz") as archive:
+    with tarfile.open(Path(__file__).parent / "data" / request.param) as archive:
         archive.extractall(tmp_path, filter="data")
 
     def fetch_files(run_name, command, expected_names):
@@ -32,7 +32,9 @@ def fetch_files(tmp_path, capsys):
     return fetch_files
 
 
-def test_finished_run_yields_every_bundle(fetch_files):
+def test_finished_run_passes_its_audit_and_yields_every_bundle(fetch_files, tmp_path, capsys):
+    status, output = capture_command(capsys, "audit", tmp_path / "finished")
+    assert status == 0, output
     fetch_files("finished", "extract", AT_DESTINATION + AT_RELAY)
     fetch_files("finished", "recv", AT_DESTINATION)
 
