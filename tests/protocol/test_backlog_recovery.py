@@ -230,3 +230,15 @@ def test_slice_that_planning_expands_has_its_queue_records():
     run = replay_backlog(make_headers(4950, 5300, (2,)), downstream, faults=[outage])
     queued = run.select_records(schema.QUEUE, node="relay", stream=STREAM, time=910 * SECOND)
     assert {record.first for record in queued} == set(range(BUNDLE_COUNT))
+
+
+def test_slice_has_bundles_of_one_traffic_class():
+    """The class changes at a lifetime of 8,796 s. A mixed queue would be replanned without end."""
+    headers = [
+        replace(header, total_length=1000, length=1000) for header in make_headers(8700, 8790, (1,))
+    ]
+    headers[0] = replace(headers[0], lifetime=8797 * SECOND, total_length=980, length=980)
+    headers = headers[:200] + [replace(header, priority=0) for header in headers[200:300]]
+    downstream = both_ways("relay", "small", 2000, 9000) + both_ways("small", "sink", 2500, 9000)
+    run = replay_backlog(headers, downstream, storage={"small": 50_000})
+    assert run.sum_field(schema.DELIVER) == 300

@@ -17,6 +17,7 @@ MAX_SLICE_COUNT: Final = 256
 # Sizes in a slice differ by at most 1/16, and remaining lifetimes by at most 1/4.
 _SIZE_CLASS_BITS: Final = 4
 _LIFETIME_CLASS_BITS: Final = 2
+_POWERS_OF_TWO: Final = 1 << np.arange(63)
 _HEADER_FIELDS: Final = [
     *("stream", "source", "source_service", "destination", "destination_service", "priority"),
     *("origin", "lifetime", "total_length", "offset", "length", "subject", "end"),
@@ -38,6 +39,7 @@ class BacklogTable:
         self.index = index = state.index
         self.headers = headers = index.read_headers(_HEADER_FIELDS)
         self._now = now
+        self._plan = plan
         self._is_local = headers["destination"] == node
         self.expiries: IntArray = np.minimum(NEVER, headers["origin"] + headers["lifetime"])
         self.sizes: IntArray = headers["length"] + (headers["end"] - headers["subject"])
@@ -63,7 +65,13 @@ class BacklogTable:
         classes = ((headers["stream"] << 2 | headers["priority"]) << 15 | sizes) << 13 | lifetimes
         queues = np.where(self._is_local, headers["destination_service"], self.link_masks)
         ranks = np.where(self._is_local | (not by_deadline), self.index.sequences, self.expiries)
-        keys = [classes, self.index.depths, queues]
+        # A slice's bundles stay in its queue, so they must share its traffic class and policies.
+        bit_counts = _POWERS_OF_TWO.searchsorted(
+            headers["lifetime"].clip(0, self._plan.end), "right"
+        )
+        keys = [classes, self.index.depths, queues, bit_counts * ~self._is_local]
+        if self._plan.policies:
+            keys += [headers["source_service"] * ~self._is_local, headers["destination_service"]]
         return [
             rows[start : start + MAX_SLICE_COUNT]
             for rows in _group_rows(self.rows, keys, [ranks, headers["offset"]])
