@@ -196,6 +196,12 @@ def test_submissions_leave_more_headroom_beside_a_full_stalled_neighbor():
     assert budget.count_submittable(True, 10_000, 10_000) == 7
 
 
+def test_lent_headroom_counts_toward_the_reserve():
+    budget = StorageBudget(10_000_000, 10_000)
+    budget.full_peers.add(1)
+    assert budget.count_submittable(False, 10_000, 10_000) == 980
+
+
 @pytest.mark.parametrize(
     ("size", "capacity"), [(1400, 3000), (70_000, 100_000), (10**9, 1002 * 10**6)]
 )

@@ -125,9 +125,9 @@ class RefusalChecker:
         )
 
     def _compute_min_limit(self, node: int) -> float:
-        """Return the storage use up to which docs/architecture.md lets `node` refuse nothing."""
+        """Return the storage use up to which docs/flow-control.md lets `node` refuse nothing."""
         plan = self._run_config.plan
-        capacity = plan.nodes[node].storage_bytes
+        capacity = plan.nodes[node].bundle_capacity
         reserve = 0.02 * capacity + 8 * BUNDLE_STORAGE_OVERHEAD
         for is_expedited in (False, True):
             sizes = (

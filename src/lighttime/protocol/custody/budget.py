@@ -116,13 +116,17 @@ class StorageBudget:
             return max(0, free_size - (0 if is_expedited else kept_size))
         is_submission = storage_class == SOURCE_CLASS
         headroom = max(self.headroom, min(charge, self.capacity // MAX_HEADROOM_DIVISOR))
-        free_size -= headroom * (LENT_HEADROOM_FACTOR if is_submission and self.full_peers else 1)
+        lent_size = (
+            headroom * (LENT_HEADROOM_FACTOR - 1) if is_submission and self.full_peers else 0
+        )
+        free_size -= headroom + lent_size
         floor = self._floors.get_unused_size(storage_class, usage)
         other_floors = self._floors.unused_size - floor
         if is_submission:  # a refusal is final, so a submission disregards the shares
             if is_expedited:
                 return max(0, free_size - self._expedited_floors.unused_size)
-            return max(0, free_size - self.expedited_reserve - max(other_floors, self.reserve))
+            kept_size = max(other_floors, self.reserve - lent_size)
+            return max(0, free_size - self.expedited_reserve - kept_size)
         space = free_size - other_floors
         floor_space = free_size
         if not is_expedited:
