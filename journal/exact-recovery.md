@@ -143,17 +143,21 @@ since a replay moves no payloads.
 
 The second result was visible only because logged exceptions now fail a run's check.
 
-### An unexplained digest
+### A node that ran past a frame
 
 Seed 2072 ran a ten-node `crossing` plan with scripted crashes on two hosts. Just after a node had
 restarted on one host, and as a node's files were erased, a node of the other host ran past 16 frames from
 it. It emitted four frames that its next incarnation did not, and their receiver kept them. The audit
 failed with `link.untransmitted`. A later fault erased that host's logs.
 
-Reading found one way to run past a frame: a round between hosts could carry a restarted node's event
-time before its lost frames were resent. That is fixed, but the frame logs do not fit it well, and 240
-directed faults did not reproduce the failure on the old code. The check now prints the exceptions of
-erased logs when a run fails.
+A round between hosts had carried the restarted node's event time before its coordinator had resent a
+lost frame, which would have cut a burst short. Rounds now wait until all nodes of the host have resent.
+
+Pausing neighbors did not reproduce this in 240 faults, because the frame must come from another host.
+What did was to let the coordinator take reports for another 100 ms after a node joins, and to pause
+nodes for 150 ms before killing them. The old code then ran past a frame three times in 96 kills.
+**The new code did so once in 651 kills**, with restarts at both ends of a link within 0.2 s. That cause
+is unknown.
 
 ## What binds at 1,000 nodes
 
