@@ -10,6 +10,7 @@ from lighttime.emulator.context import STATUS_WIDTH, CoordinatorContext
 from lighttime.emulator.sync import host_exchange
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.node_clock import NodeClock
+from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
 from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import GENERATION, SyncTable
 from lighttime.plan.constants import NEVER, SECOND
@@ -35,6 +36,14 @@ def test_generation_begins_only_when_nodes_can_resend_to_the_new_coordinator(con
     )
     Coordinator(context)
     assert [*generations, header[GENERATION]] == [0, 1]
+
+
+def test_lost_frame_is_posted_although_its_restarted_receiver_has_died_again(context):
+    loop = EventLoop()
+    outbox = Outbox(NodeClock(context.table, 0, loop), loop, [0, 1, 3])
+    outbox.retain_message(RetainedMessage(1, 20 * SECOND, 21 * SECOND, b""))
+    outbox.resend_lost_messages()
+    assert outbox.posts == [1, 20 * SECOND]
 
 
 def test_no_round_has_a_restarted_nodes_time_before_its_neighbors_have_resent(context):

@@ -61,11 +61,14 @@ class Outbox:
         self._trim_count = _MIN_TRIM_COUNT + 2 * len(retained)
 
     def resend_lost_messages(self) -> None:
-        """Send the retained messages that no open connection has carried."""
+        """Send the retained messages that no open connection has carried.
+
+        Those of a dead receiver are posted too: it may have died after a report that omits them.
+        """
         self.drop_logged_messages()
         for process in {self._routes[message.receiver] for message in self.retained}:
-            if process not in self.sender.connections:
-                self._connect_process(process)
+            if process not in self.sender.connections and self._connect_process(process) is None:
+                self._resend_messages(process, None)
 
     def wake_receiver(self, receiver: int) -> None:
         """Make `receiver` read its sockets before it has a safe event."""
@@ -85,12 +88,16 @@ class Outbox:
                 self._sleeper.wake_process(process, HAS_INPUT)
                 time.sleep(_ACCEPT_DELAY_SECONDS)
         if connection is not None:
-            active_times: dict[int, int] = {}
-            for message in self.retained:
-                if self._routes[message.receiver] == process:
-                    connection.send_parts((message.descriptor,))
-                    active_time = active_times.get(message.receiver, message.active_time)
-                    active_times[message.receiver] = min(active_time, message.active_time)
-            for post in active_times.items():
-                self.posts += post
+            self._resend_messages(process, connection)
         return connection
+
+    def _resend_messages(self, process: int, connection: Connection | None) -> None:
+        active_times: dict[int, int] = {}
+        for message in self.retained:
+            if self._routes[message.receiver] == process:
+                if connection is not None:
+                    connection.send_parts((message.descriptor,))
+                active_time = active_times.get(message.receiver, message.active_time)
+                active_times[message.receiver] = min(active_time, message.active_time)
+        for post in active_times.items():
+            self.posts += post
