@@ -46,6 +46,26 @@ def test_opposing_backlogs_move_as_fast_as_with_a_static_split(has_forecast):
     run_to_full_delivery(run_config)
 
 
+def test_blocked_class_does_not_borrow_the_storage_that_another_class_cycles_through():
+    """The backlog for d fills the relay, and stays because `small` cannot forward it."""
+    hops = [("a", "relay"), ("b", "relay"), ("relay", "small"), ("relay", "c")]
+    contacts = [
+        contact
+        for index, hop in enumerate(hops)
+        for start in range(100 + 200 * index, 5000, 1000)
+        for contact in both_ways(*hop, start, start + 100, 1e6, 0.1)
+    ]
+    contacts += both_ways("small", "d", 6000, 6100)
+    backlog = {"count": 200, "size": 9744, "interval": 0.01, "priority": BULK}
+    flows = [make_flow("a", "d", **backlog), make_flow("b", "c", **backlog)]
+    storage = {"relay": 1_000_000, "small": 100_000}
+    run = RecordedRun(make_virtual_config(contacts, flows, storage=storage))
+    stored = run.select_records(schema.STORE, node="relay")
+    later = [record for record in stored if record.time > 1000 * SECOND]
+    assert {record.stream for record in later} == {1}
+    assert sum(record.count for record in later) >= 4 * 12
+
+
 @pytest.mark.parametrize("priority", [BULK, NORMAL])
 def test_backlog_leaves_storage_for_short_lived_data_from_a_later_neighbor(priority):
     contacts = [

@@ -105,6 +105,9 @@ class BackPressure:
         if full is None:
             full = self._full[holding.traffic_class] = FullClass()
             self._hop.state.full_classes.add(holding.traffic_class)
+            self._custodian.budget.add_blocked_hops(holding.traffic_class, 1)
+            # An earlier request has only the refused bundles, and not the queues.
+            self._requested_classes.discard(holding.traffic_class)
         if not full.is_blocked or holding.charge < full.charge or not full.queues:
             full.charge, full.encoded_size = holding.charge, head.encoded_size
         full.is_blocked = True
@@ -227,6 +230,7 @@ class BackPressure:
                             self._forwarder.handle_credit(assignment)
         for key in free_classes:
             del self._full[key]
+            self._custodian.budget.add_blocked_hops(key, -1)
         if free_classes:
             self._requested_classes -= free_classes
             self._hop.state.full_classes -= free_classes

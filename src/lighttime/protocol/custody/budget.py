@@ -9,7 +9,7 @@ from lighttime.plan.model import Plan
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, is_expedited_class
 
 RESERVE_DIVISOR: Final = 50  # the reserve and the headroom together are at least 1/n of the store
-LENDING_DIVISOR: Final = 2  # 1/n of an unused share is kept, unless the share is firm
+LENDING_DIVISOR: Final = 4  # 1/n of an unused share is kept, unless the share is firm
 # Beside `full_peers`, submissions leave this many times the headroom, for those nodes to reclaim.
 LENT_HEADROOM_FACTOR: Final = 3
 MAX_HEADROOM_DIVISOR: Final = 4
@@ -56,14 +56,15 @@ class StorageBudget:
         self.headroom = 0  # for one more bundle, which only a delivery or an eviction may use
         self.reserve = capacity // RESERVE_DIVISOR  # for classes that have no floor yet
         self._min_reserve = 0
-        # What open blocks and a backlog of deliveries leave for expedited bundles.
-        self._delivery_margin = capacity // (2 * RESERVE_DIVISOR)
+        # What open blocks, deliveries and bundles in transit leave for expedited bundles.
+        self._expedited_margin = capacity // (2 * RESERVE_DIVISOR)
         self.shared_limit = capacity - self.reserve  # the storage that is divided into shares
         self.full_peers: set[int] = set()  # neighbors that have lent their headroom
         self.used = 0  # includes `reserved_size`
         self.reserved_size = 0  # for open blocks
         self.peak = 0
         self.class_usage: dict[int, int] = {}
+        self._blocked_counts: dict[int, int] = {}  # by class: the next hops without credit for it
         self.expedited_reserve = 0  # kept free for the expedited bundles that neighbors hold
         self.shares = self._firm_shares = Allotment({}, {})
         self._floors = self._expedited_floors = Allotment({}, {})
@@ -76,7 +77,7 @@ class StorageBudget:
         self.scarcity_level = max(0, min(self.scarcity_level, self.shared_limit - charge))
 
     def expect_delivery(self, charge: int) -> None:
-        self._delivery_margin = max(0, min(self._delivery_margin, self.capacity - charge))
+        self._expedited_margin = max(0, min(self._expedited_margin, self.capacity - charge))
 
     def grow_headroom(self, charge: int) -> None:
         if charge > self.headroom:
@@ -99,6 +100,10 @@ class StorageBudget:
         self.shares = Allotment(shares, self.class_usage)
         self._firm_shares = Allotment(firm_shares, self.class_usage)
 
+    def add_blocked_hops(self, traffic_class: int, count: int) -> None:
+        """Change the number of next hops without credit for `traffic_class` by `count`."""
+        self._blocked_counts[traffic_class] = self._blocked_counts.get(traffic_class, 0) + count
+
     def measure_space(
         self, storage_class: int, is_expedited: bool, charge: int, used: int, credit: int = 0
     ) -> int:
@@ -112,7 +117,7 @@ class StorageBudget:
         if storage_class == LOCAL_CLASS:
             kept_size = self.expedited_reserve if usage else 0
             if used > self.get_stored_size() or (used and usage + charge > self.capacity // 2):
-                kept_size = max(kept_size, self._delivery_margin)
+                kept_size = max(kept_size, self._expedited_margin)
             return max(0, free_size - (0 if is_expedited else kept_size))
         is_submission = storage_class == SOURCE_CLASS
         headroom = max(self.headroom, min(charge, self.capacity // MAX_HEADROOM_DIVISOR))
@@ -130,13 +135,16 @@ class StorageBudget:
         space = free_size - other_floors
         floor_space = free_size
         if not is_expedited:
-            space = free_size - self.expedited_reserve - max(other_floors, self.reserve - floor)
+            kept_size = max(other_floors + self._expedited_margin, self.reserve - floor)
+            space = free_size - self.expedited_reserve - kept_size
             floor_space -= max(self.expedited_reserve, self._expedited_floors.unused_size)
         shares, firm_shares = self.shares, self._firm_shares
         share = shares.get_unused_size(storage_class, usage)
         kept_size = firm_shares.unused_size - firm_shares.get_unused_size(storage_class, usage)
         if not is_expedited:
-            kept_size += self.reserve + (shares.unused_size - share - kept_size) // LENDING_DIVISOR
+            # A blocked class would not free a loan before its lender needs the storage.
+            divisor = 1 if self._blocked_counts.get(storage_class, 0) else LENDING_DIVISOR
+            kept_size += self.reserve + (shares.unused_size - share - kept_size) // divisor
         space = min(space, max(credit, share, free_size - kept_size))
         if not used and charge <= self.capacity:
             return max(space, charge)
