@@ -8,8 +8,13 @@ PIP_INSTALL := $(CONSTRAINTS) $(BIN)/pip install --quiet --disable-pip-version-c
 FROM_SOURCE := PYTHONPATH=$(CURDIR)/src
 # Two workers per core, because the tests of paced runs mostly wait.
 PYTEST := $(BIN)/pytest --quiet --numprocesses $$((2 * $$(nproc))) --maxprocesses 8
+# These pass substitute objects, which the compiled modules do not accept.
+SOURCE_ONLY_TESTS := $(patsubst %,tests/protocol/test_%.py,agent_pair class_plans range_queue)
+INSTALLED_TESTS := tests/docs/test_readme.py \
+	$(filter-out $(SOURCE_ONLY_TESTS),$(wildcard tests/emulator/test_*.py tests/protocol/test_*.py))
+TUTORIAL_TEST := tests/docs/test_tutorial.py
 
-.PHONY: install install-dev demo test test-installed test-lowest lint
+.PHONY: install install-dev demo test test-installed test-lowest test-remaining lint
 
 install: $(VENV)/.installed
 
@@ -36,18 +41,24 @@ demo: install
 test: $(VENV)/.installed-dev
 	$(FROM_SOURCE) $(PYTEST)
 
-# The protocol tests again, on the compiled modules. Those accept no substitute objects.
+# The README's commands and the protocol tests, on the compiled modules.
 test-installed: $(VENV)/.installed-dev install
-	$(PYTEST) tests/protocol tests/emulator --ignore tests/protocol/test_agent_pair.py
+	@$(PYTEST) $(INSTALLED_TESTS)
 
 # The main job, on the lowest version of each dependency that pyproject.toml permits.
 test-lowest: LOWEST := build/lowest
 test-lowest:
 	$(PYTHON) -m venv $(LOWEST)
 	sed -n '/^dependencies/,/^]/s/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > $(LOWEST)/constraints.txt
+	$(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile 'setuptools>=77'
 	LIGHTTIME_COMPILE=0 $(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile \
+		--no-build-isolation \
 		--constraint $(LOWEST)/constraints.txt . hypothesis pytest pytest-timeout pytest-xdist
-	$(LOWEST)/bin/pytest --quiet tests/docs/test_readme.py tests/ledger tests/transport -k "not reference"
+	$(LOWEST)/bin/pytest --quiet $(TUTORIAL_TEST) tests/ledger tests/transport
+
+# As `test`, without the tests of `test-installed` and the tutorial.
+test-remaining: $(VENV)/.installed-dev
+	@$(FROM_SOURCE) $(PYTEST) $(addprefix --ignore=,$(INSTALLED_TESTS) $(TUTORIAL_TEST))
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .
