@@ -156,8 +156,13 @@ lost frame, which would have cut a burst short. Rounds now wait until all nodes 
 Pausing neighbors did not reproduce this in 240 faults, because the frame must come from another host.
 What did was to let the coordinator take reports for another 100 ms after a node joins, and to pause
 nodes for 150 ms before killing them. The old code then ran past a frame three times in 96 kills.
-**The new code did so once in 651 kills**, with restarts at both ends of a link within 0.2 s. That cause
-is unknown.
+
+With that fix, 6 of 27 runs of 60 such kills still failed. A trace of the coordinator showed the same node
+killed twice: it reported without its lost frames, and died before they could be resent, so they were
+never posted. They are now posted even if the connection fails. All of 16 runs then passed.
+
+The 207 equal runs precede this last fix and the late binding of routes. Another 30 followed the late
+binding, and 18 both.
 
 ## What binds at 1,000 nodes
 
