@@ -311,9 +311,9 @@ class EmulatedNode(ChannelOutput):
     def _run_frame_event(self) -> None:
         """Other processes do not wait for a passive frame's effects, so it must have none."""
         deadline, frame_count = self.context.get_next_deadline(), len(self.outbox)
-        batch = self._process_frame(True)
-        self.agent.finish_event()
-        if deadline > self.now and is_passive(batch):
+        is_passive_event = is_passive(self._process_frame(True)) and deadline > self.now
+        self.agent.finish_event(is_passive_event)
+        if is_passive_event:
             assert len(self.outbox) == frame_count and self.context.get_next_deadline() >= deadline
 
     def _process_frame(self, is_up: bool) -> Batch:

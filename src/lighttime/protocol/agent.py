@@ -146,8 +146,11 @@ class Agent:
     def expire_bundles(self, holding: Holding) -> None:
         self.expiry.expire_bundles(holding)
 
-    def finish_event(self) -> None:
-        """Start the transmissions that the current event has made possible."""
+    def finish_event(self, is_passive: bool = False) -> None:
+        """Start the transmissions that the current event has made possible.
+
+        If it `is_passive`, the next event advertises the storage that clients have freed.
+        """
         queue = self._services.service_queue
         forwarder = self.forwarder
         while True:
@@ -162,6 +165,8 @@ class Agent:
                 break
             queue.pop().serve()
         used = self.custodian.budget.used
+        if is_passive:
+            used = max(used, self._checked_size)
         if used < self._checked_size and self._services.advertisers:
             for advertiser in self._services.advertisers.values():
                 advertiser.check_credit()
