@@ -43,7 +43,7 @@ One rule off at a time, on a prototype of the final rule, against 12d4a8f. Each 
 | Credit also while open blocks fill the store | 1.05 | 1.005, 0.994 | 20, 6 | 1.56; a refusal | Yes |
 | Advertised credit lapses when shares shift | 1.07 | 1.005, 0.996 | 20, 6 | 0.73 | Yes: without it 24-190% more bytes are declined |
 | Credit never ends on a long link | 1.05 | 1.005, 0.994 | 20, 6 | 0.71 | Yes: see below |
-| Added: a blocked class borrows nothing | 1.06 | 1.005, 0.994 | 20, 6 | 0.78 | No |
+| Added: a blocked class borrows nothing | 1.06 | 1.005, 0.994 | 20, 6 | 0.78 | Later: see below |
 | Added: a floor and a share for reassembly | 1.05 | 1.005, 0.994 | 20, 5 | 0.75 | The floor |
 
 Three rules do nothing on these plans, and stay because a directed test loses data without them:
@@ -62,7 +62,7 @@ The two constants of lending were chosen on the first two columns:
 | 1/5, all | 1.50 | 0.993, 0.965 |
 | 1, 1/3 | 1.12 | 0.990, 0.951 |
 | 2/3, 1/4 | 1.20 | 1.003, 0.990 |
-| 1/3, 1/2 (chosen) | 1.08 | 1.004, 0.993 |
+| 1/3, 1/2 (chosen at first) | 1.08 | 1.004, 0.993 |
 
 ## Result
 
@@ -98,6 +98,54 @@ The final rule against 12d4a8f, with the router of 12d4a8f:
   are full of blocks that await repair, so they declined complete bundles whose space was already
   reserved. Only stored bundles count now. In the two Mars plans, declined bytes fell from 193 MB at
   12d4a8f, and 704 MB in the prototype, to 54 MB.
+
+## Blocked classes
+
+The tables above had no ring with small stores. On `crossing` with 12 nodes, 2 days, seed 0 and half the
+stores, the rule delivered 75% of the bytes, against 95.7% at 12d4a8f. Its contacts do not overlap, so
+storage limits the throughput. In 20 hours, one relay stored 55 MB of bulk at 12d4a8f, 51 MB once bulk
+[could not overtake](priority-overtaking.md), and 35 MB with the one rule. There were three causes:
+
+- A class without credit at its next hop borrowed as much as any other, and kept it for many contacts.
+  Such a class now gets its share and what is in no share. The others may borrow 3/4 instead of half.
+- Unused floors counted toward the reserve, so bulk left an expedited class only its floor of one bundle.
+  Each expedited refusal then stopped the bulk behind it. Bulk now leaves 1% beside the floors.
+- A sender whose first block was declined requested credit for that block only, and never for its queue.
+
+One run per cell. The two changes to lending help only together, which is why switching one rule at a
+time had rejected both.
+
+| Variant | MB delivered in the first 6 hours |
+|---|---|
+| 12d4a8f | 42.9 |
+| The one rule | 29.1 |
+| Bulk may overtake | 28.0 |
+| Lend nothing; lend 3/4 | 20.2; 20.4 |
+| A blocked class borrows nothing | 31.8 |
+| Bulk leaves 1% | 28.2, and no expedited refusals |
+| Floors of 1/8 of the store in all | 20.3 |
+| No headroom from the forecast | 29.7 |
+| Two thirds of the shares in proportion to need | 30.8 |
+| Lend 3/4, none to a blocked class, and bulk leaves the expedited shares | 38.2 |
+
+| Delivered in the whole run | Half the stores | Twice the load |
+|---|---|---|
+| 12d4a8f | 95.7% | 99.75% |
+| The one rule | 75.5% | 80.9% |
+| Lend 3/4, none to a blocked class | 100% | 98.8% |
+| Also the margin of 1% | 99.6% | 99.95% |
+| Also the request for the queue (chosen) | 99.6% | 100% |
+
+Shares in proportion to need looked better after 6 hours (40.9 MB with the lending changes), and delivered
+89% in the whole run. Fourteen other runs of seeds 0 to 3 and 6 deliver everything.
+
+Two attempts to refuse fewer submissions were dropped. In 2,000 feasible plans, of which 1,973 deliver
+everything:
+
+| Attempt | Result |
+|---|---|
+| The firm shares may exceed half the store, up to the largest submission | One plan gained, three lost |
+| An oversized submission may take the floors beside a full neighbor, if it leaves three headrooms | One plan gained: too little to weaken a guard against deadlock |
 
 ## Fault seed 703,568
 
