@@ -139,6 +139,17 @@ time had rejected both.
 Shares in proportion to need looked better after 6 hours (40.9 MB with the lending changes), and delivered
 89% in the whole run. Fourteen other runs of seeds 0 to 3 and 6 deliver everything.
 
+Lending 3/4 has a cost on `hub-children`, whose 70 children make many small shares. No variant matched
+12d4a8f everywhere. The last two rows show how much single runs of `crossing` vary.
+
+| An unblocked class borrows | `hub-children` | Half the stores | Twice the load |
+|---|---|---|---|
+| 12d4a8f | 74.0% | 95.7% | 99.75% |
+| 3/4 (chosen) | 71.4% | 99.6% | 100% |
+| Half | 73.9% | 98.7% | 99.1% |
+| Half and its own share again, up to 3/4 | 72.7% | 100%, with 2.6 times the wasted airtime | 100% |
+| Half and twice its own share, up to 3/4 | 72.1% | 92.6% | 99.3% |
+
 Two attempts to refuse fewer submissions were dropped. In 2,000 feasible plans, of which 1,973 deliver
 everything:
 
