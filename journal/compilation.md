@@ -26,7 +26,7 @@ Same commit, idle 32-core VM, one run each, equal digests:
 - One C file took 165 s to build, at `-O1` as at `-O2`. One file per module, compiled in parallel, adds
   about 25 s to an installation on 32 cores.
 - mypyc trusts mypy's narrowing. An attribute that was checked for `None` and then set by a method call
-  raised `TypeError` only when compiled. CI therefore runs the protocol tests on both builds.
+  raised `TypeError` only when compiled. CI therefore runs the protocol tests on the compiled build.
 - An exception from a signal handler inside compiled big-integer arithmetic aborts the process, so
   interrupts are deferred.
 - msgspec structures cannot be compiled and live in their own modules.

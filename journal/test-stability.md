@@ -50,3 +50,25 @@ On 2 cores of a busy machine, one run each:
 
 Compiling with `-O0` in CI would cut the build from 166 to 123 s of CPU. It was rejected, because CI
 would no longer test the modules that users get.
+
+### At 2,050 tests
+
+CPU seconds on a machine with a load of 50 to 90 on 32 cores, one run each:
+
+| Cost | Before | Change | After |
+|---|---|---|---|
+| Start and exit of a process that loads Numba, Polars and Arrow | 1.6 | No garbage collection at exit; higher thresholds alone gained 0.1 | 1.0 |
+| Lowest versions | 186 | The tutorial in place of the README's search of 388 replays; no isolated build | 83 |
+| The README's commands | twice, interpreted | Once, on the compiled build | |
+| Protocol and emulator tests | 113 interpreted and 85 compiled | Compiled only; `make test` still runs all on the source | 85 |
+| Numba's kernels for the source tree | 15 | Copied from the installation | 0 |
+| `check` of `relay-overflow` in a test | 36 | Traffic for 1 h | 4 |
+| The build | 317 | None. A wheel at `-O0` took 222, but is not what users get. | 317 |
+
+`NUMBA_OPT=0` gained nothing (14.3 against 15.0 s) and made most kernels uncacheable. The two
+installations cannot overlap, because both build in the source tree. The fault tests of `cluster` are
+the largest part that remains, and their workloads are unchanged.
+
+The slow `check` was a fault of the product. The path bound ran all its 800 rounds over 2.9 billion
+path rows without converging, and lowered nothing. It now stops after 400 million. Of 111 congested
+plans of `compare_routing.py`, one exceeds that, and its bound equals the flow bound.

@@ -178,3 +178,15 @@ def test_listed_submissions_have_their_own_times_sizes_and_lifetimes():
     assert compute_capacity_bound(plan, Settings()).deliverable_bytes == 750
     plan = make_scenario([("a", "b", 100, 101, 8000)], flows).plan
     assert compute_bounds(plan) == (700, 750)
+
+
+def test_bound_holds_when_the_solver_stops_at_its_work_limit(monkeypatch):
+    monkeypatch.setattr(path_bound, "_MAX_GRID_COUNT", PLAN_END)
+    monkeypatch.setattr(capacity, "expand_with_unconfirmed_copies", lambda *_: None)
+    random = Random(0)
+    plans = [make_searched_plan(random, includes_release=False) for _ in range(20)]
+    converged = [compute_bounds(plan)[0] for plan, _ in plans]
+    monkeypatch.setattr(path_bound, "_MAX_ROW_COUNT", 0)
+    stopped = [compute_bounds(plan)[0] for plan, _ in plans]
+    assert all(bound >= expected for bound, (_, expected) in zip(stopped, plans, strict=True))
+    assert sum(stopped) > sum(converged)

@@ -40,6 +40,7 @@ _MAX_FLOW_COUNT: Final = 50
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
+_MAX_ROW_COUNT: Final = 400_000_000  # about 5 s of CPU time; see journal/test-stability.md
 # Breaks ties between paths. A byte is still worth at least 1 on the longest path.
 _HOP_COST: Final = 1e-12
 
@@ -125,4 +126,4 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
         sizes,
         np.full(len(demands.flow), 1 + _HOP_COST * len(graph.vertices.keys)),
     )
-    return _apply_path_flow(bound, graph, sizes, solver.solve_flow())
+    return _apply_path_flow(bound, graph, sizes, solver.solve_flow(_MAX_ROW_COUNT))

@@ -130,8 +130,9 @@ class PathFlowSolver:
         self._offsets = np.zeros(1, dtype=np.int64)
         self._values = self._sizes = np.empty(0)
 
-    def solve_flow(self) -> PathFlow:
-        value = 0.0
+    def solve_flow(self, max_row_count: float = np.inf) -> PathFlow:
+        """Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`."""
+        value, row_count = 0.0, 0
         dual = self._compute_dual()
         for index in range(1, _MAX_ROUND_COUNT + 1):
             self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
@@ -140,10 +141,11 @@ class PathFlowSolver:
                 *paths, self._penalties, self._prices, self._excess, _SWEEPS_PER_ROUND
             )
             self._prices = (self._prices + _PRICE_STEP * self._penalties * self._excess).clip(0)
+            row_count += len(self._rows)
             if not index % _ROUNDS_PER_CHECK:
                 dual = min(dual, self._compute_dual(), key=itemgetter(0))
                 value = self._compute_feasible_value()
-                if value >= (1 - _MAX_RELATIVE_GAP) * dual[0]:
+                if value >= (1 - _MAX_RELATIVE_GAP) * dual[0] or row_count > max_row_count:
                     break
         return PathFlow(
             self._rows[self._offsets[:-1]] - self._arc_count,
