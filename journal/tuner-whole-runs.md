@@ -1,0 +1,47 @@
+# A tuner that claims only what whole runs showed
+
+**Problem.** The [second tuner](tuner-requirements.md) gave wrong answers of five kinds.
+
+- It sampled periods of the traffic when whole replays were slow. A period starts with empty stores, so
+  a failing start showed as "16 of 16 on time".
+- Time decided which trials ran, so a resumed command, a smaller budget or a worker whose clock was 120 s
+  ahead gave another result, and `confirmation/` could be another command's run.
+- `settings.toml` cut lifetimes and stores that nobody had asked to cut: 10 h for a deadline of 24 h.
+- A lost node was announced to its neighbors. It "missed nothing" where a crash lost 265 of 360 MB.
+- A "verified" remedy had seen four samples, and was on time for 11 of 16 seeds.
+
+Times here are CPU seconds of a compiled build, on a shared machine with a load average of 30-100.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| The budget | Sample counts that fit the time; a fixed sequence that the time only ends | The second. A batch returns all of its outcomes or raises, so no decision sees a partial batch. |
+| A slow candidate | A timeout; a limit on its `TRANSMIT` records | The second, which is the same on every machine and before or after a resume. The pilot run uses it too: its 1% of the budget had made the learned model depend on the machine. |
+| A verdict from few samples | Fail if over 1 in 30 so far; fail once the remaining samples cannot pass | The second. One miss in 10 had been a failure, and the same miss in 100 a pass. |
+| Adopting a change | Better on the samples that chose it; better on fresh ones, by a sign test | The second. The worst samples improve under any perturbation. |
+| Undoing an override | Assign the derived value to every hop or node; remove it | Remove it: 32 lines instead of 521 on 120 nodes. `--settings` cannot remove the scenario's own overrides, so only those are assigned. |
+| Single losses | A change of the plan; a property of the sample | The second. Search, sizing and remedies then handle `--tolerate` without code of their own. |
+| Candidates of `report` | From its diagnosis of the ledger; from the tuner's generators | The second, which deleted 198 lines. It loses the per-hop `margin` for a storm under `plan` timers. |
+| Large plans | In-process only; node processes if a replay takes a quarter of the budget | The second. The outcomes are equal, so a timing may choose the driver. The trial of the result is also its confirmation. |
+
+## Results
+
+RESULTS
+
+## What went wrong
+
+- **Whole runs alone kept the storm.** With 5 min timers for a 25 min round trip, the search removed
+  `max_sessions` and stopped, at 61% wasted airtime: `plan` timers made one priority 16% slower, and
+  latency outranked airtime. Periods had been blamed for what the ranking did. Saving a tenth of the
+  airtime now outranks latency, up to a factor of two. The result wastes 2.75%.
+- **Offering derived fixed timers beside the default policy** let the search prefer 100 keys for a few
+  percent of latency. They are now tried only if the policy is pinned.
+- **Proposing from the start's outcomes** tried every cure for misses on top of corrections that had
+  already cured them: over 130 trials without an end. Proposals now follow the corrected settings.
+- **A second search that changed nothing** validated the same settings again on other samples, which
+  was a second chance to pass.
+- **Confirming after the trials** repeated a run that had just finished. On 120 nodes and six cores, the
+  start took 259 s and its corrections 118 s, and a budget of 10 minutes ended inside the repetition.
+- **The tuner did not shrink.** Periods and the division of time were about 300 lines; `--tolerate`, named
+  passes, deferral, sizing and the process driver are about 850.
