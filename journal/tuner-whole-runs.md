@@ -27,7 +27,18 @@ Times here are CPU seconds of a compiled build, on a shared machine with a load 
 
 ## Results
 
-RESULTS
+| Case | Result |
+|---|---|
+| 5 min timers and 8 sessions, 3 days | Two changes; 100 of 100 samples; wasted airtime from 37% to 2.75% |
+| Tight deadlines, 3 days | No change, where blocks of 400 B on 28 hops had been adopted; the best remedy is reported as not enough, at 96 of 100 |
+| 20.9 GB through a bound of 14.7 GB | Two remedies, at 97 and 99 of 100; `sweep` of each written scenario gives 15 of 16 |
+| A silently dead relay | `tune` and `run` both give 165 MB missed; 45 MB with late binding, which four added passes cure |
+| 120 nodes with small stores | 32 lines of settings after two whole runs; not confirmed or validated within 10 minutes of six cores |
+| `benchmarks/tuning.py --poor`, 50 small scenarios, 20 other seeds, before late binding | None worse as stated, at 1.5 times the load or with a lost pass. With a random crash, two were: 3,420 against 3,380 misses, and 22 against 17. Both results had replaced 2 min timers by `plan`. |
+| One in-process week | Halcyon 9.2 and 9.9 s; `products` 91 s |
+
+A verdict takes at least 132 trials. On 32 cores that is at least 40 s for Halcyon, and over 6 minutes for
+`products`, whose target of 3 minutes therefore needs a faster replay. No 1,000-node week was tuned.
 
 ## What went wrong
 
