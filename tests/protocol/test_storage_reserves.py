@@ -52,7 +52,8 @@ def test_bulk_in_transit_leaves_space_for_expedited_bundles_beside_unused_floors
     expedited_class = get_traffic_class(1, EXPEDITED, DAY, DAY)
     budget.set_floors({idle_class: 200 * CHARGE})
     budget.add_usage(bulk_class, budget.measure_space(bulk_class, False, CHARGE, budget.used))
-    assert budget.measure_space(expedited_class, True, CHARGE, budget.used) == CAPACITY // 100
+    space = budget.measure_space(expedited_class, True, CHARGE, budget.used)
+    assert space == CAPACITY // 100 + 200 * CHARGE  # it may take the floors of lower priorities
 
 
 def test_declined_expedited_bundle_has_a_reserve_before_its_sender_can_request_one():

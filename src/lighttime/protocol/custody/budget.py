@@ -132,9 +132,12 @@ class StorageBudget:
                 return max(0, free_size - self._expedited_floors.unused_size)
             kept_size = max(other_floors, self.reserve - lent_size)
             return max(0, free_size - self.expedited_reserve - kept_size)
-        space = free_size - other_floors
         floor_space = free_size
-        if not is_expedited:
+        if is_expedited:  # lower priorities wait behind it, so they could not use their floors
+            space = free_size - (self._expedited_floors.unused_size - floor)
+            for key in (SOURCE_CLASS, LOCAL_CLASS):
+                space -= self._floors.get_unused_size(key, self.class_usage.get(key, 0))
+        else:
             kept_size = max(other_floors + self._expedited_margin, self.reserve - floor)
             space = free_size - self.expedited_reserve - kept_size
             floor_space -= max(self.expedited_reserve, self._expedited_floors.unused_size)
