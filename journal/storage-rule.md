@@ -164,3 +164,20 @@ With fixed 30 s timers and no return contact for five hours, each custody signal
 and was then sent again, up to its hop limit: 23 sessions of 22 segments. A retry limit that falls before
 the plan permits an answer is no evidence of loss, so the signal is no longer repeated. The seed takes
 0.3 million events instead of over 2 million.
+
+## Expedited bundles and the floors of lower priorities
+
+`crossing` with 12 nodes (seed 431, half a day), twice the load for four hours, a quarter of each store
+and one relay down from hour 1 to 5 passed almost nothing until hour 27. Relays were 70% to 85% full, and
+kept 60 to 210 kB as floors, nearly all for lower priorities. An expedited backlog of 50 kB therefore
+had only its own floor, and moved at one bundle per contact. Bulk waited behind it, and never used its floors.
+
+| Expedited bundles in transit leave | Delivered | Without the outage | Model check |
+|---|---|---|---|
+| All floors | 43.9 MB | 76.5 MB | Passes |
+| The expedited floors | 95.6 MB | 103 MB | Deadlock in the ring with priorities |
+| Also that of deliveries | 95.6 MB | | The same deadlock |
+| **Also that of the node's submissions** | 95.6 MB | | Passes |
+
+Version 0.2.0 delivers 104 MB, and 99.5 MB without the outage. An only submission may take all free
+storage, so it takes the headroom if its own floor is gone; that is the deadlock.
