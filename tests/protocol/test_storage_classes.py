@@ -221,3 +221,12 @@ def test_sources_full_of_client_bundles_relay_opposing_backlogs(size):
     assert accepted_count >= 2 * (1_000_000 // (size + 256) - 2)
     assert sum(run.sum_field(schema.STORE, node=name) for name in "ad") == accepted_count
     assert not run.select_records(schema.QUEUE, reason=schema.QUEUED_EXCHANGE)
+
+
+def test_full_sources_on_long_links_deliver_within_the_lifetime():
+    contacts = [
+        link for hop in pairwise("abcd") for link in both_ways(*hop, 1000, 40_000, 2e6, 600)
+    ]
+    backlog = {"count": 98, "size": 99_744, "priority": BULK, "lifetime": 18_000}
+    flows = [make_flow("b", "d", **backlog), make_flow("c", "a", **backlog)]
+    run_to_full_delivery(make_virtual_config(contacts, flows, storage=dict.fromkeys("bc", 10**7)))

@@ -46,14 +46,14 @@ def test_advertised_credit_does_not_take_the_floor_of_another_class():
     assert space == CAPACITY - budget.used - budget.headroom - 200 * CHARGE - CAPACITY // 100
 
 
-def test_bulk_in_transit_leaves_space_for_expedited_bundles_beside_unused_floors():
+def test_bulk_in_transit_leaves_unused_floors_for_expedited_bundles():
     budget = make_budget()
     bulk_class, idle_class = (get_traffic_class(node, BULK, DAY, DAY) for node in (1, 2))
     expedited_class = get_traffic_class(1, EXPEDITED, DAY, DAY)
     budget.set_floors({idle_class: 200 * CHARGE})
     budget.add_usage(bulk_class, budget.measure_space(bulk_class, False, CHARGE, budget.used))
     space = budget.measure_space(expedited_class, True, CHARGE, budget.used)
-    assert space == CAPACITY // 100 + 200 * CHARGE  # it may take the floors of lower priorities
+    assert space == 200 * CHARGE  # it may take the floors of lower priorities
 
 
 def test_declined_expedited_bundle_has_a_reserve_before_its_sender_can_request_one():

@@ -56,7 +56,7 @@ class StorageBudget:
         self.headroom = 0  # for one more bundle, which only a delivery or an eviction may use
         self.reserve = capacity // RESERVE_DIVISOR  # for classes that have no floor yet
         self._min_reserve = 0
-        # What open blocks, deliveries and bundles in transit leave for expedited bundles.
+        # What open blocks and a backlog of deliveries leave for expedited bundles.
         self._expedited_margin = capacity // (2 * RESERVE_DIVISOR)
         self.shared_limit = capacity - self.reserve  # the storage that is divided into shares
         self.full_peers: set[int] = set()  # neighbors that have lent their headroom
@@ -138,8 +138,7 @@ class StorageBudget:
             for key in (SOURCE_CLASS, LOCAL_CLASS):
                 space -= self._floors.get_unused_size(key, self.class_usage.get(key, 0))
         else:
-            kept_size = max(other_floors + self._expedited_margin, self.reserve - floor)
-            space = free_size - self.expedited_reserve - kept_size
+            space = free_size - self.expedited_reserve - max(other_floors, self.reserve - floor)
             floor_space -= max(self.expedited_reserve, self._expedited_floors.unused_size)
         shares, firm_shares = self.shares, self._firm_shares
         share = shares.get_unused_size(storage_class, usage)
