@@ -256,3 +256,15 @@ a receiver recorded nothing after a pause, although the 50 missing reports had r
 evidence suggests that its process stopped running, which `client-alive` detects. That did not recur
 in 190 runs.
 
+
+## Backlogs, small relays and kills
+
+Five nodes, two relays of 1 and 1.5 MB whose downlinks are mostly closed for the first 4,000 s, 400
+submissions a second per client, and 40 faults per run. Nodes restarted with up to 5,250 bundles.
+
+| Found | Cause |
+|---|---|
+| A restarted source spun without end, in 1 of 14 runs | A recovered slice had bundles of two traffic classes. Each missing credit for the other class caused a new plan in the same instant. |
+| Nodes died of an assertion, in 2 of 2 runs with 16 MB sources | A client freed storage, and a passive frame arrived before the event that advertises it |
+| Refusals at 97.5% of a store | The lent headroom was added to the reserve, instead of counting toward it |
+| Refusals from 79% of a store, in 6 of 10 runs with full sources | Open. The check's limit lacks the expedited reserve and the floors, the two things that the storage rule also keeps from a submission. The ledger records neither. |

@@ -181,3 +181,6 @@ had only its own floor, and moved at one bundle per contact. Bulk waited behind 
 
 Version 0.2.0 delivers 104 MB, and 99.5 MB without the outage. An only submission may take all free
 storage, so it takes the headroom if its own floor is gone; that is the deadlock.
+
+That made the margin of 1% beside the floors redundant, and it did harm: two full sources on links of ten
+minutes delivered 134 of 196 bundles with it, and all without. Without it, the ring delivers 103 MB.

@@ -43,7 +43,7 @@ def test_advertised_credit_does_not_take_the_floor_of_another_class():
     floors = {idle_class: 200 * CHARGE}
     budget.set_floors(floors)
     space = budget.measure_space(busy_class, False, CHARGE, budget.used, credit=CAPACITY)
-    assert space == CAPACITY - budget.used - budget.headroom - 200 * CHARGE - CAPACITY // 100
+    assert space == CAPACITY - budget.used - budget.headroom - 200 * CHARGE
 
 
 def test_bulk_in_transit_leaves_unused_floors_for_expedited_bundles():
