@@ -72,3 +72,7 @@ the largest part that remains, and their workloads are unchanged.
 The slow `check` was a fault of the product. The path bound ran all its 800 rounds over 2.9 billion
 path rows without converging, and lowered nothing. It now stops after 400 million. Of 111 congested
 plans of `compare_routing.py`, one exceeds that, and its bound equals the flow bound.
+
+After these changes, one run of `.ci/run` from a fresh clone on 2 cores passed in 872 s: 246 for the
+installation, 171 for the compiled tests, lowest versions, linters and demo, and 454 for the other
+tests. It used 1,454 CPU seconds, 220 of them in orphaned processes, and so missed the aim of 1,140.
