@@ -30,6 +30,7 @@ Rejected designs are in `experiments/`.
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
+| [Tuner on whole runs](tuner-whole-runs.md) | Every trial replays the whole scenario. |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [mirroring](mirroring.md) | Mirroring |
