@@ -134,10 +134,9 @@ class InterruptionMonitor(TransferObserver):
     def _schedule_probe(self) -> None:
         """Query an avoided neighbor in each pass, so that traffic returns once it answers."""
         now, outbound = self._context.now, self._span.round_trip.outbound
-        _, window_end = outbound.find_window(now)
-        time, _ = outbound.find_window(min(window_end, now + MAX_AVOIDANCE))
-        if outbound.find_window(now)[0] > now:
-            time = outbound.find_window(now)[0]
+        time, window_end = outbound.find_window(now)
+        if time <= now:
+            time, _ = outbound.find_window(min(window_end, now + MAX_AVOIDANCE))
         if time < self._state.unavailable_until:
             self._context.set_timer(self._probe_timer, time)
 

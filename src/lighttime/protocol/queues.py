@@ -18,10 +18,6 @@ def _precedes(first: BundleRange, second: BundleRange) -> bool:
     return first.queue_order < second.queue_order
 
 
-def _measure_range(bundle_range: BundleRange) -> int:
-    return bundle_range.count * bundle_range.encoded_size
-
-
 class _Chunk:
     """Consecutive ranges of a queue, and their encoded bytes."""
 
@@ -29,7 +25,7 @@ class _Chunk:
         self.ranges = ranges
         self.size = 0
         for bundle_range in ranges:
-            self.size += _measure_range(bundle_range)
+            self.size += bundle_range.get_size()
 
     def find_index(self, bundle_range: BundleRange) -> int:
         """Return how many ranges precede `bundle_range`."""
@@ -84,7 +80,7 @@ class RangeQueue(RangeOwner):
         index = self._find_chunk(bundle_range)
         chunk = self._chunks[index]
         chunk.ranges.insert(chunk.find_index(bundle_range), bundle_range)
-        chunk.size += _measure_range(bundle_range)
+        chunk.size += bundle_range.get_size()
         if len(chunk.ranges) > _MAX_CHUNK_LENGTH:
             tail = _Chunk(chunk.ranges[_MAX_CHUNK_LENGTH // 2 :])
             chunk.ranges = chunk.ranges[: _MAX_CHUNK_LENGTH // 2]
@@ -98,7 +94,7 @@ class RangeQueue(RangeOwner):
             self._chunks.pop(index)
         else:
             chunk.ranges.pop(chunk.find_index(bundle_range))
-            chunk.size -= _measure_range(bundle_range)
+            chunk.size -= bundle_range.get_size()
 
     def resize_range(self, bundle_range: BundleRange, count: int) -> None:
         self._chunks[self._find_chunk(bundle_range)].size += count * bundle_range.encoded_size
@@ -132,9 +128,9 @@ class RangeQueue(RangeOwner):
         for chunk in self._chunks:
             if offset < chunk.size:
                 for bundle_range in chunk.ranges:
-                    if offset < _measure_range(bundle_range):
+                    if offset < bundle_range.get_size():
                         return bundle_range, offset
-                    offset -= _measure_range(bundle_range)
+                    offset -= bundle_range.get_size()
             offset -= chunk.size
         raise IndexError(f"offset {offset + self.size} is outside a queue of {self.size} bytes")
 
@@ -144,7 +140,7 @@ class RangeQueue(RangeOwner):
         for chunk in self._chunks:
             if chunk.ranges[-1].queue_key >= key:
                 for index in range(chunk.count_below(key)):
-                    size += _measure_range(chunk.ranges[index])
+                    size += chunk.ranges[index].get_size()
                 break
             size += chunk.size
         return size

@@ -11,7 +11,6 @@ from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.timers import round_up
 from lighttime.solvers.derived_forecast import Forecast
-from lighttime.solvers.derived_hops import round_up_significant
 
 # The forecast has no outages, losses or routing errors.
 FORECAST_FACTOR: Final = 2
@@ -30,15 +29,6 @@ def compute_mean_bundle_size(plan: Plan, max_bundle_size: int) -> int:
         total_size += flow.count_bytes(plan.end)
         bundle_count += flow.count_submissions(plan.end) * math.ceil(flow.size / max_bundle_size)
     return max(1, total_size // max(1, bundle_count))
-
-
-def compute_max_storage(plan: Plan, max_bundle_size: int) -> int:
-    """Return a budget that the traffic cannot fill."""
-    total_charge = sum(
-        (flow.count_submissions(plan.end) + 1) * compute_charge(flow.size, max_bundle_size)
-        for flow in plan.flows
-    )
-    return round_up_significant(STORAGE_FACTOR * total_charge)
 
 
 def compute_min_storage(plan: Plan, settings: Settings, peaks: FloatArray) -> FloatArray:

@@ -109,7 +109,7 @@ class BundleRange:
         return self.attempt > 0 or self.is_recovered
 
     def move_to(self, owner: RangeOwner | None) -> None:
-        size = self.count * self.encoded_size
+        size = self.get_size()
         if self.owner is not None:
             self.owner.untrack_range(self)
             self.owner.add_size(-size)
@@ -163,6 +163,10 @@ class BundleRange:
         self.holding.remove_range(tail)
         self.count += tail.count
         owner.resize_range(self, tail.count)
+
+    def get_size(self) -> int:
+        """Return the encoded bytes of all its bundles."""
+        return self.count * self.encoded_size
 
     def get_first_expiry(self) -> int:
         """Return the earliest expiry, which is less than `expiry` only for a placeholder."""

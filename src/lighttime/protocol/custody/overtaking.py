@@ -47,10 +47,8 @@ class ExpeditedTransfers:
         return 0
 
     def record_refusal(self, bundle_range: BundleRange) -> None:
-        holding = bundle_range.holding
-        if holding.priority == EXPEDITED:
-            expiry = holding.get_expiry(bundle_range.first + bundle_range.count - 1)
-            self._refusal_expiry = max(self._refusal_expiry, expiry)
+        if bundle_range.holding.priority == EXPEDITED:
+            self._refusal_expiry = max(self._refusal_expiry, bundle_range.get_last_expiry())
 
     def is_resending(self, type_bit: int) -> bool:
         """Return whether lower priorities must wait, since a resent refusal may need a repair."""

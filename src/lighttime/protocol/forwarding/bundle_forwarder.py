@@ -246,7 +246,7 @@ class BundleForwarder(Forwarder):
             count = (size + last.encoded_size - 1) // last.encoded_size
             if count < last.count:
                 last = last.split(last.count - count)
-            size -= last.count * last.encoded_size
+            size -= last.get_size()
             self.refund_range(last)
             last.move_to(None)
             displaced.append(last)

@@ -32,7 +32,12 @@ from lighttime.protocol.forwarding.planned_queue import (
 )
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import ClassPlan
-from lighttime.protocol.routing.holds import DAMPING_DEPTH
+from lighttime.protocol.routing.holds import (
+    DAMPING_DEPTH,
+    DAMPING_PERIOD,
+    MAX_DAMPING_EXPONENT,
+    get_loop_depth,
+)
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
 from lighttime.protocol.routing.route import Volume
@@ -41,9 +46,6 @@ from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
 _MIN_PRUNE_COUNT: Final = 64
-# A bundle in a routing loop waits for a multiple of a period that doubles every second transfer.
-_DAMPING_PERIOD: Final = 15 * SECOND
-_MAX_DAMPING_EXPONENT: Final = 8
 
 _Arrival = tuple[BundleRange, int, PlannedQueue]  # with its bundle count at that time
 
@@ -76,8 +78,7 @@ class ClassForwarder(Forwarder):
         self._unroutable = self._get_lapse(NEVER).held  # until a plan update
         self._deferred = RangeList(STATE_NO_ROUTE, -1)
         self._deferral_end = NEVER
-        # A bundle at this depth has been through a loop, whatever its previous hop.
-        self._loop_depth = len(routing.plan.nodes) + 1 + DAMPING_DEPTH
+        self._loop_depth = get_loop_depth(routing.plan)
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -179,8 +180,9 @@ class ClassForwarder(Forwarder):
                 continue
             first = queue.planned[0]
             is_whole = bundle_range.owner is queue and bundle_range.count == count
-            if is_whole and queue.visited < 0 and first.find_visited(bundle_range) >= 0:
-                bundle_range.revisited = first.find_visited(bundle_range)
+            visited = first.find_visited(bundle_range) if is_whole and queue.visited < 0 else -1
+            if visited >= 0:
+                bundle_range.revisited = visited
                 bundle_range.move_to(None)
                 returning.append(bundle_range)
                 continue
@@ -239,7 +241,7 @@ class ClassForwarder(Forwarder):
         return (
             time <= queue.flush_deadline
             and arrival + MIN_SLACK_PERIODS * self._period < bundle_range.expiry
-            and self._deferred.size + bundle_range.count * bundle_range.encoded_size
+            and self._deferred.size + bundle_range.get_size()
             <= min(_MAX_DEFERRED_SIZE, self._custodian.budget.get_free_size() // 8)
         )
 
@@ -249,15 +251,15 @@ class ClassForwarder(Forwarder):
         if excess_depth < 0 or bundle_range.holding.priority == EXPEDITED:
             return False
         now = self.context.now
-        period = _DAMPING_PERIOD << min(excess_depth // 2, _MAX_DAMPING_EXPONENT)
+        period = DAMPING_PERIOD << min(excess_depth // 2, MAX_DAMPING_EXPONENT)
         if 8 * period > bundle_range.expiry - now:
             return False
         finder = RouteFinder(self._balanced, now, bundle_range, -1, min(NEVER, bundle_range.expiry))
         route = finder.find_unloaded_route(bundle_range, True)
         if route is None:
             return False
-        limit = route.find_departure_limit(bundle_range.count * bundle_range.encoded_size)
-        time = min(round_up(now + 1, period), limit - 2 * _DAMPING_PERIOD)
+        limit = route.find_departure_limit(bundle_range.get_size())
+        time = min(round_up(now + 1, period), limit - 2 * DAMPING_PERIOD)
         if time <= now:
             return False
         bundle_range.move_to(self._get_lapse(time).held)
@@ -266,7 +268,7 @@ class ClassForwarder(Forwarder):
 
     def _add_range(self, bundle_range: BundleRange, queue: PlannedQueue, reason: int) -> None:
         now = self.context.now
-        size = bundle_range.count * bundle_range.encoded_size
+        size = bundle_range.get_size()
         was_empty = not queue.size
         bundle_range.move_to(queue)
         if not self._extend_plan(queue, bundle_range, was_empty):
@@ -289,7 +291,7 @@ class ClassForwarder(Forwarder):
     def _extend_plan(self, queue: PlannedQueue, bundle_range: BundleRange, was_empty: bool) -> bool:
         """Add a new range to the plan of `queue`, or return False if that needs another."""
         now = self.context.now
-        size = bundle_range.count * bundle_range.encoded_size
+        size = bundle_range.get_size()
         queue.spare_size -= size
         if queue.spare_size < 0 or queue.plan_time <= now or now >= queue.extension_end:
             return False

@@ -192,7 +192,7 @@ class Forwarder:
         self._record_arrival(bundle_range, assignment, decision.arrival, reason)
         deadline = min(decision.flush_deadline, decision.valid_until - MAX_BLOCK_AIRTIME - 1)
         flush_time = self._find_flush_time(queue, deadline, bundle_range.expiry - decision.arrival)
-        size = bundle_range.count * bundle_range.encoded_size
+        size = bundle_range.get_size()
         assignment.hop.add_assignment(assignment, size, flush_time)
 
     def get_hop(self, peer: int) -> HopQueue:

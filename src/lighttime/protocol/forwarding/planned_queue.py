@@ -160,15 +160,13 @@ class RouteAssignment(Assignment):
 
     def extend_allocation(self, bundle_range: BundleRange) -> None:
         allocation = self.allocation
-        allocation.size = max(0, allocation.size) + bundle_range.count * bundle_range.encoded_size
+        allocation.size = max(0, allocation.size) + bundle_range.get_size()
         allocation.min_expiry = min(allocation.min_expiry, bundle_range.queue_key)
         self.size = allocation.size
 
     def find_fallback(self, router: BalancedRouter, now: int) -> None:
-        head, allocation = self.queue.get_head(), self.allocation
-        allocation.fallback_arrival = RouteFinder(router, now, head, -1, NEVER).find_arrival(
-            router.node, allocation.departure_limit, head.encoded_size, head.holding.charge, NEVER
-        )
+        head = self.queue.get_head()
+        self.allocation.find_fallback(RouteFinder(router, now, head, -1, NEVER), head)
 
     def find_visited(self, bundle_range: BundleRange) -> int:
         """Return the previous hop or source of `bundle_range` if the route has it, or -1."""
@@ -224,7 +222,7 @@ class RouteAssignment(Assignment):
 
     def take_range(self, now: int, bundle_range: BundleRange) -> None:
         queue, allocation = self._queue, self.allocation
-        size = bundle_range.count * bundle_range.encoded_size
+        size = bundle_range.get_size()
         if self.hop.peer != queue.peer:
             reason = self.encode_reason(QUEUED_RETRY)
             record_queueing(bundle_range, self.hop.peer, self.arrival, reason)

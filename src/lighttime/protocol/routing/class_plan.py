@@ -8,7 +8,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.queues import RangeQueue
 from lighttime.protocol.routing.balanced import BalancedRouter
-from lighttime.protocol.routing.graph import IS_TRANSIT, LINK, TYPE_BIT
+from lighttime.protocol.routing.graph import IS_TRANSIT, TYPE_BIT
 from lighttime.protocol.routing.interface import (
     BASIS_DEADLINE,
     BASIS_NEIGHBOR_FULL,
@@ -48,6 +48,11 @@ class Allocation(Volume):
         # Bundles that expire before this have no timely route after the limit; -1 until known.
         self.fallback_arrival = -1
         self.is_excess = False  # it takes only airtime that the planned traffic leaves idle
+
+    def find_fallback(self, finder: RouteFinder, head: BundleRange) -> None:
+        self.fallback_arrival = finder.find_arrival(
+            finder.router.node, self.departure_limit, head.encoded_size, head.holding.charge, NEVER
+        )
 
 
 class ClassPlan:
@@ -162,7 +167,7 @@ class ClassPlan:
             queue.split_at_expiry(loaded_route.arrival)
             size = queue.measure_below(loaded_route.arrival)
         allocation = Allocation(route, head, head.expiry, size, BASIS_DEADLINE)
-        self.find_fallback(allocation, head.holding.charge)
+        allocation.find_fallback(self.finder, head)
         if allocation.fallback_arrival > head.expiry:
             allocation.rank = allocation.departure_limit
         arrival = route.arrival
@@ -180,11 +185,6 @@ class ClassPlan:
             self.is_overloaded = True
         self._offset = 0 if self._quotas and allocation.is_excess else size
 
-    def find_fallback(self, allocation: Allocation, charge: int) -> None:
-        allocation.fallback_arrival = self.finder.find_arrival(
-            self._router.node, allocation.departure_limit, allocation.bundle_size, charge, NEVER
-        )
-
     def _find_route(self, bundle: BundleRange, expiry: int) -> Route | None:
         """Return the route of the next quota, or the cheapest one."""
         while self._quotas:
@@ -201,7 +201,6 @@ class ClassPlan:
     def _find_quota_route(self, quota: Quota, bundle: BundleRange, expiry: int) -> Route | None:
         router, finder = self._router, self.finder
         search, hop = router.search, RouteHop(router.search, router.node, quota.window)
-        link: int = search.windows.item(LINK, quota.window)
         size = quota.size - self._quota_excess.get(quota.window, 0)
         load = router.loads.windows.get(quota.window)
         for booking in [] if load is None else load.bookings:
@@ -215,7 +214,7 @@ class ClassPlan:
         if (
             size <= 0
             or quota.arrival > self._deadline
-            or not search.links.item(TYPE_BIT, link) & bundle.holding.link_mask
+            or not search.links.item(TYPE_BIT, hop.link) & bundle.holding.link_mask
             or hop.receiver == self._visited
             or not (
                 hop.receiver == finder.destination or search.nodes.item(IS_TRANSIT, hop.receiver)

@@ -11,19 +11,23 @@ from lighttime.protocol.timers import round_up
 # From this custody depth on, a bundle returns to its previous hop only at multiples of a period
 # that doubles with every second transfer, which bounds the cost of a routing loop.
 DAMPING_DEPTH: Final = 8
-_DAMPING_PERIOD: Final = 15 * SECOND
-_MAX_DAMPING_EXPONENT: Final = 8
+DAMPING_PERIOD: Final = 15 * SECOND
+MAX_DAMPING_EXPONENT: Final = 8
 _MIN_SLACK_PERIODS: Final = 4
 _MIN_RETRY_PERIOD: Final = MINUTE
 _RETRIES_PER_LIFETIME: Final = 4
+
+
+def get_loop_depth(plan: Plan) -> int:
+    """Return the depth from which a bundle has been through a loop, whatever its previous hop."""
+    return len(plan.nodes) + 1 + DAMPING_DEPTH
 
 
 class HoldRule:
     def __init__(self, plan: Plan, cache: RouteCache) -> None:
         self._plan_end: int = plan.end
         self._cache = cache
-        # A bundle at this depth has been through a loop, whatever its previous hop.
-        self._loop_depth = len(plan.nodes) + 1 + DAMPING_DEPTH
+        self._loop_depth = get_loop_depth(plan)
 
     def damp_loop(self, now: int, request: RouteRequest, route: CachedRoute) -> Decision | None:
         """Return a decision to hold bundles that may be in a routing loop, or None."""
@@ -31,16 +35,16 @@ class HoldRule:
             return None
         if route.next_hop != request.previous_hop and request.depth < self._loop_depth:
             return None
-        exponent = min((request.depth - DAMPING_DEPTH) // 2, _MAX_DAMPING_EXPONENT)
+        exponent = min((request.depth - DAMPING_DEPTH) // 2, MAX_DAMPING_EXPONENT)
         # The hold must cost neither one of the route's windows nor the deadline.
         departure_limit = route.find_departure_limit()
         slack = min(departure_limit - now, request.expiry - route.arrival)
-        period_count = max(0, slack) // (_MIN_SLACK_PERIODS * _DAMPING_PERIOD)
+        period_count = max(0, slack) // (_MIN_SLACK_PERIODS * DAMPING_PERIOD)
         exponent = min(exponent, period_count.bit_length() - 1)
         # Bulk bundles would overtake a held expedited one.
         if exponent < 0 or request.priority == EXPEDITED:
             return None
-        release_time = round_up(now, _DAMPING_PERIOD << exponent)
+        release_time = round_up(now, DAMPING_PERIOD << exponent)
         if release_time <= max(now, route.windows[0].start):
             return None
         return Decision(-1, request.count, release_time, route.arrival, route.contacts)

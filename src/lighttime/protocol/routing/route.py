@@ -9,27 +9,21 @@ from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.quotas import Quota
 from lighttime.protocol.routing.search import RouteSearch, get_node_key
+from lighttime.protocol.routing.window import GraphWindow
 
 # Other nodes' bundles and the relay's own need the rest of its storage.
 _RELAY_SHARE: Final = 0.5
 _MIN_PRUNE_COUNT: Final = 64
 
 
-class RouteHop:
+class RouteHop(GraphWindow):
     """One window of a route, and when the route's first bundle is projected to use it."""
 
     def __init__(self, search: RouteSearch, sender: int, window: int) -> None:
-        fields: list[int] = search.windows[:, window].tolist()
+        super().__init__(search, window)
         self.sender = sender
         self.window = window
-        self.link_key = search.get_link_key(fields[graph.LINK])
-        self.first_row = fields[graph.FIRST_ROW]
-        self.start = fields[graph.START]
-        self.end = fields[graph.END]
-        self.tail = fields[graph.TAIL]
-        self.byte_time: float = graph.BYTE_TIME / fields[graph.RATE]
-        self.latency = fields[graph.DELAY] + search.processing_delay
-        self.receiver: int = search.links.item(graph.RECEIVER, fields[graph.LINK])
+        self.link_key = search.get_link_key(self.link)
         self.storage: int = search.nodes.item(graph.STORAGE, self.receiver)
         self.flow_time = self.byte_time  # per byte of a long stream, which a small relay slows
         self.ready_time = 0  # of the bundle at the sender

@@ -7,27 +7,19 @@ from lighttime.plan.constants import CONTROL, NEVER
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.interface import NeighborState
 from lighttime.protocol.routing.search import RouteSearch
+from lighttime.protocol.routing.window import GraphWindow
 
 _MIN_PRUNE_COUNT: Final = 64
 _SABR_OVERHEAD_PERCENT: Final = 3
 _SABR_MIN_OVERHEAD: Final = 100
 
 
-class Window:
+class Window(GraphWindow):
     """One window of the contact graph, with this node's bookings."""
 
     def __init__(self, search: RouteSearch, index: int) -> None:
-        fields: list[int] = search.windows[:, index].tolist()
+        super().__init__(search, index)
         self.index = index
-        self.start = fields[graph.START]
-        self.end = fields[graph.END]
-        self.link = fields[graph.LINK]
-        self.first_row = fields[graph.FIRST_ROW]
-        self.position = fields[graph.POSITION]
-        self.tail = fields[graph.TAIL]
-        self.byte_time: float = graph.BYTE_TIME / fields[graph.RATE]
-        self.latency = fields[graph.DELAY] + search.processing_delay
-        self.receiver: int = search.links.item(graph.RECEIVER, self.link)
         self.volume = int((self.end - self.start) / self.byte_time)
         self.booked = [0] * CONTROL  # bytes at each priority or a higher one
         # When the bookings are sent, by priority. Kept only for parallel links, because a

@@ -9,7 +9,7 @@ import numpy as np
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import Plan
+from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
@@ -145,8 +145,7 @@ def list_corrections(hops: HopClasses, settings: Settings, base: Settings) -> It
         yield Change(reason, timers[0].assignments + timers[1].assignments, "policy")
 
 
-def _find_longest_pass(plan: Plan, hop: HopProfile) -> int:
-    passes = find_passes(plan.contacts)
+def _find_longest_pass(plan: Plan, passes: ContactTable, hop: HopProfile) -> int:
     is_on_hop = np.isin(passes.link, plan.find_links(hop.source, hop.destination))
     return int((passes.end - passes.start)[is_on_hop].max())
 
@@ -159,8 +158,9 @@ def list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Chan
     yield hops.derive_change("max_retries", 3)
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
+    passes = find_passes(hops.plan.contacts)
     if repetitions := {
-        hop.name: _find_longest_pass(hops.plan, hop)
+        hop.name: _find_longest_pass(hops.plan, passes, hop)
         for group in hops.groups
         for hop in group
         if hop.loss and not hop.return_rate

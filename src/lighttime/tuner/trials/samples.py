@@ -22,11 +22,6 @@ class Sample(msgspec.Struct, frozen=True):
     run_index: int | None = None  # repeat this measured run's outages instead of drawing any
     stress: Change | None = None  # a single loss, or more traffic
 
-    @property
-    def is_observed(self) -> bool:
-        """Whether its outages did happen, rather than being drawn."""
-        return self.is_recorded or self.run_index is not None
-
 
 def _has_outages(model: ErrorModel) -> bool:
     return bool(model.lost or model.late or model.cut_short or model.interrupted)
