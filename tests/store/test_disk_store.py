@@ -14,7 +14,7 @@ import pytest
 from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import DiskFullError, StoreError, StoreLockedError
-from lighttime.store.ledger_archive import MIN_COMPRESSED_SIZE, read_ledger_chunks
+from lighttime.store.ledger_archive import MAX_JOINED_SIZE, MIN_COMPRESSED_SIZE, read_ledger_chunks
 from tests.support.stores import (
     DAMAGE_ERRORS,
     PAYLOAD_DAMAGES,
@@ -240,3 +240,15 @@ def test_compressed_ledger_rows_keep_their_order_in_the_log_and_the_archive(tmp_
         assert not store.needs_snapshot()
     store.close()
     assert b"".join(read_ledger_chunks(tmp_path)) == b"".join(commits)
+
+
+def test_rows_of_small_commits_are_archived_in_bounded_chunks(tmp_path):
+    commits = [os.urandom(MIN_COMPRESSED_SIZE - 1) for _ in range(20)]
+    with closing(DiskStore(tmp_path)) as store:
+        store.recover()
+        for rows in commits:
+            store.commit(b"", rows, snapshot=False, wait=True)
+        store.commit(b"", b"", snapshot=True, wait=True)
+    chunks = list(read_ledger_chunks(tmp_path))
+    assert b"".join(chunks) == b"".join(commits)
+    assert max(map(len, chunks)) <= MAX_JOINED_SIZE

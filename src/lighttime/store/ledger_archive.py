@@ -2,8 +2,6 @@
 
 import struct
 from collections.abc import Iterator
-from itertools import groupby
-from operator import attrgetter
 from pathlib import Path
 from typing import Final
 
@@ -18,6 +16,8 @@ from lighttime.store.log_format import Frame, Segment
 _CHUNK_HEADER: Final = struct.Struct("<Q8s")  # size and checksum of the compressed rows
 _COMPRESSION_LEVEL: Final = 1
 MIN_COMPRESSED_SIZE: Final = 16 << 10
+# malloc keeps the peak memory of each node's writer thread, so a chunk joins only this many bytes.
+MAX_JOINED_SIZE: Final = 64 << 10
 
 
 def compress_large_rows(frame: Frame) -> None:
@@ -27,11 +27,10 @@ def compress_large_rows(frame: Frame) -> None:
         frame.has_compressed_rows = True
 
 
-def encode_chunks(segment: Segment) -> bytes:
-    return b"".join(
-        _CHUNK_HEADER.pack(len(data), xxh3_64_digest(data)) + data
-        for data in _compress_rows(segment)
-    )
+def encode_chunks(segment: Segment) -> Iterator[bytes]:
+    for part, is_compressed in _group_rows(segment):
+        data = part if is_compressed else zstandard.compress(part, _COMPRESSION_LEVEL)
+        yield _CHUNK_HEADER.pack(len(data), xxh3_64_digest(data)) + data
 
 
 def read_compressed_chunks(fd: int, archive_size: int) -> Iterator[bytearray]:
@@ -63,15 +62,17 @@ def read_ledger_chunks(directory: Path) -> Iterator[bytes]:
         yield zstandard.decompress(part) if is_compressed else part
 
 
-def _compress_rows(segment: Segment) -> Iterator[bytes]:
-    for part, is_compressed in _group_rows(segment):
-        yield part if is_compressed else zstandard.compress(part, _COMPRESSION_LEVEL)
-
-
 def _group_rows(segment: Segment) -> Iterator[tuple[bytes, bool]]:
     """Yield the rows of `segment` in non-empty parts, and whether each is compressed."""
-    for is_compressed, frames in groupby(segment.frames, attrgetter("has_compressed_rows")):
-        if is_compressed:
-            yield from ((bytes(frame.ledger_rows), True) for frame in frames)
-        elif rows := b"".join([frame.ledger_rows for frame in frames]):
-            yield rows, False
+    rows = bytearray()
+    for frame in segment.frames:
+        is_full = len(rows) + len(frame.ledger_rows) > MAX_JOINED_SIZE
+        if rows and (is_full or frame.has_compressed_rows):
+            yield bytes(rows), False
+            rows.clear()
+        if frame.has_compressed_rows:
+            yield bytes(frame.ledger_rows), True
+        else:
+            rows += frame.ledger_rows
+    if rows:
+        yield bytes(rows), False

@@ -144,15 +144,16 @@ class Replica:
 
     def _start_segment(self, snapshot: Frame) -> bool:
         """Archive the ledger rows and write `snapshot` to the spare log, if there is space."""
-        chunks = encode_chunks(self.read_segment())
-        archive_size = self._header.archive_size + len(chunks)
+        archive_size = self._header.archive_size
+        for chunk in encode_chunks(self.read_segment()):
+            if not self._archive.reserve_space(archive_size + len(chunk)):
+                return False
+            write_range(self._archive.fd, archive_size, chunk)
+            archive_size += len(chunk)
         header = SegmentHeader(os.urandom(SALT_SIZE), snapshot.sequence, archive_size)
         data = log_format.encode_segment(header, [snapshot])
-        if not (
-            self._archive.reserve_space(archive_size) and self._spare_log.reserve_space(len(data))
-        ):
+        if not self._spare_log.reserve_space(len(data)):
             return False
-        write_range(self._archive.fd, self._header.archive_size, chunks)
         sync_file(self._archive.fd)
         self._log, self._spare_log = self._spare_log, self._log
         self._log.write_tail(0, data)
