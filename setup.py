@@ -43,6 +43,7 @@ COMPILED_PATTERNS = [
             "generated_payloads",
             "horizon",
             "in_process",
+            "int_column",
             "loss",
             "mailbox_reader",
             "node",
@@ -73,11 +74,10 @@ COMPILED_PATTERNS = [
 INTERPRETED_PATTERNS = [
     "*kernel*.py",
     "*messages.py",
-    "*records.py",
     "protocol/bp/block.py",
-    "protocol/bp/header.py",
     "protocol/bp/metadata.py",
-    "protocol/custody/record_index.py",
+    "protocol/bp/report_subject.py",
+    "protocol/custody/version_1_records.py",
     "protocol/routing/primitives.py",
 ]
 

@@ -3,10 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from msgspec import msgpack
-
 from lighttime.emulator.node import EmulatedNode
-from lighttime.protocol.custody.records import Location, Record
 
 
 def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
@@ -42,14 +39,12 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
 
     references = Counter()
     extents = set(node.committer._retired_extents + index.retired_extents)
-    locations = index.build_snapshot()
+    locations = index.list_locations()
     implicit_references = {}
-    if agent.custodian.backlog:
-        snapshot = msgpack.encode(agent.custodian.backlog.build_snapshot())
-        for record in msgpack.decode(snapshot, type=list[Record]):
-            if isinstance(record, Location):
-                locations.append(record)
-                implicit_references[record.extent_position] = 1
+    for backlog_slice in agent.custodian.backlog.slices if agent.custodian.backlog else []:
+        for location in agent.custodian.backlog._index.decode_locations(backlog_slice.rows):
+            locations.append(location)
+            implicit_references[location.extent_position] = 1
     pins = [(location, location.count) for location in locations]
     pins += [(pinned, 1) for block in payloads._outbound.values() for pinned in block.locations]
     for location, count in pins:

@@ -3,18 +3,24 @@
 from random import Random
 
 from crc32c import crc32c
-from msgspec.structs import replace
 
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Flow
-from lighttime.protocol.bp.header import Header, fragment_header, make_stream
+from lighttime.protocol.bp.header import Header, copy_header, fragment_header, make_stream
 from verification.fault_scenarios import FAULT_PHASE_END
 
 SERVICE = 77
 MAX_READ_COUNT = 100  # per step; more than a node can store
+
+
+def replace_header(header: Header, **changes: int) -> Header:
+    header = copy_header(header)
+    for name, value in changes.items():
+        setattr(header, name, value)
+    return header
 
 
 def store_submission(
@@ -23,7 +29,7 @@ def store_submission(
     """Accept a submission with a random payload."""
     payload = memoryview(Random(sequence).randbytes(header.length))
     fragments = [
-        replace(fragment, checksum=crc32c(payload[fragment.offset :][: fragment.length]))
+        replace_header(fragment, checksum=crc32c(payload[fragment.offset :][: fragment.length]))
         for fragment in fragment_header(header, fragment_size)
     ]
     node.payloads.create_bundles(fragments, sequence, 1, payload)

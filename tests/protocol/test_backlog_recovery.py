@@ -3,8 +3,6 @@
 import random
 
 import pytest
-from msgspec import msgpack
-from msgspec.structs import replace
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
@@ -15,7 +13,7 @@ from lighttime.protocol.custody.record_index import RecordIndex
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_run_config
 from verification.leaks import find_accounting_errors
-from verification.simulated_clients import store_submission
+from verification.simulated_clients import replace_header, store_submission
 
 BUNDLE_COUNT = 2 * MIN_BACKLOG_COUNT
 STREAM = make_stream(schema.CLIENT_STREAM, 0, 2)
@@ -133,7 +131,10 @@ def test_unexpanded_bundles_are_in_snapshots_and_final_records():
     custodian = run.simulation.nodes[1].agent.custodian
     assert custodian.backlog
     assert custodian.budget.headroom > max(header.length for header in make_headers())
-    index = RecordIndex([msgpack.encode(custodian.build_snapshot())])
+    journal = run.simulation.nodes[1].agent.journal
+    custodian.write_snapshot()
+    journal.add_commit_point()
+    index = RecordIndex(journal.take_commit(0, 0))
     assert sorted(index.sequences) == list(range(BUNDLE_COUNT))
     assert sorted(list_sequences(run, schema.HELD, node="relay")) == list(range(BUNDLE_COUNT))
 
@@ -179,7 +180,7 @@ def receive_at_crashing_sink(headers):
 
 def test_destination_behaves_alike_with_and_without_slices(monkeypatch):
     headers = [
-        replace(header, origin=index, destination_service=1 + index % 2)
+        replace_header(header, origin=index, destination_service=1 + index % 2)
         for index, header in enumerate(make_headers(1000, 9000) + make_headers())
     ]
     lazy_run, lazy_observations, had_backlog = receive_at_crashing_sink(headers)
@@ -205,7 +206,7 @@ def test_recovered_slices_are_divided_between_two_full_neighbors(algorithm):
     """Short passes split the slices, and credit ends while most of them are unexpanded."""
     sizes = [300 * (1 + index % 8) for index in range(BUNDLE_COUNT)]
     headers = [
-        replace(header, total_length=size, length=size)
+        replace_header(header, total_length=size, length=size)
         for header, size in zip(make_headers(4000, 9000, (1,)), sizes, strict=True)
     ]
     downstream = []
@@ -235,10 +236,11 @@ def test_slice_that_planning_expands_has_its_queue_records():
 def test_slice_has_bundles_of_one_traffic_class():
     """The class changes at a lifetime of 8,796 s. A mixed queue would be replanned without end."""
     headers = [
-        replace(header, total_length=1000, length=1000) for header in make_headers(8700, 8790, (1,))
+        replace_header(header, total_length=1000, length=1000)
+        for header in make_headers(8700, 8790, (1,))
     ]
-    headers[0] = replace(headers[0], lifetime=8797 * SECOND, total_length=980, length=980)
-    headers = headers[:200] + [replace(header, priority=0) for header in headers[200:300]]
+    headers[0] = replace_header(headers[0], lifetime=8797 * SECOND, total_length=980, length=980)
+    headers = headers[:200] + [replace_header(header, priority=0) for header in headers[200:300]]
     downstream = both_ways("relay", "small", 2000, 9000) + both_ways("small", "sink", 2500, 9000)
     run = replay_backlog(headers, downstream, storage={"small": 50_000})
     assert run.sum_field(schema.DELIVER) == 300

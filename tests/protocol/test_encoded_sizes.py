@@ -5,7 +5,8 @@ from lighttime.ledger.schema import CLIENT_STREAM, REPORT_STREAM
 from lighttime.plan.constants import DAY, EXPEDITED, MILLISECOND, NEVER
 from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, FIRST_SIGNAL_SEQUENCE, BundleEncoder
-from lighttime.protocol.bp.header import Header, ReportSubject, make_stream
+from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.bp.report_subject import ReportSubject
 from tests.support.scenarios import both_ways, make_scenario
 
 CBOR_WIDTH_BOUNDARIES = [1, 23, 24, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32]

@@ -10,116 +10,150 @@ from lighttime.ledger.schema import CLIENT_STREAM, FLOW_STREAM, REPORT_STREAM
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import Endpoint
 from lighttime.protocol.bp.header import (
+    PACKED_FIELDS,
     Header,
-    ReportSubject,
+    list_header_fields,
     make_stream,
     pack_header,
     unpack_header,
 )
+from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.record_index import RecordIndex
-from lighttime.protocol.custody.records import Clock, Delivered, Drop, Hold, Location, Value
+from lighttime.protocol.custody.records import WORD_SIZE, Location, RecordWriter
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.link_policy import LinkPolicy
 from tests.support.scenarios import both_ways, make_run_config
 
-WIDTH_BOUNDARIES = [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, NEVER]
-INTEGER_FIELDS = list(Header.__struct_fields__[: Header.__struct_fields__.index("subject")])
+WIDTH_BOUNDARIES = [0, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, NEVER]
+INTEGER_FIELDS = list(PACKED_FIELDS.names)
 STREAM = make_stream(CLIENT_STREAM, 0, 2)
 
 
+def take_commit(writer, values=None):
+    return writer.take_commit(writer.get_size(), values or {}, 0, 0)
+
+
+def write_holds(headers):
+    writer = RecordWriter()
+    for first, header in enumerate(headers):
+        writer.write_hold(header, first, 1, 0, ())
+    return writer
+
+
 def index_headers(headers):
-    holds = [Hold(pack_header(header), first, 1, 0, ()) for first, header in enumerate(headers)]
-    return RecordIndex([msgpack.encode(holds)])
+    return RecordIndex(take_commit(write_holds(headers)))
 
 
-def generate_records(random):
-    """Yield records in which flows, client bundles and runs of reports enter and leave custody."""
-    held = set()
-    for _ in range(600):
+class RandomHistory:
+    """Flows, client bundles and runs of reports enter and leave custody.
+
+    Each commit is in `commits` in both format versions. The other attributes are the final state.
+    """
+
+    def __init__(self, random):
+        self.commits = []
+        self.bundles, self.positions, self.values, self.delivered = {}, {}, {}, set()
+        for _ in range(600):
+            self._add_commit(random)
+
+    def _add_commit(self, random):
+        writer = RecordWriter()
         kind = random.choice([FLOW_STREAM, CLIENT_STREAM, REPORT_STREAM])
         stream, offset = make_stream(kind, 0, random.randrange(2)), random.choice([0, 70_000])
         first = random.randrange(120, 140)
         count = 1 if kind == CLIENT_STREAM else random.randint(1, 4)
-        header = Header(
-            *(stream, 0, 1, 2, 1, 0, 1, 0, first if kind == CLIENT_STREAM else 0, 0, NEVER),
-            *(80_000, offset, 100),
-            subject=ReportSubject(1, 2, 3, 4, 5, 6, (7, 8)) if kind == REPORT_STREAM else None,
-            metadata=bytes(2 * first if kind == CLIENT_STREAM else 0),
-        )
-        bundles = {(stream, offset, sequence) for sequence in range(first, first + count)}
+        fields = [stream, 0, 1, 2, 2**64 - 1, 0, 1, 0, first if kind == CLIENT_STREAM else 0, 0]
+        subject = ReportSubject(1, 2, 3, 4, 5, 6, (7, 8)) if kind == REPORT_STREAM else None
+        fields += [
+            NEVER,
+            80_000,
+            offset,
+            100,
+            0,
+            9,
+            subject,
+            bytes(first * (kind == CLIENT_STREAM)),
+        ]
+        keys = [(stream, offset, sequence) for sequence in range(first, first + count)]
         number = random.choice(WIDTH_BOUNDARIES)
-        if bundles <= held and random.random() < 0.7:
-            held -= bundles
-            yield Drop(pack_header(header), first, count)
+        if set(keys) <= set(self.bundles) and random.random() < 0.7:
+            self.bundles = {key: value for key, value in self.bundles.items() if key not in keys}
+            writer.write_drop(Header(*fields), first, count)
+            version_1 = [[2, msgpack.encode(fields), first, count]]
         else:
-            held |= bundles
-            gaps = tuple(range(random.choice([0, 0, 2, 20])))
-            yield Hold(pack_header(header), first, count, random.randrange(2), gaps)
+            depth, gaps = random.randrange(2), tuple(range(random.choice([0, 0, 2, 20])))
+            self.bundles |= dict.fromkeys(keys, (fields, depth, gaps))
+            writer.write_hold(Header(*fields), first, count, depth, gaps)
+            version_1 = [[1, msgpack.encode(fields), first, count, depth, gaps]]
         if kind != REPORT_STREAM and first % 3:
-            yield Location(stream, offset, first, count, 100, number, number, 400)
-        yield Value(
-            "k" * random.choice([1, 40, 300]) + str(first),
-            random.choice([(), (2**64 - 1, -1, -number)]),
-        )
-        yield random.choice([Delivered(-stream, first, count), Clock(number, first)])
+            self.positions |= {key: number + 100 * index for index, key in enumerate(keys)}
+            version_1.append([5, stream, offset, first, count, 100, number, number, 400])
+            writer.write_location(Location(*version_1[-1][1:]))
+        self.delivered |= {(-stream, key[2]) for key in keys}
+        writer.write_delivery(-stream, first, count)
+        name = "k" * random.choice([1, 40, 300]) + str(first)
+        numbers = self.values[name] = random.choice([(), (2**64 - 1, -1, -number)])
+        version_1 += [[3, -stream, first, count], [4, name, numbers], [6, number, count, first]]
+        self.clock = (max(number, first), count)
+        commit = writer.take_commit(writer.get_size(), {name: numbers}, *self.clock)
+        self.commits.append({1: msgpack.encode(version_1), 2: commit})
+
+    def check_bundles(self, state, flow_count):
+        """Compare the bundles of `state`, which has those of the first `flow_count` flows."""
+        bundles, positions = {}, {}
+        for hold in state.list_all_holds():
+            for sequence in range(hold.first, hold.first + hold.count):
+                key = (hold.header.stream, hold.header.offset, sequence)
+                bundles[key] = (list_header_fields(hold.header), hold.depth, hold.gaps)
+                for location in state.locations.find_locations(hold.header, sequence, 1):
+                    positions[key] = location.position
+        keys = {key for key in self.bundles if not flow_count <= key[0] < 2}
+        assert bundles == {key: self.bundles[key] for key in keys}
+        assert positions == {key: self.positions[key] for key in keys & set(self.positions)}
 
 
-def restore_state(commits):
-    state = DurableState(commits)
-    state.restore_rows(np.arange(len(state.index.sequences)))
-    return state
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("version_1_count", [0, 300, 600])
+def test_commits_of_both_format_versions_give_the_recorded_state(seed, version_1_count):
+    history = RandomHistory(Random(seed))
+    commits = [commit[1] for commit in history.commits[:version_1_count]]
+    state = DurableState(commits + [commit[2] for commit in history.commits[version_1_count:]])
+    history.check_bundles(state, flow_count=2)
+    assert state.values == {name: numbers for name, numbers in history.values.items() if numbers}
+    assert (state.time, state.max_lag) == history.clock
+    assert history.delivered == {
+        (stream, sequence)
+        for stream, bounds in state.delivered.items()
+        for first, end in zip(bounds[::2], bounds[1::2], strict=True)
+        for sequence in range(first, end)
+    }
+
+    writer = RecordWriter()
+    state.index.write_snapshot(np.arange(len(state.index.sequences)), writer)
+    history.check_bundles(DurableState([take_commit(writer)]), flow_count=0)
 
 
-def describe_state(state):
-    holds = state.list_holds()
-    locations = [
-        state.locations.find_locations(unpack_header(hold.packed_header), hold.first, hold.count)
-        for hold in holds
-    ]
-    return holds, locations, state.values, state.delivered, state.time, state.max_lag
+def test_truncated_record_is_refused():
+    commit = take_commit(RecordWriter(), {"name": (NEVER,)})
+    for size in range(WORD_SIZE, len(commit), WORD_SIZE):
+        with pytest.raises(ValueError, match="size is invalid"):
+            RecordIndex(commit[:size])
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_indexed_records_and_their_snapshot_give_the_state_of_decoded_records(seed):
-    records = list(generate_records(Random(seed)))
-    commits = [msgpack.encode(records[start : start + 17]) for start in range(0, 3000, 17)]
-    expected = DurableState([])
-    expected.apply_records(records)
-    expected.values = {name: numbers for name, numbers in expected.values.items() if numbers}
-    assert describe_state(restore_state(commits)) == describe_state(expected)
-
-    index = RecordIndex(commits)
-    snapshot = [index.build_snapshot(np.arange(len(index.sequences)))]
-    commits = [msgpack.encode(items) for items in [*snapshot, *index.decode_other_records()]]
-    assert describe_state(restore_state(commits)) == describe_state(expected)
-
-
-def test_records_of_several_chunks_split_a_run_of_reports():
-    header = pack_header(Header(make_stream(REPORT_STREAM, 0, 1), *[0] * 13))
-    drops = [Drop(header, first, 2) for first in range(1, 30_000, 3)]
-    index = RecordIndex([msgpack.encode([Hold(header, 0, 30_000, 0, ()), *drops])])
-    assert index.sequences.tolist() == list(range(0, 30_000, 3))
-
-
-def test_truncated_commit_is_refused():
-    commit = msgpack.encode([Hold(b"header", 70_000, 1, 0, (1, 2)), Value("name", (NEVER,))])
-    for size in range(1, len(commit)):
-        with pytest.raises(ValueError, match="not a MessagePack array"):
-            RecordIndex([commit[:size]])
-
-
-def test_columns_equal_the_packed_fields():
+def test_columns_and_unpacked_headers_equal_the_packed_fields():
     random = Random(0)
+    limits = [min(NEVER, np.iinfo(PACKED_FIELDS[name]).max) for name in INTEGER_FIELDS[1:]]
     headers = [
-        Header(STREAM, *random.choices(WIDTH_BOUNDARIES, k=15), metadata=bytes(size))
-        for size in range(256)
+        Header(STREAM, *map(random.randrange, limits), metadata=bytes(size))
+        for size in range(1, 256)
     ]
     index = index_headers(headers)
-    columns = index.read_headers([*INTEGER_FIELDS, "subject", "end"])
-    for name in INTEGER_FIELDS:
-        assert columns[name].tolist() == [getattr(header, name) for header in headers]
-    assert (np.diff(columns["end"] - columns["subject"]) == 1).all()
+    for name, column in index.read_headers(INTEGER_FIELDS).items():
+        assert column.tolist() == [getattr(header, name) for header in headers]
+    assert (np.diff(index.read_header_sizes()) == 1).all()
+    for header in headers:
+        assert list_header_fields(unpack_header(pack_header(header))) == list_header_fields(header)
 
 
 def test_link_masks_of_columns_equal_those_of_headers():
@@ -141,12 +175,15 @@ def test_link_masks_of_columns_equal_those_of_headers():
 def test_extent_of_an_unexpanded_bundle_is_claimed_once_and_outlasts_other_references(is_spooled):
     client_header, flow_header = (Header(stream, *[0] * 12, 100) for stream in (STREAM, 0))
     headers = [client_header] if is_spooled else [client_header, flow_header]
-    records = [Hold(pack_header(header), 0, 1, 0, ()) for header in headers]
-    records += [Location(header.stream, 0, 0, 1, 100, 500, 500, 200) for header in headers]
-    state = DurableState([msgpack.encode(records)])
+    writer = write_holds(headers)
+    for first, header in enumerate(headers):
+        writer.write_location(Location(header.stream, 0, first, 1, 100, 500, 500, 200))
+    state = DurableState([take_commit(writer)])
     rows = np.arange(1)
     claims = []
-    index = PayloadIndex(SimpleNamespace(claim_extent=lambda *extent: claims.append(extent)))
+    index = PayloadIndex(
+        SimpleNamespace(claim_extent=lambda *extent: claims.append(extent)), writer
+    )
     backlog = BacklogTable(DurableState([]), make_run_config(both_ways("a", "b", 0, 1)).plan, 0, 0)
     backlog.index, backlog.rows, backlog.other_holds = state.index, rows, state.list_holds()
     index.recover_locations(state.locations, backlog)
@@ -155,7 +192,7 @@ def test_extent_of_an_unexpanded_bundle_is_claimed_once_and_outlasts_other_refer
         index.pin_extent(500)
         index.unpin_extent(500, 200)
     else:
-        index.remove_locations(flow_header, 0, 1)
+        index.remove_locations(flow_header, 1, 1)
     assert (claims, index.retired_extents) == ([(500, 200)], [])
     index.restore_location(*state.index.decode_locations(rows))
     index.remove_locations(client_header, 0, 1)

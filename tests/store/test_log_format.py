@@ -92,8 +92,9 @@ def test_mutated_ledger_archive_never_yields_altered_chunks(tmp_path):
 
 
 def test_other_format_version_is_not_treated_as_corruption(monkeypatch):
+    monkeypatch.setattr(log_format, "FORMAT_VERSION", 3)
     log = create_log(random.Random(5), 1, 1)[1]
-    monkeypatch.setattr(log_format, "FORMAT_VERSION", 2)
-    with pytest.raises(StoreError, match="version 1; expected 2") as error:
+    monkeypatch.undo()
+    with pytest.raises(StoreError, match="version 3; expected 1 to 2") as error:
         parse_segment(log)
     assert not isinstance(error.value, CorruptStoreError)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from lighttime.emulator.payload_verifier import match_red_part, zero_gaps
 from lighttime.ledger.schema import CLIENT_STREAM
 from lighttime.plan.errors import InputError
-from lighttime.protocol.bp.header import Header, get_stream_kind, unpack_header
+from lighttime.protocol.bp.header import Header, get_stream_kind, list_header_fields
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store import layout, log_format
 from lighttime.store.errors import StoreError
@@ -75,7 +75,7 @@ def _read_store(store_directory: Path) -> HeldBundles:
     state = DurableState(records)
     copies = []
     for hold in state.list_all_holds():
-        header = unpack_header(hold.packed_header)
+        header = hold.header
         if _is_client_stream((header.subject or header).stream):
             locations = state.locations.find_locations(header, hold.first, 1)
             position = locations[0].position if locations else -1
@@ -109,7 +109,8 @@ def export_held_bundles(store_directory: Path, run_directory: Path, node: int) -
             pieces = compute_pieces(file.tell(), payload) if copy.header.green_length else []
             copies.append(replace(copy, position=file.tell(), pieces=pieces))
             file.write(payload)
-    index_path.write_bytes(msgspec.msgpack.encode(replace(held.index, copies=copies)))
+    index = replace(held.index, copies=copies)
+    index_path.write_bytes(msgspec.msgpack.encode(index, enc_hook=list_header_fields))
 
 
 def load_held_bundles(run_directory: Path, node: int, node_name: str) -> HeldBundles:
@@ -117,7 +118,9 @@ def load_held_bundles(run_directory: Path, node: int, node_name: str) -> HeldBun
     try:
         if not index_path.exists():
             return _read_store(layout.get_store_directory(run_directory, node_name))
-        index = msgspec.msgpack.decode(index_path.read_bytes(), type=HeldIndex)
+        index = msgspec.msgpack.decode(
+            index_path.read_bytes(), type=HeldIndex, dec_hook=lambda _, fields: Header(*fields)
+        )
     except (StoreError, OSError, msgspec.DecodeError) as error:
         raise InputError(
             f"{run_directory}: cannot read the bundles of node {node_name}: {error}"

@@ -20,7 +20,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
-from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.bp.header import Header, copy_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
 from lighttime.protocol.custody.holdings import RangeList
 
@@ -37,7 +37,9 @@ def _compute_digest(offer: Offer, payload: memoryview) -> int:
 
 def _add_checksum(fragment: Header, payload: memoryview) -> Header:
     red_end = fragment.offset + fragment.length - fragment.green_length
-    return msgspec.structs.replace(fragment, checksum=crc32c(payload[fragment.offset : red_end]))
+    fragment = copy_header(fragment)
+    fragment.checksum = crc32c(payload[fragment.offset : red_end])
+    return fragment
 
 
 class DeferredDispatch:
@@ -193,7 +195,8 @@ class ClientSubmissions:
         if result is not None or not staged.fragments:
             return result or interruption
         created = self._allocate_creation_time()
-        staged.fragments[0] = msgspec.structs.replace(staged.fragments[0], origin=created)
+        staged.fragments[0] = copy_header(staged.fragments[0])
+        staged.fragments[0].origin = created
         if failure := self._check_space(staged.fragments):
             return failure
         sequence = self._allocate_sequence(staged.fragments[0].stream)
@@ -278,10 +281,7 @@ class ClientSubmissions:
             green_length=offer.green_size,
             metadata=offer.metadata,
         )
-        fragments = self._node_loop.node.agent.admission.fragment_submission(header)
-        for index in range(1, len(fragments)):
-            fragments[index] = msgspec.structs.replace(fragments[index], metadata=b"")
-        return fragments
+        return self._node_loop.node.agent.admission.fragment_submission(header)
 
     def _allocate_creation_time(self) -> int:
         """Return a unique time, so that no two submissions share a header and an expiry timer.

@@ -4,12 +4,11 @@ from typing import Final
 
 from crc32c import crc32c
 from msgspec.msgpack import encode
-from msgspec.structs import replace
 from xxhash import xxh3_64
 
 from lighttime.emulator.client_protocol import Offer
 from lighttime.emulator.payloads import Payloads
-from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.header import Header, copy_header
 
 # The payloads of a request up to this size share an extent, which lasts as long as any of them.
 MAX_SHARED_SIZE: Final = 1_000_000
@@ -34,7 +33,7 @@ class StagedBatch:
             if self._position < 0:
                 self._position = self._payloads.store.allocate_extent(size)
                 self._payloads.store.write_payload(self._position, self._data, mirrored=True)
-            self._payloads.record_location(header, sequence, 1, self._position, size, start)
+            self._payloads.index.add_location(header, sequence, 1, self._position, size, start)
 
 
 class StagedSubmission:
@@ -71,12 +70,12 @@ class StagedSubmission:
 
     def adopt_fragments(self, sequence: int, created: int) -> list[Header]:
         """Record the complete payload's locations, and return the final headers."""
-        headers = [
-            replace(fragment, origin=created, checksum=checksum)
-            for fragment, checksum in zip(self.fragments, self._checksums, strict=True)
-        ]
-        for header, position in zip(headers, self._positions, strict=True):
-            self.payloads.record_location(header, sequence, 1, position, header.length, 0)
+        headers = [copy_header(fragment) for fragment in self.fragments]
+        for header, checksum, position in zip(
+            headers, self._checksums, self._positions, strict=True
+        ):
+            header.origin, header.checksum = created, checksum
+            self.payloads.index.add_location(header, sequence, 1, position, header.length, 0)
         return headers
 
     def close(self) -> None:

@@ -3,15 +3,12 @@
 from collections import deque
 from typing import Final
 
-import msgspec
-
 from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Clock, Record, SnapshotItem, Value
 from lighttime.store.interface import Store
 
 # Commit points that no output waits for are written once this much has accumulated.
@@ -19,8 +16,6 @@ MAX_BUFFERED_ROWS: Final = 8192
 MAX_RETIRED_SIZE: Final = 64_000_000
 # The stored `Value` that makes a recovery generate the payloads of all its copies again.
 UNWRITTEN_PAYLOADS: Final = "unwritten_payloads"
-
-_encode: Final = msgspec.msgpack.Encoder().encode
 
 
 class Committer:
@@ -38,7 +33,6 @@ class Committer:
         self._ledger = ledger
         self._index = index
         self._time = time
-        self._records: list[SnapshotItem] = []
         self._row_count = 0
         self._is_snapshot = False
         self.needs_snapshot = False
@@ -80,9 +74,9 @@ class Committer:
 
         A crash before the next commit point reverts those releases.
         """
-        if self._journal.records:
+        if self._journal.uncommitted_count:
             self._has_unwritten_payloads = True
-            self._records.append(Value(UNWRITTEN_PAYLOADS, (1,)))
+            self._journal.committed_values[UNWRITTEN_PAYLOADS] = (1,)
 
     def free_released_space(self, confirmed_time: int) -> None:
         """Let the store reuse the extents and log segments released up to `confirmed_time`."""
@@ -102,14 +96,18 @@ class Committer:
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
-        self._records += self._journal.take_records()
+        self._index.apply_addition()
         if self._has_unwritten_payloads:
             self._has_unwritten_payloads = False
-            self._records.append(Value(UNWRITTEN_PAYLOADS, ()))
+            self._journal.committed_values[UNWRITTEN_PAYLOADS] = ()
         if self.needs_snapshot:
-            self._records = agent.build_snapshot() + self._index.build_snapshot()
+            self._journal.begin_snapshot()
+            agent.custodian.write_snapshot()
+            agent.delivery.write_snapshot()
+            self._index.write_snapshot()
             self.needs_snapshot = False
             self._is_snapshot = True
+        self._journal.add_commit_point()
         self._time = agent.context.now
         self._ledger.record_commit(self._time)
         self._row_count = self._ledger.row_count
@@ -117,13 +115,8 @@ class Committer:
             self._retired_extents.append(self._index.retired_extents.pop())
             self._retired_size += self._retired_extents[-1][1]
 
-    def discard_uncommitted(self, records: list[Record]) -> None:
-        """Replace the records since the last commit point with `records`."""
-        self._journal.take_records()
-        self._records += records
-
     def is_write_due(self) -> bool:
-        row_count = self._row_count if self._journal.records else self._ledger.row_count
+        row_count = self._row_count if self._journal.uncommitted_count else self._ledger.row_count
         return row_count > MAX_BUFFERED_ROWS or self._retired_size > MAX_RETIRED_SIZE
 
     def is_signal_blocked(self, durable_ticket: int) -> bool:
@@ -132,15 +125,15 @@ class Committer:
 
     def write_commit(self, now: int, wait: bool) -> int:
         """Write all commit points so far, and return the ticket. With `wait`, it is durable."""
-        if not self._journal.records:
+        if not self._journal.uncommitted_count:
             self._row_count = self._ledger.row_count
             self._time = now
-        self._records.append(Clock(self._time, self.max_lag, self.paced_time))
+        records = self._journal.take_commit(max(self._time, self.paced_time), self.max_lag)
         rows = self._ledger.take_rows(self._row_count)
         if self.ledger_prefix is not None:
             rows = self.ledger_prefix.remove_stored_rows(rows)
         store = self.store
-        ticket = store.commit(_encode(self._records), rows, snapshot=self._is_snapshot, wait=wait)
+        ticket = store.commit(records, rows, snapshot=self._is_snapshot, wait=wait)
         if self.needs_sync:
             self.sync_ticket = ticket
         if self.needs_sync or self.needs_signal_sync:
@@ -150,7 +143,6 @@ class Committer:
             self.free_released_space(self._confirmed_time)
         if self._is_snapshot:
             self._snapshot_time = now
-        self._records = []
         self._retired_extents = []
         self._row_count = self._retired_size = 0
         self._is_snapshot = self.needs_sync = self.needs_signal_sync = False

@@ -1,10 +1,9 @@
 """The headers and storage charges of a flow's submissions, by sequence number."""
 
-from bisect import bisect_right
-
 import numpy as np
 from mypy_extensions import i64
 
+from lighttime.emulator.int_column import IntColumn
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.fragments import MIN_STORED_BUNDLES
 from lighttime.plan.model import Flow, SubmissionList
@@ -106,34 +105,30 @@ class ListedSubmissions(FlowSubmissions):
         choices = np.array([admission.choose_fragment_size(header) for header in headers])
         fragment_sizes = choices.take(distinct.searchsorted(sizes))
         charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
-        self._times: memoryview = rows.times.data
-        self._sizes: memoryview = sizes.data
-        self._lifetimes: memoryview = flow.get_lifetimes(np.arange(len(sizes))).data
-        self._fragment_sizes: memoryview = fragment_sizes.data
-        self._charge_sums: memoryview = np.append(0, charges.cumsum()).data
+        self._times = IntColumn(rows.times)
+        self._sizes = IntColumn(sizes)
+        self._lifetimes = IntColumn(flow.get_lifetimes(np.arange(len(sizes))))
+        self._fragment_sizes = IntColumn(fragment_sizes)
+        self._charge_sums = IntColumn(np.append(0, charges.cumsum()))
 
     def get_time(self, sequence: int) -> int:
-        return self._times[sequence]
+        return self._times.get_value(sequence)
 
     def count_until(self, time: int) -> int:
-        return bisect_right(self._times, time)
+        return self._times.count_until(time)
 
     def measure_charge(self, first: int, count: int) -> int:
-        return self._charge_sums[first + count] - self._charge_sums[first]
+        return self._charge_sums.get_value(first + count) - self._charge_sums.get_value(first)
 
     def count_within(self, first: int, charge: int) -> int:
-        return bisect_right(self._charge_sums, self._charge_sums[first] + charge) - first - 1
+        sums = self._charge_sums
+        return sums.count_until(sums.get_value(first) + charge) - first - 1
 
     def list_groups(self, first: int, count: int) -> list[SubmissionGroup]:
-        end = first + count
-        times = self._times[first:end].tolist()
-        sizes = self._sizes[first:end].tolist()
-        lifetimes = self._lifetimes[first:end].tolist()
-        fragment_sizes = self._fragment_sizes[first:end].tolist()
         groups: list[SubmissionGroup] = []
-        for index in range(count):
-            header = self._build_header(times[index], 0, lifetimes[index], sizes[index])
-            is_whole = sizes[index] <= fragment_sizes[index]
-            fragments = [header] if is_whole else fragment_header(header, fragment_sizes[index])
-            groups.append((fragments, first + index, 1))
+        for sequence in range(first, first + count):
+            lifetime, size = self._lifetimes.get_value(sequence), self._sizes.get_value(sequence)
+            header = self._build_header(self.get_time(sequence), 0, lifetime, size)
+            fragments = fragment_header(header, self._fragment_sizes.get_value(sequence))
+            groups.append((fragments, sequence, 1))
         return groups

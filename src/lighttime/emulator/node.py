@@ -19,7 +19,6 @@ from lighttime.protocol.agent import Agent
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Hold, Value
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.messages import Batch, is_passive
@@ -141,7 +140,7 @@ class EmulatedNode(ChannelOutput):
         if self._backlog is not None:  # the node is down after a scripted crash
             holds = self._backlog.other_holds
         else:
-            holds = [record for record in self.agent.build_snapshot() if isinstance(record, Hold)]
+            holds = self.agent.custodian.list_holds()
         self.payloads.finish_recomputing(holds)
         self.committer.mark_unwritten_payloads()
 
@@ -297,13 +296,13 @@ class EmulatedNode(ChannelOutput):
         self.commit_if_requested()
         self.agent.stop_transmitters()
         self._ledger.record_crash(self.now)
-        self.committer.discard_uncommitted(
-            [
-                Value("crashes", (self._crash_count + 1,)),
-                Value("down_until", (self._restart_time,)),
-                Value("busy_until", self._list_busy_times()),
-                Value("peak_storage", (self._get_peak_storage(),)),
-            ]
+        self._journal.discard_uncommitted(
+            {
+                "crashes": (self._crash_count + 1,),
+                "down_until": (self._restart_time,),
+                "busy_until": self._list_busy_times(),
+                "peak_storage": (self._get_peak_storage(),),
+            }
         )
         self.committer.write_commit(self.now, True)
         self.has_crashed = True

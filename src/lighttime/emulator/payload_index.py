@@ -8,10 +8,10 @@ import numpy as np
 
 from lighttime.emulator.payload_units import ByteAddressing
 from lighttime.plan.model import Flow
-from lighttime.protocol.bp.header import Header, unpack_header
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.locations import LocationTable
-from lighttime.protocol.custody.records import Location, Record
+from lighttime.protocol.custody.records import Location, RecordWriter
 from lighttime.protocol.ranges import add_range
 from lighttime.store.interface import Store
 
@@ -50,22 +50,11 @@ class _PendingRange:
         self.end = end
 
 
-class _PendingLocation(_PendingRange):
-    """`record` is in `records`, and may grow until the journal has started another list."""
-
-    def __init__(self, header: Header, record: Location, records: list[Record]) -> None:
-        super().__init__(header, record.first, record.first + record.count)
-        self.record = record
-        self.records = records
-        self.length: int = record.length
-        self.extent_position: int = record.extent_position
-        self.end_position: int = record.position + record.count * record.length
-
-
 class PayloadIndex:
     """The locations of stored bundles, and the reference counts of their extents."""
 
-    def __init__(self, store: Store, flows: Sequence[Flow] = ()) -> None:
+    def __init__(self, store: Store, writer: RecordWriter, flows: Sequence[Flow] = ()) -> None:
+        self._writer = writer
         self._store = store
         self.addressing = ByteAddressing(flows)
         self._table = LocationTable()  # without the bundles in unexpanded backlog slices
@@ -74,7 +63,7 @@ class PayloadIndex:
         # Such an extent enters `_references` when it is first used.
         self._unshared_extents = memoryview(b"")
         self._unrecorded_extents: set[int] = set()  # those that no record has named
-        self._added: _PendingLocation | None = None
+        self._added: Location | None = None  # grows until `apply_addition`
         self._removed: _PendingRange | None = None  # applied after `_added`
         self.open_position = -1  # of the `SourceExtent`, until its last reference is removed
         # Unreferenced extents that the committed records may still name, as (position, size).
@@ -84,14 +73,14 @@ class PayloadIndex:
         return self._added is None and self._table.is_empty()
 
     def pin_extent(self, position: int) -> None:
-        self._apply_addition()
+        self.apply_addition()
         count = self._references.get(position, 0)
         if not count:
             self._unrecorded_extents.add(position)
         self._references[position] = count + 1
 
     def unpin_extent(self, position: int, size: int, count: int = 1) -> None:
-        self._apply_addition()
+        self.apply_addition()
         self._references[position] -= count
         if self._references[position]:
             return
@@ -113,9 +102,8 @@ class PayloadIndex:
         """Add the `logged` locations of `backlog.other_holds`, and claim all bundles' extents."""
         if not logged.is_empty():
             for hold in backlog.other_holds:
-                header = unpack_header(hold.packed_header)
                 header, first, count = self.addressing.convert_bundles(
-                    header, hold.first, hold.count
+                    hold.header, hold.first, hold.count
                 )
                 self._table.copy_locations(logged, header, first, count)
         positions, sizes = backlog.index.read_extents(backlog.rows)
@@ -144,51 +132,43 @@ class PayloadIndex:
         self._references.setdefault(location.extent_position, 1)
 
     def add_location(
-        self,
-        header: Header,
-        first: int,
-        count: int,
-        position: int,
-        extent: tuple[int, int],
-        records: list[Record],
+        self, header: Header, first: int, count: int, position: int, size: int, start: int
     ) -> None:
-        """Note payloads at `position` in an `extent` (position, size), also in `records`."""
+        """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
         removed = self._removed
         if removed is not None and first < removed.end and removed.first < first + count:
             self.apply_changes()
         added = self._added
         if (
             added is not None
-            and added.header is header
-            and added.end == first
-            and added.end_position == position
-            and added.extent_position == extent[0]
-            and added.records is records
+            and header.interval  # only such headers have several bundles
+            and added.stream == header.stream
+            and added.offset == header.offset
+            and added.length == header.length
+            and added.first + added.count == first
+            and added.extent_position == position
+            and added.position + added.count * added.length == position + start
         ):
-            added.end += count
-            added.end_position += count * added.length
-            added.record.count = added.end - added.first
+            added.count += count
             return
-        self._apply_addition()
-        record = Location(
+        self.apply_addition()
+        self._added = Location(
             header.stream,
             header.offset,
             first,
             count,
             header.length,
+            position + start,
             position,
-            extent[0],
-            extent[1],
+            size,
         )
-        records.append(record)
-        self._added = _PendingLocation(header, record, records)
 
     def find_locations(self, header: Header, first: int, count: int) -> list[Location]:
         self.apply_changes()
         return self._table.find_locations(header, first, count)
 
     def remove_locations(self, header: Header, first: int, count: int) -> None:
-        self._apply_addition()
+        self.apply_addition()
         for removed in self._table.remove_locations(header, first, count):
             self.unpin_extent(removed.extent_position, removed.extent_size, removed.count)
 
@@ -204,22 +184,27 @@ class PayloadIndex:
         self._removed = _PendingRange(header, first, first + size)
 
     def apply_changes(self) -> None:
-        self._apply_addition()
+        self.apply_addition()
         removed, self._removed = self._removed, None
         if removed is not None:
             self.remove_locations(removed.header, removed.first, removed.end - removed.first)
 
-    def build_snapshot(self) -> list[Record]:
+    def list_locations(self) -> list[Location]:
         self.apply_changes()
-        return [*self._table.list_locations()]
+        return self._table.list_locations()
 
-    def _apply_addition(self) -> None:
+    def write_snapshot(self) -> None:
+        for location in self.list_locations():
+            self._writer.write_location(location)
+
+    def apply_addition(self) -> None:
         added = self._added
         if added is not None:
             self._added = None
-            self._table.add_location(added.record)
+            self._writer.write_location(added)
+            self._table.add_location(added)
             position = added.extent_position
-            self._references[position] = self._references.get(position, 0) + added.end - added.first
+            self._references[position] = self._references.get(position, 0) + added.count
             self._unrecorded_extents.discard(position)
 
     def _count_recovered_references(self, position: int) -> int:

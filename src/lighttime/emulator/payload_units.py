@@ -5,11 +5,21 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.model import Flow
+from lighttime.emulator.int_column import IntColumn
+from lighttime.plan.model import Flow, SubmissionList
 from lighttime.protocol.bp.header import Header
 
 # Each 2**n submissions have their own list of locations, which keeps those lists short.
 _PAGE_BITS: Final = 12
+
+
+class _Page:
+    def __init__(self, stream: int, number: int, submissions: SubmissionList) -> None:
+        self.number = number
+        # The offset identifies the page, and differs from that of every fragment.
+        self.header = Header(stream, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, offset=-1 - number, length=1)
+        sizes = submissions.sizes[number << _PAGE_BITS : number + 1 << _PAGE_BITS]
+        self.starts = IntColumn(np.append(0, sizes.cumsum()))
 
 
 class ByteAddressing:
@@ -18,7 +28,8 @@ class ByteAddressing:
     def __init__(self, flows: Sequence[Flow]) -> None:
         self._flows = flows
         self._flow_count = len(flows)
-        self._pages: dict[int, tuple[Header, memoryview] | None] = {}
+        self._pages: dict[int, _Page | None] = {}
+        self._last_page: _Page | None = None
 
     def convert_bundles(self, header: Header, first: int, count: int) -> tuple[Header, int, int]:
         """Return the one-byte bundles for whole listed submissions, and others unchanged."""
@@ -26,21 +37,17 @@ class ByteAddressing:
         length: int = header.length
         if header.interval or stream >= self._flow_count or not 0 < length == header.total_length:
             return header, first, count
-        page = first >> _PAGE_BITS
-        key = page * self._flow_count + stream
-        if key not in self._pages:
-            self._pages[key] = self._build_page(stream, page)
-        found = self._pages[key]
-        if found is None:
+        number = first >> _PAGE_BITS
+        page = self._last_page
+        if page is None or page.number != number or page.header.stream != stream:
+            page = self._last_page = self._get_page(stream, number)
+        if page is None:
             return header, first, count
-        start: int = found[1][first - (page << _PAGE_BITS)]
-        return found[0], start, count * length
+        return page.header, page.starts.get_value(first - (number << _PAGE_BITS)), count * length
 
-    def _build_page(self, stream: int, page: int) -> tuple[Header, memoryview] | None:
-        submissions = self._flows[stream].submissions
-        if submissions is None:
-            return None
-        sizes = submissions.sizes[page << _PAGE_BITS : page + 1 << _PAGE_BITS]
-        # The offset identifies the page, and differs from that of every fragment.
-        header = Header(stream, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, offset=-1 - page, length=1)
-        return header, np.append(0, sizes.cumsum()).data
+    def _get_page(self, stream: int, number: int) -> _Page | None:
+        key = number * self._flow_count + stream
+        if key not in self._pages:
+            submissions = self._flows[stream].submissions
+            self._pages[key] = None if submissions is None else _Page(stream, number, submissions)
+        return self._pages[key]

@@ -22,7 +22,7 @@ from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
 from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT, LOST_UNSENT
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
-from lighttime.protocol.bp.header import Header, unpack_header
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Hold, Location
@@ -96,13 +96,12 @@ class Payloads(PayloadPort):
     ) -> None:
         self.store = store
         self._on_regeneration = on_regeneration
-        self._journal = journal
         self._generates_payloads = generates_payloads
         self._spools: dict[tuple[int, int], Spool] = {}  # by (peer, session)
         self._outbound: dict[int, Outbound] = {}  # by session
         self._closed_outbound: list[Outbound] = []  # still pinned
         self.zero_copy_peers: set[int] = set()  # those whose frames may carry file ranges
-        self.index = PayloadIndex(store, flows)
+        self.index = PayloadIndex(store, journal.writer, flows)
         self._addressing = self.index.addressing
         self._source_extent = SourceExtent(store, self.index)
         self._verifier = PayloadVerifier(store, self)
@@ -128,7 +127,7 @@ class Payloads(PayloadPort):
         """Write the generated payloads of `holds`, which the store lacks."""
         located: list[tuple[Header, Location]] = []
         for hold in holds:
-            header = unpack_header(hold.packed_header)
+            header = hold.header
             if not is_client_bundle(header):
                 header, first, count = self._addressing.convert_bundles(
                     header, hold.first, hold.count
@@ -310,7 +309,7 @@ class Payloads(PayloadPort):
             header, start = self._locate_import(spool, block, entry_index, first)
             if start >= 0:
                 header, first, count = self._addressing.convert_bundles(header, first, count)
-                self.record_location(header, first, count, spool.position, spool.size, start)
+                self.index.add_location(header, first, count, spool.position, spool.size, start)
 
     def close_import(self, peer: int, session: int) -> None:
         spool = self._find_spool(peer, session)
@@ -458,22 +457,17 @@ class Payloads(PayloadPort):
                 extent = self._source_extent
                 start = extent.allocate_range(header.stream, size)
                 unit, number, unit_count = self._addressing.convert_bundles(header, first, count)
-                self.record_location(unit, number, unit_count, extent.position, extent.size, start)
+                self.index.add_location(
+                    unit, number, unit_count, extent.position, extent.size, start
+                )
                 if not self.is_recomputing:
                     self._generated.write_bundles(unit, number, unit_count, extent.position + start)
             else:
                 position = self.store.allocate_extent(size)
-                self.record_location(header, first, count, position, size, 0)
+                self.index.add_location(header, first, count, position, size, 0)
                 fragment = data[header.offset : header.offset + size]
                 self.store.write_payload(position, fragment, mirrored=True)
             first += count
-
-    def record_location(
-        self, header: Header, first: int, count: int, position: int, size: int, start: int
-    ) -> None:
-        """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
-        records = self._journal.locations
-        self.index.add_location(header, first, count, position + start, (position, size), records)
 
     def _regenerate_locations(self, located: list[tuple[Header, Location]]) -> None:
         size = 0

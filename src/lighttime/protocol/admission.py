@@ -1,7 +1,7 @@
 """Admission of submissions at their source: the one path for flows and clients."""
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
-from lighttime.protocol.bp.header import Header, fragment_header, pack_header
+from lighttime.protocol.bp.header import Header, fragment_header
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange
@@ -87,7 +87,7 @@ class Admission:
 
     def create_range(self, header: Header, first: int, count: int) -> BundleRange:
         """Take bundles that originate at this node into custody."""
-        holding = self._custodian.get_holding(pack_header(header), header)
+        holding = self._custodian.get_holding(header)
         bundle_range = BundleRange(holding, first, count, 0, -1)
         self._custodian.store_range(bundle_range, 0)
         self._journal.request_sync()

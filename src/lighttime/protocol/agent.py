@@ -22,7 +22,7 @@ from lighttime.protocol.custody.holdings import (
     get_recovery_rank,
 )
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Location, SnapshotItem, Value
+from lighttime.protocol.custody.records import Location
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarding.bundle_forwarder import BundleForwarder
@@ -177,13 +177,6 @@ class Agent:
         for neighbor in list(self.neighbors.values()):
             for transmitter in neighbor.span.transmitters:
                 transmitter.preempt()
-
-    def build_snapshot(self) -> list[SnapshotItem]:
-        """Return records that describe the whole durable state."""
-        records = self.custodian.build_snapshot()
-        records += self.delivery.build_snapshot()
-        records.extend(Value(name, numbers) for name, numbers in self.journal.values.items())
-        return records
 
     def _connect_peer(self, peer: int) -> None:
         radios = self._create_radios(self._outbound_links.pop(peer))

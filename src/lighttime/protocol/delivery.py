@@ -12,13 +12,13 @@ from lighttime.ledger.schema import (
     STATE_HANDED_OVER,
 )
 from lighttime.plan.constants import EXPEDITED
-from lighttime.protocol.bp.header import Header, ReportSubject, get_stream_kind
+from lighttime.protocol.bp.header import Header, get_stream_kind
+from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Delivered, Record, Value
 from lighttime.protocol.mailbox import Mailbox, get_active_services
 from lighttime.protocol.queues import ReadyQueue
 from lighttime.protocol.ranges import add_range, find_present, measure_ranges
@@ -81,11 +81,6 @@ class Delivery:
         totals = journal.values.get("delivered", (0, 0))
         self.delivered_count = totals[0]
         self.delivered_size = totals[1]
-        self._totals_record = Value("delivered", totals)
-        self._last_record = Delivered(0, 0, 0)
-        # The `journal.records` that each of these is in. It may change until the next commit point.
-        self._totals_list: list[Record] = []
-        self._last_list: list[Record] = []
         context.payloads.on_repair = self._record_repair
 
     def get_mailbox(self, kind: str, service: int) -> Mailbox:
@@ -218,12 +213,11 @@ class Delivery:
                 for bundle_range in assembly.list_ranges():
                     self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
-    def build_snapshot(self) -> list[Record]:
-        return [
-            Delivered(stream, ranges[index], ranges[index + 1] - ranges[index])
-            for stream, ranges in self._delivered.items()
-            for index in range(0, len(ranges), 2)
-        ]
+    def write_snapshot(self) -> None:
+        for stream, ranges in self._delivered.items():
+            for index in range(0, len(ranges), 2):
+                first = ranges[index]
+                self._journal.record_delivery(stream, first, ranges[index + 1] - first)
 
     def _list_incomplete(self) -> list[Assembly]:
         assemblies = self._assemblies.values()
@@ -298,15 +292,7 @@ class Delivery:
     def _count_delivered(self, count: int, size: int) -> None:
         self.delivered_count += count
         self.delivered_size += count * size
-        journal = self._journal
-        totals: tuple[int, ...] = (self.delivered_count, self.delivered_size)
-        journal.values["delivered"] = totals
-        if self._totals_list is journal.records:
-            self._totals_record.numbers = totals
-        else:
-            self._totals_list = journal.records
-            self._totals_record = Value("delivered", totals)
-            journal.records.append(self._totals_record)
+        self._journal.set_value("delivered", (self.delivered_count, self.delivered_size))
 
     def _record_repair(self, size: int) -> None:
         self._context.ledger.record_repair(self._context.now, size)
@@ -333,14 +319,8 @@ class Delivery:
         self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def _mark_delivered(self, stream: int, first: int, count: int) -> None:
-        add_range(self._delivered.setdefault(stream, []), first, first + count)
-        journal = self._journal
-        last = self._last_record
-        is_open = self._last_list is journal.records
-        if is_open and last.stream == stream and last.first + last.count == first:
-            last.count += count
-        else:
-            self._last_list = journal.records
-            self._last_record = Delivered(stream, first, count)
-            journal.records.append(self._last_record)
-        journal.needs_commit = True
+        ranges = self._delivered.get(stream)
+        if ranges is None:
+            ranges = self._delivered[stream] = []
+        add_range(ranges, first, first + count)
+        self._journal.record_delivery(stream, first, count)

@@ -15,7 +15,8 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.bp.encoder import REPORT_CORRUPT, REPORT_UNFORWARDED
-from lighttime.protocol.bp.header import Header, ReportSubject, make_stream, pack_header
+from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import (
     BundleRange,
@@ -77,7 +78,7 @@ class Expiry:
         self._context.set_timer(timer, self._context.now)
 
     def _discard_exported(self, header: Header, sequence: int) -> None:
-        holding = self._custodian.get_holding(pack_header(header))
+        holding = self._custodian.get_holding(header)
         for bundle_range in holding.select_ranges(sequence, sequence + 1):
             self._dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
 

@@ -15,7 +15,7 @@ from xxhash import xxh3_64_digest
 
 from lighttime.store.errors import CorruptStoreError, StoreError
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2  # version 1 differs only in the encoding of `Frame.records`
 SECTOR_SIZE: Final = 512  # a write of one aligned sector is assumed to be atomic
 SALT_SIZE: Final = 8
 _MAGIC: Final = b"LTSTORE\n"
@@ -78,8 +78,8 @@ def parse_segment_header(data: bytes) -> SegmentHeader:
     if not data.startswith(_MAGIC) or not data.startswith(xxh3_64_digest(fields), len(fields)):
         raise CorruptStoreError("a log segment header is invalid")
     _, version, salt, first_sequence, archive_size = _SEGMENT_HEADER.unpack(fields)
-    if version != FORMAT_VERSION:
-        raise StoreError(f"the store has format version {version}; expected {FORMAT_VERSION}")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise StoreError(f"the store has format version {version}; expected 1 to {FORMAT_VERSION}")
     return SegmentHeader(salt, first_sequence, archive_size)
 
 

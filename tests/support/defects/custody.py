@@ -1,7 +1,5 @@
 """Defects of admission, custody and storage."""
 
-import msgspec
-
 from lighttime.emulator import traffic
 from lighttime.emulator.node import EmulatedNode
 from lighttime.ledger import schema
@@ -52,7 +50,8 @@ def restart_flow_after_crash(patcher):
 @register_defect(audit_cases.make_relay_run_config, "delivery.unplanned", "storage.accounting")
 def truncate_submissions(patcher):
     def truncate_header(call, header, size):
-        return call(msgspec.structs.replace(header, total_length=100, length=100), size)
+        header.total_length = header.length = 100
+        return call(header, size)
 
     patcher.wrap_function(admission, "fragment_header", truncate_header)
 

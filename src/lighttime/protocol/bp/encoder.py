@@ -13,7 +13,8 @@ from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.plan.constants import DAY, MILLISECOND
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import SignalBundle
-from lighttime.protocol.bp.header import Header, ReportSubject
+from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.report_subject import ReportSubject
 
 FLAG_FRAGMENT: Final = 0x1
 FLAG_ADMINISTRATIVE: Final = 0x2
@@ -110,7 +111,7 @@ def _measure_variable_fields(header: Header, gaps: tuple[int, ...]) -> tuple[int
     if header.green_length:
         code |= 2
         size += _measure_string_growth(len(_encode_gaps(header, gaps)))
-    if header.metadata:
+    if len(header.metadata):
         code |= 4
         size += _measure_string_growth(len(header.metadata))
     subject = header.subject
@@ -189,8 +190,8 @@ class BundleEncoder:
     def __init__(self, plan: Plan, node: int) -> None:
         self._plan = plan
         self._node = node
-        self._fixed_sizes: dict[tuple[int, int, int, int], int] = {}
-        self._empty_signal_sizes: dict[tuple[int, int], int] = {}
+        self._fixed_sizes: dict[int, int] = {}
+        self._empty_signal_sizes: dict[int, int] = {}
 
     def encode_bundle(
         self,
@@ -237,7 +238,8 @@ class BundleEncoder:
     def measure_bundle(self, header: Header, gaps: tuple[int, ...]) -> int:
         """Return the encoded size of any bundle of `header`."""
         code, variable_size = _measure_variable_fields(header, gaps)
-        key = (header.source, header.destination, header.report_to, code)
+        key = (code << STREAM_NODE_BITS | header.report_to) << STREAM_NODE_BITS | header.source
+        key = key << STREAM_NODE_BITS | header.destination
         fixed_size = self._fixed_sizes.get(key)
         if fixed_size is None:
             if len(self._fixed_sizes) >= MAX_CACHED_SIZES:
@@ -272,7 +274,7 @@ class BundleEncoder:
         growth = _measure_string_growth(3 + sequences_size)
         growth += _measure_integer(signal.scope_start) + _measure_integer(signal.query_start)
         growth += _measure_string_growth(len(signal.status))
-        endpoints = (signal.source, signal.destination)
+        endpoints = signal.source << STREAM_NODE_BITS | signal.destination
         if endpoints not in self._empty_signal_sizes:
             self._empty_signal_sizes[endpoints] = len(self.encode_signal(signal)) - growth
         return self._empty_signal_sizes[endpoints] + growth

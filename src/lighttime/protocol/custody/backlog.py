@@ -11,16 +11,15 @@ from collections.abc import Callable
 from typing import Final
 
 import numpy as np
-from msgspec.structs import replace
 
 from lighttime.ledger.schema import QUEUED_RECOVERED, ROW_WIDTH
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.bp.header import unpack_header
+from lighttime.protocol.bp.header import copy_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian, LazyBundles
 from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
-from lighttime.protocol.custody.records import Hold, Location, SnapshotItem
+from lighttime.protocol.custody.records import Hold, Location, RecordWriter
 from lighttime.protocol.forwarding.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
@@ -40,10 +39,11 @@ class BacklogSlice(Holding):
         lengths = table.headers["length"].take(rows)
         smallest = table.index.decode_holds(rows[[table.sizes.take(rows).argmin()]])[0]
         latest_expiry = int(expiries.max())
-        header = replace(unpack_header(smallest.packed_header), origin=0, lifetime=latest_expiry)
+        header = copy_header(smallest.header)
+        header.origin, header.lifetime = 0, latest_expiry
         encoded_size = custodian.encoder.measure_bundle(header, ())
         super().__init__(custodian.context, header, b"", encoded_size, custodian.on_expiry)
-        self.traffic_class = custodian.get_holding(smallest.packed_header).traffic_class
+        self.traffic_class = custodian.get_holding(smallest.header).traffic_class
         if self.storage_class >= 0:
             self.storage_class = self.traffic_class
         self._backlog = backlog
@@ -187,6 +187,6 @@ class Backlog(LazyBundles):
             self.custodian.backlog = None
         return self._index.decode_holds(rows)
 
-    def build_snapshot(self) -> list[SnapshotItem]:
+    def write_snapshot(self, writer: RecordWriter) -> None:
         rows = np.sort(np.concatenate([backlog_slice.rows for backlog_slice in self.slices]))
-        return self._index.build_snapshot(rows)
+        self._index.write_snapshot(rows, writer)

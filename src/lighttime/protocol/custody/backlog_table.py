@@ -8,6 +8,7 @@ import numpy as np
 from lighttime.ledger.schema import CLIENT_STREAM, STREAM_KIND_SHIFT
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray, Plan
+from lighttime.protocol.bp.header import PACKED_FIELDS
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.link_policy import LinkPolicy
 
@@ -20,7 +21,7 @@ _LIFETIME_CLASS_BITS: Final = 2
 _POWERS_OF_TWO: Final = 1 << np.arange(63)
 _HEADER_FIELDS: Final = [
     *("stream", "source", "source_service", "destination", "destination_service", "priority"),
-    *("origin", "lifetime", "total_length", "offset", "length", "subject", "end"),
+    *("origin", "lifetime", "total_length", "offset", "length"),
 ]
 
 
@@ -42,7 +43,9 @@ class BacklogTable:
         self._plan = plan
         self._is_local = headers["destination"] == node
         self.expiries: IntArray = np.minimum(NEVER, headers["origin"] + headers["lifetime"])
-        self.sizes: IntArray = headers["length"] + (headers["end"] - headers["subject"])
+        self.sizes: IntArray = (
+            headers["length"] + index.read_header_sizes() - PACKED_FIELDS.itemsize
+        )
         self.link_masks: IntArray = LinkPolicy(plan, node).compute_link_masks(headers)
 
         is_lazy = (headers["origin"] <= now) & ~self._is_local

@@ -10,28 +10,18 @@ from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
-from lighttime.protocol.bp.header import Header, unpack_header
+from lighttime.protocol.bp.header import Header, pack_header, unpack_header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Drop, Hold, SnapshotItem
+from lighttime.protocol.custody.records import Hold, RecordWriter
 from lighttime.protocol.link_policy import LinkPolicy
 from lighttime.protocol.timers import round_up
 
 # Expired bundles are collected periodically, so that their reports aggregate.
 MAX_EXPIRY_PERIOD: Final = MINUTE
 MIN_EXPIRY_PERIOD: Final = SECOND
-
-
-def _make_hold(bundle_range: BundleRange) -> Hold:
-    return Hold(
-        bundle_range.holding.packed_header,
-        bundle_range.first,
-        bundle_range.count,
-        bundle_range.depth,
-        bundle_range.gaps,
-    )
 
 
 class LazyBundles:
@@ -44,7 +34,7 @@ class LazyBundles:
     def list_placeholders(self) -> list[Holding]:
         raise NotImplementedError
 
-    def build_snapshot(self) -> list[SnapshotItem]:
+    def write_snapshot(self, writer: RecordWriter) -> None:
         raise NotImplementedError
 
 
@@ -84,12 +74,11 @@ class Custodian:
         fragment_size = self.choose_fragment_size(holding.header) if is_last else holding.length
         return compute_charge(holding.total_length, fragment_size)
 
-    def get_holding(self, packed_header: bytes, header: Header | None = None) -> Holding:
-        """Return the holding of `packed_header`; a new one is registered with its first range."""
+    def get_holding(self, header: Header) -> Holding:
+        """Return the holding of `header`; a new one is registered with its first range."""
+        packed_header = pack_header(header)
         holding = self.holdings.get(packed_header)
         if holding is None:
-            if header is None:
-                header = unpack_header(packed_header)
             holding = self._create_holding(
                 header, packed_header, self.encoder.measure_bundle(header, NO_GAPS)
             )
@@ -120,7 +109,7 @@ class Custodian:
     def store_range(self, bundle_range: BundleRange, custody_id: int) -> None:
         """Take a new range, for which the budget has space, into custody."""
         self._add_range(bundle_range)
-        self._journal.records.append(_make_hold(bundle_range))
+        self._record_hold(bundle_range)
         bundle_range.holding.record_transfer(
             STORE,
             bundle_range.first,
@@ -140,7 +129,7 @@ class Custodian:
     def restore_range(self, hold: Hold) -> BundleRange:
         """Take the bundles of `hold` into custody without a record."""
         bundle_range = BundleRange(
-            self.get_holding(hold.packed_header), hold.first, hold.count, hold.depth, -1
+            self.get_holding(hold.header), hold.first, hold.count, hold.depth, -1
         )
         bundle_range.gaps = hold.gaps
         bundle_range.is_recovered = True
@@ -157,7 +146,7 @@ class Custodian:
         if depth <= bundle_range.depth:
             return False
         bundle_range.depth = depth
-        self._journal.records.append(_make_hold(bundle_range))
+        self._record_hold(bundle_range)
         return True
 
     def release_range(
@@ -176,10 +165,9 @@ class Custodian:
         self.context.payloads.release_bundles(
             holding.header, bundle_range.first, bundle_range.count
         )
-        self._journal.records.append(
-            Drop(holding.packed_header, bundle_range.first, bundle_range.count)
+        self._journal.record_release(
+            holding.header, bundle_range.first, bundle_range.count, self.context.now, size
         )
-        self._journal.count_release(self.context.now, size)
         holding.record_release(
             bundle_range.first, bundle_range.count, peer, depth, custody_id, reason
         )
@@ -195,15 +183,20 @@ class Custodian:
             deadline = max(expiry + 1, min(round_up(expiry + 1, period), self.context.plan_end))
             self.context.advance_timer(holding, deadline)
 
-    def build_snapshot(self) -> list[SnapshotItem]:
-        records: list[SnapshotItem] = [
-            _make_hold(bundle_range)
+    def list_holds(self) -> list[Hold]:
+        """Return the stored bundles, except those of unexpanded backlog slices."""
+        return [
+            Hold(holding.header, stored.first, stored.count, stored.depth, stored.gaps)
             for holding in self.holdings.values()
-            for bundle_range in holding.ranges
+            for stored in holding.ranges
         ]
+
+    def write_snapshot(self) -> None:
+        for holding in self.holdings.values():
+            for bundle_range in holding.ranges:
+                self._record_hold(bundle_range)
         if self.backlog is not None:
-            records += self.backlog.build_snapshot()
-        return records
+            self.backlog.write_snapshot(self._journal.writer)
 
     def record_held(self) -> None:
         slices = [] if self.backlog is None else self.backlog.list_placeholders()
@@ -212,6 +205,10 @@ class Custodian:
                 peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
                 state = STATE_NO_ROUTE if bundle_range.owner is None else bundle_range.owner.state
                 holding.record_held(bundle_range.first, bundle_range.count, peer, state)
+
+    def _record_hold(self, stored: BundleRange) -> None:
+        header = stored.holding.header
+        self._journal.record_hold(header, stored.first, stored.count, stored.depth, stored.gaps)
 
     def _create_holding(self, header: Header, packed_header: bytes, encoded_size: int) -> Holding:
         holding = Holding(self.context, header, packed_header, encoded_size, self.on_expiry)

@@ -3,7 +3,8 @@
 from typing import Final
 
 from lighttime.plan.constants import MINUTE
-from lighttime.protocol.custody.records import Record, Value
+from lighttime.protocol.bp.header import Header
+from lighttime.protocol.custody.records import RecordWriter, Values
 
 # Records that no output depends on reach a commit point once any of these limits is exceeded.
 MAX_LAZY_AGE: Final = 30 * MINUTE
@@ -14,11 +15,15 @@ MAX_LAZY_RELEASED_BYTES: Final = 64_000_000
 class Journal:
     """Collects records. The driver makes a commit point after an event that requested one."""
 
-    def __init__(self, values: dict[str, tuple[int, ...]]) -> None:
+    def __init__(self, values: Values) -> None:
         self.values = values
-        self.records: list[Record] = []  # since the last commit point
-        # Kept apart, so that the commit points do not depend on the payload mode.
-        self.locations: list[Record] = []
+        self.writer = RecordWriter()  # has the records since the last store commit
+        # Since the last commit point. Locations do not count, as they depend on the payload mode.
+        self.uncommitted_count = 0
+        self._uncommitted_values: Values = {}
+        # The bytes of `writer` and the changed values up to the last commit point.
+        self._committed_size = 0
+        self.committed_values: Values = {}
         self.needs_commit = False
         # No output of this or a later event may leave the process before the commit is synced.
         self.needs_sync = False
@@ -31,7 +36,8 @@ class Journal:
             self.values[name] = numbers
         else:
             del self.values[name]
-        self.records.append(Value(name, numbers))
+        self._uncommitted_values[name] = numbers
+        self.uncommitted_count += 1
 
     def get_counter(self, name: str) -> int:
         return self.values.get(name, (0,))[0]
@@ -46,25 +52,56 @@ class Journal:
         self.needs_commit = True
         self.needs_sync = True
 
-    def count_release(self, now: int, size: int) -> None:
-        """Bound the disk space and the duplicates that uncommitted releases can cost."""
+    def record_hold(
+        self, header: Header, first: int, count: int, depth: int, gaps: tuple[int, ...]
+    ) -> None:
+        self.writer.write_hold(header, first, count, depth, gaps)
+        self.uncommitted_count += 1
+
+    def record_delivery(self, stream: int, first: int, count: int) -> None:
+        self.writer.write_delivery(stream, first, count)
+        self.uncommitted_count += 1
+        self.needs_commit = True
+
+    def record_release(self, header: Header, first: int, count: int, now: int, size: int) -> None:
+        """Also bound the disk space and the duplicates that uncommitted releases can cost."""
+        self.writer.write_drop(header, first, count)
+        self.uncommitted_count += 1
         if self._first_release_time < 0:
             self._first_release_time = now
         self._released_size += size
         if (
             self._released_size > MAX_LAZY_RELEASED_BYTES
             or now - self._first_release_time > MAX_LAZY_AGE
-            or len(self.records) > MAX_LAZY_RECORDS
+            or self.uncommitted_count > MAX_LAZY_RECORDS
         ):
             self.needs_commit = True
 
-    def take_records(self) -> list[Record]:
-        """Return and clear the records since the last commit point."""
-        records = self.records + self.locations
-        self.records = []
-        self.locations = []
+    def begin_snapshot(self) -> None:
+        """Replace all records with the values. The caller writes the rest, then a commit point."""
+        self.writer.truncate_records(0)
+        self.committed_values = self.values.copy()
+
+    def add_commit_point(self) -> None:
+        self._committed_size = self.writer.get_size()
+        if self._uncommitted_values:
+            self.committed_values.update(self._uncommitted_values)
+            self._uncommitted_values.clear()
+        self.uncommitted_count = 0
         self.needs_commit = False
         self.needs_sync = False
         self._first_release_time = -1
         self._released_size = 0
-        return records
+
+    def discard_uncommitted(self, values: Values) -> None:
+        """Replace the changes since the last commit point with `values`, as in a crash."""
+        self.writer.truncate_records(self._committed_size)
+        self._uncommitted_values = values
+        self.add_commit_point()
+
+    def take_commit(self, time: int, max_lag: int) -> bytes:
+        """Remove and encode the changes up to the last commit point."""
+        commit = self.writer.take_commit(self._committed_size, self.committed_values, time, max_lag)
+        self._committed_size = 0
+        self.committed_values = {}
+        return commit

@@ -2,7 +2,7 @@
 
 from lighttime.ledger.schema import CLIENT_STREAM, STREAM_KIND_SHIFT
 from lighttime.protocol.bp.header import Header
-from lighttime.protocol.custody.record_ranges import find_overlap, overwrite_range, slice_record
+from lighttime.protocol.custody.record_ranges import find_overlap, overwrite_range
 from lighttime.protocol.custody.records import Location
 
 
@@ -23,7 +23,7 @@ def _select_locations(locations: list[Location], first: int, end: int) -> list[L
         found_first: int = found.first
         found_end: int = found_first + found.count
         if found_first < first or found_end > end:
-            selected[index] = slice_record(found, max(first, found_first), min(end, found_end))
+            selected[index] = found.select_range(max(first, found_first), min(end, found_end))
     return selected
 
 

@@ -1,23 +1,22 @@
 """Sorted lists of records that cover disjoint ranges of sequence numbers."""
 
-from bisect import bisect_left
-from operator import attrgetter
-from typing import Final, TypeVar
+from typing import TypeVar, cast
 
-import msgspec
+from lighttime.protocol.custody.records import RangeRecord
 
-from lighttime.protocol.custody.records import Hold, Location
-
-_get_first: Final = attrgetter("first")
-_Range = TypeVar("_Range", Hold, Location)
+_Range = TypeVar("_Range", bound=RangeRecord)
 
 
-def slice_record(record: _Range, first: int, end: int) -> _Range:
-    """Return the part of `record` that covers sequence numbers `first:end`."""
-    part = msgspec.structs.replace(record, first=first, count=end - first)
-    if isinstance(part, Location):
-        part.position += (first - record.first) * part.length
-    return part
+def _count_before(records: list[_Range], sequence: int) -> int:
+    """Return the number of `records` that start before `sequence`."""
+    low, high = 0, len(records)
+    while low < high:
+        middle = (low + high) >> 1
+        if records[middle].first < sequence:
+            low = middle + 1
+        else:
+            high = middle
+    return low
 
 
 def find_overlap(records: list[_Range], first: int, end: int) -> tuple[int, int]:
@@ -27,10 +26,10 @@ def find_overlap(records: list[_Range], first: int, end: int) -> tuple[int, int]
         return len(records), len(records)
     if records[0].first < end <= records[0].first + records[0].count:
         return 0, 1
-    left = bisect_left(records, first, key=_get_first)
+    left = _count_before(records, first)
     if left and records[left - 1].first + records[left - 1].count > first:
         left -= 1
-    return left, bisect_left(records, end, left, key=_get_first)
+    return left, _count_before(records, end)
 
 
 def overwrite_range(records: list[_Range], first: int, end: int, inserted: list[_Range]) -> None:
@@ -40,7 +39,7 @@ def overwrite_range(records: list[_Range], first: int, end: int, inserted: list[
         head = records[left]
         tail = records[right - 1]
         if head.first < first:
-            inserted.insert(0, slice_record(head, head.first, first))
+            inserted.insert(0, cast("_Range", head.select_range(head.first, first)))
         if tail.first + tail.count > end:
-            inserted.append(slice_record(tail, end, tail.first + tail.count))
+            inserted.append(cast("_Range", tail.select_range(end, tail.first + tail.count)))
     records[left:right] = inserted

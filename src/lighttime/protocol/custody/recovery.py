@@ -3,18 +3,13 @@
 import numpy as np
 
 from lighttime.plan.model import IntArray
+from lighttime.protocol.bp.header import pack_header
+from lighttime.protocol.custody import records
 from lighttime.protocol.custody.locations import LocationTable
 from lighttime.protocol.custody.record_index import RecordIndex
 from lighttime.protocol.custody.record_ranges import overwrite_range
-from lighttime.protocol.custody.records import (
-    Clock,
-    Delivered,
-    Drop,
-    Hold,
-    Location,
-    Record,
-    Value,
-)
+from lighttime.protocol.custody.records import Hold, RecordReader, Values
+from lighttime.protocol.custody.version_1_records import migrate_commit
 from lighttime.protocol.ranges import add_range
 
 
@@ -24,13 +19,14 @@ def _extend_hold(hold: Hold, following: Hold) -> bool:
         return False
     if hold.depth != following.depth or hold.gaps != following.gaps:
         return False
+    if pack_header(hold.header) != pack_header(following.header):
+        return False
     hold.count += following.count
     return True
 
 
-def _insert_hold(holds: list[Hold], hold: Hold) -> None:
-    if not holds or not _extend_hold(holds[-1], hold):
-        overwrite_range(holds, hold.first, hold.first + hold.count, [hold])
+def _get_sort_key(hold: Hold) -> tuple[int, int, int, int]:
+    return hold.header.stream, hold.header.origin, hold.header.offset, hold.first
 
 
 def _merge_holds(holds: list[Hold]) -> list[Hold]:
@@ -50,48 +46,59 @@ class DurableState:
         self.is_new = not commits
         self.time = 0
         self.max_lag = 0
-        self.values: dict[str, tuple[int, ...]] = {}
+        self.values: Values = {}
         self.delivered: dict[int, list[int]] = {}  # ranges of sequence numbers, by stream
         self.locations = LocationTable()  # includes those of bundles that have left custody
-        self._holds: dict[bytes, list[Hold]] = {}  # by packed header
-        self.index = RecordIndex(commits)  # of the bundles whose records are not applied
-        for records in self.index.decode_other_records():
-            self.apply_records(records)
+        self._holds: dict[tuple[int, int, int], list[Hold]] = {}  # by stream, offset and length
+        # Of the bundles whose records are not applied.
+        self.index = RecordIndex(b"".join([migrate_commit(commit) for commit in commits]))
+        for position in self.index.other_positions.data:
+            self.apply_record(self.index.reader, position)
 
-    def apply_records(self, records: list[Record]) -> None:
-        for record in records:
-            # The most frequent records skip the slower `isinstance` tests.
-            if type(record) is Location:
-                self.locations.add_location(record)
-            elif type(record) is Value:
-                self.values[record.name] = record.numbers
+    def apply_record(self, reader: RecordReader, position: int) -> None:
+        kind = reader.read_kind(position)
+        if kind == records.HOLD:
+            self._insert_hold(reader.read_hold(position))
+        elif kind == records.LOCATION:
+            self.locations.add_location(reader.read_location(position))
+        elif kind == records.COMMIT:
+            self.time = reader.read_word(position + records.COMMIT_TIME)
+            self.max_lag = reader.read_word(position + records.COMMIT_MAX_LAG)
+            for name, numbers in reader.read_values(position).items():
+                if numbers:
+                    self.values[name] = numbers
+                else:
+                    self.values.pop(name, None)
+        else:
+            stream = reader.read_word(position + records.STREAM)
+            first = reader.read_word(position + records.FIRST)
+            end = first + reader.read_word(position + records.COUNT)
+            if kind == records.DELIVERY:
+                add_range(self.delivered.setdefault(stream, []), first, end)
             else:
-                self._apply_record(record)
+                offset = reader.read_word(position + records.OFFSET)
+                length = reader.read_word(position + records.LENGTH)
+                overwrite_range(self._holds[stream, offset, length], first, end, [])
 
     def restore_rows(self, rows: IntArray) -> None:
         """Apply the records of `rows` of the index."""
-        self.apply_records([*self.index.decode_holds(rows), *self.index.decode_locations(rows)])
+        for hold in self.index.decode_holds(rows):
+            self._insert_hold(hold)
+        for location in self.index.decode_locations(rows):
+            self.locations.add_location(location)
 
     def list_holds(self) -> list[Hold]:
         """Return the maximal ranges of the applied records, by header and sequence number."""
-        return [
-            hold for header in sorted(self._holds) for hold in _merge_holds(self._holds[header])
-        ]
+        merged = [hold for holds in self._holds.values() for hold in _merge_holds(holds)]
+        return sorted(merged, key=_get_sort_key)
 
     def list_all_holds(self) -> list[Hold]:
         """Apply the records of all rows of the index, and return `list_holds`."""
         self.restore_rows(np.arange(len(self.index.sequences)))
         return self.list_holds()
 
-    def _apply_record(self, record: Record) -> None:
-        if isinstance(record, Hold):
-            _insert_hold(self._holds.setdefault(record.packed_header, []), record)
-        elif isinstance(record, Drop):
-            holds = self._holds[record.packed_header]
-            overwrite_range(holds, record.first, record.first + record.count, [])
-        elif isinstance(record, Delivered):
-            ranges = self.delivered.setdefault(record.stream, [])
-            add_range(ranges, record.first, record.first + record.count)
-        elif isinstance(record, Clock):
-            self.time = max(record.time, record.paced_time)
-            self.max_lag = record.max_lag
+    def _insert_hold(self, hold: Hold) -> None:
+        header = hold.header
+        holds = self._holds.setdefault((header.stream, header.offset, header.length), [])
+        if not holds or not _extend_hold(holds[-1], hold):
+            overwrite_range(holds, hold.first, hold.first + hold.count, [hold])
