@@ -41,6 +41,7 @@ COMPILED_PATTERNS = [
             "committer",
             "deferred_commits",
             "flow_submissions",
+            "frame",
             "generated_payloads",
             "horizon",
             "in_process",
@@ -59,6 +60,7 @@ COMPILED_PATTERNS = [
             "payload_verifier",
             "payloads",
             "recomputation",
+            "sync/frame_codec",
             "sync/frame_log",
             "sync/frame_message",
             "sync/frame_relay",
@@ -74,8 +76,6 @@ COMPILED_PATTERNS = [
 # mypyc cannot compile msgspec structures or Numba functions.
 INTERPRETED_PATTERNS = [
     "*kernel*.py",
-    "*messages.py",
-    "protocol/bp/block.py",
     "protocol/bp/metadata.py",
     "protocol/bp/report_subject.py",
     "protocol/custody/version_1_records.py",

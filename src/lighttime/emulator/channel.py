@@ -10,7 +10,7 @@ from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ranges import find_missing, find_present, measure_ranges
+from lighttime.protocol.ranges import find_missing, find_present
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
 
@@ -77,7 +77,7 @@ class Channel(Radio):
         self._emit_due_frames()
 
     def finish_burst(self, burst: Burst) -> None:
-        if self._burst is None:
+        if self._burst is None and not self._emit_single_segment(burst):
             self._plan_frames(burst)
         self._burst = None
         self._timer.cancel()
@@ -90,7 +90,7 @@ class Channel(Radio):
         transmission = burst.transmission
         data_size = 0
         if isinstance(transmission, DataTransmission):
-            data_size = measure_ranges(transmission.find_data_ranges([burst.first, burst.end]))
+            data_size = transmission.measure_data(burst.first, burst.end)
         self.busy_until = burst.get_start_time(burst.end)
         self._context.ledger.record_transmission(
             self._context.now,
@@ -106,6 +106,17 @@ class Channel(Radio):
             transmission.session,
         )
         self._output.record_burst(self.link, burst)
+
+    def _emit_single_segment(self, burst: Burst) -> bool:
+        """Emit or lose a burst of one segment. Return False unless it lies inside one contact."""
+        actual = self._actual
+        actual.seek(burst.start)
+        is_inside = actual.start <= burst.start and burst.get_start_time(burst.end) <= actual.end
+        if not is_inside or self._peer_downtimes:
+            return False
+        if not self._loss.find_lost_segments(actual, burst, burst.first, burst.end):
+            self._emit_segments(burst, [burst.first, burst.end], actual.delay)
+        return True
 
     def _plan_frames(self, burst: Burst) -> None:
         self._burst = burst
@@ -224,7 +235,8 @@ class Channel(Radio):
             charge = transmission.plain_charge
             if tail is not None:
                 charge = transmission.data_format.charge
-                self._add_action_times(transmission.data_format, time, tail.reorder_time)
+                if tail.block is None or tail.block.length > transmission.data_format.segment_size:
+                    self._add_action_times(transmission.data_format, time, tail.reorder_time)
             batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
         else:
             batch = Batch(transmission.session, transmission.priority, 0, [], tail)

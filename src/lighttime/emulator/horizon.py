@@ -9,7 +9,6 @@ class LinkHorizon:
     """The actual contacts of one link, with `extra_delay` added to every latency."""
 
     def __init__(self, run_config: RunConfig, link: int, extra_delay: int) -> None:
-        self._table = run_config.actual
         self._cursor = ContactCursor(run_config.actual, link)
         self._end_row = int(run_config.actual.offsets[link + 1])
         self._extra_delay: int = run_config.settings.processing_delay + extra_delay
@@ -35,7 +34,7 @@ class LinkHorizon:
         self._row = cursor.row
         self._later_arrival = cursor.end + cursor.delay
         for row in range(cursor.row + 1, self._end_row):
-            start: int = self._table.start.item(row)
+            start: int = cursor.columns.starts[row]
             if start >= self._later_arrival:
                 break
-            self._later_arrival = min(self._later_arrival, start + self._table.delay.item(row))
+            self._later_arrival = min(self._later_arrival, start + cursor.columns.delays[row])

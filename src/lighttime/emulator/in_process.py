@@ -1,12 +1,11 @@
 """The in-process driver: all nodes on one event queue, with stores in memory."""
 
 import gc
-from heapq import heappop, heappush
 
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import EmulatedNode
-from lighttime.plan.constants import NEVER
 from lighttime.plan.garbage_collection import GC_THRESHOLDS
+from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 
@@ -20,15 +19,15 @@ class Simulation:
         self.nodes = [
             EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
         ]
-        self._heap: list[tuple[int, int]] = []
-        self._scheduled = [NEVER] * len(self.nodes)  # the time of each node's live heap entry
+        self._queue = Scheduler(0)
+        self._wakeups = [Timer() for _ in self.nodes]  # their `order` is the node index
         for node in self.nodes:
             self.schedule_node(node.index, node.get_next_time())
 
     def schedule_node(self, index: int, time: int) -> None:
-        if time < self._scheduled[index]:
-            self._scheduled[index] = time
-            heappush(self._heap, (time, index))
+        wakeup = self._wakeups[index]
+        if time < wakeup.deadline:
+            self._queue.insert_timer(wakeup, time, index)
 
     def run_until(self, end: int) -> None:
         """Process all events up to and including plan time `end`."""
@@ -40,13 +39,11 @@ class Simulation:
             gc.set_threshold(*thresholds)
 
     def _run_events(self, end: int) -> None:
-        heap = self._heap
+        queue = self._queue
         lookahead: int = self._run_config.settings.processing_delay
-        while heap and heap[0][0] <= end:
-            time, index = heappop(heap)
-            if time != self._scheduled[index]:
-                continue
-            self._scheduled[index] = NEVER
+        while not queue.is_empty() and queue.get_next_deadline() <= end:
+            time = queue.get_next_deadline()
+            index = queue.pop_timer().order
             node = self.nodes[index]
             limit = min(time + lookahead, end + 1)
             time = node.get_next_time()
@@ -78,8 +75,8 @@ class Simulation:
         committer = node.committer
         if node.outbox:
             if committer.needs_sync or (
-                committer.is_signal_blocked(committer.store.get_durable_ticket())
-                and any(carries_signal(frame) for _, frame, _ in node.outbox)
+                any(carries_signal(frame) for _, frame, _ in node.outbox)
+                and committer.is_signal_blocked(committer.store.get_durable_ticket())
             ):
                 committer.write_commit(node.now, True)
             for peer, frame, data in node.outbox:

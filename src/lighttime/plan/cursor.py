@@ -1,9 +1,10 @@
 """Scalar access to the contacts of one link."""
 
 from bisect import bisect_right
-from typing import Final
+from typing import Any, Final
+from weakref import WeakValueDictionary
 
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.plan.constants import MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.plan.model import ContactTable
@@ -30,6 +31,30 @@ def compute_volume(duration: int, rate: int) -> int:
         whole_volume = native_duration // _BYTE_TIME * rate
         return whole_volume + native_duration % _BYTE_TIME * rate // _BYTE_TIME
     return duration * rate // _BYTE_TIME
+
+
+@mypyc_attr(weakrefs=True)
+class ContactColumns:
+    """Views of the columns of `table`, whose items are read without a call into NumPy."""
+
+    def __init__(self, table: ContactTable) -> None:
+        self.table = table
+        self.starts = table.start.data
+        self.ends = table.end.data
+        self.rates = table.rate.data
+        self.delays = table.delay.data
+        self.losses: memoryview[Any] = table.loss.data
+        self.bursts = table.burst.data
+
+
+_columns_by_table_id: Final[WeakValueDictionary[int, ContactColumns]] = WeakValueDictionary()
+
+
+def _get_columns(table: ContactTable) -> ContactColumns:
+    columns = _columns_by_table_id.get(id(table))
+    if columns is None:
+        columns = _columns_by_table_id[id(table)] = ContactColumns(table)
+    return columns
 
 
 class Contact:
@@ -64,10 +89,9 @@ class ContactCursor(Contact):
 
     def __init__(self, table: ContactTable, link: int) -> None:
         super().__init__()
-        self._table = table
+        self.columns = _get_columns(table)
         self._first_row = int(table.offsets[link])
         self._end_row = int(table.offsets[link + 1])
-        self._ends = table.end.data
         self._window_row = -1
         self._window_end_row = -1
         self.row = self._first_row
@@ -90,25 +114,31 @@ class ContactCursor(Contact):
             self._recent = [contact, *(self._recent or [])][:_RECENT_CONTACT_COUNT]
 
     def _read_contact(self, time: int) -> None:
-        table = self._table
-        row = self.row = bisect_right(self._ends, time, self._first_row, self._end_row)
-        self.previous_end = self._ends[row - 1] if row > self._first_row else 0
+        columns = self.columns
+        ends = columns.ends
+        row = self.row + 1
+        if 0 < self.end <= time and row < self._end_row and time < ends[row]:
+            self.previous_end = self.end
+        else:
+            row = bisect_right(ends, time, self._first_row, self._end_row)
+            self.previous_end = ends[row - 1] if row > self._first_row else 0
+        self.row = row
         if row == self._end_row:
             self.start = self.end = self.window_end = NEVER
             return
-        self.start = table.start.item(row)
-        self.end = self._ends[row]
-        self.rate = table.rate.item(row)
-        self.delay = table.delay.item(row)
-        self.loss = table.loss.item(row)
-        self.burst = table.burst.item(row)
+        self.start = columns.starts[row]
+        self.end = ends[row]
+        self.rate = columns.rates[row]
+        self.delay = columns.delays[row]
+        self.loss = columns.losses[row]
+        self.burst = columns.bursts[row]
         if not self._window_row <= row < self._window_end_row:
             row += 1
-            while row < self._end_row and table.start.item(row) == self._ends[row - 1]:
+            while row < self._end_row and columns.starts[row] == ends[row - 1]:
                 row = self._window_end_row if row == self._window_row else row + 1
             self._window_row = self.row
             self._window_end_row = row
-        self.window_end = self._ends[self._window_end_row - 1]
+        self.window_end = ends[self._window_end_row - 1]
 
 
 def find_next_window(cursors: list[ContactCursor], time: int) -> tuple[int, int]:

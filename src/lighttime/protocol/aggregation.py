@@ -19,7 +19,7 @@ SLACK_DIVISOR: Final = 4
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
-NO_KEY: Final = 4 * NEVER
+NO_KEY: Final = 4 * NEVER - 1  # the greatest integer that compiled code does not box
 
 
 class _ExpiredRanges(RangeList):

@@ -1,6 +1,19 @@
 """Sets of integers as flat, sorted lists of half-open ranges: `[start, end, start, end, ...]`."""
 
-from bisect import bisect_left, bisect_right
+from mypy_extensions import i64
+
+
+def count_up_to(values: list[int], limit: int) -> int:
+    """Return how many of the sorted `values` are at most `limit`: a compiled `bisect_right`."""
+    low: i64 = 0
+    high: i64 = len(values)
+    while low < high:
+        middle = (low + high) >> 1
+        if values[middle] <= limit:
+            low = middle + 1
+        else:
+            high = middle
+    return low
 
 
 def add_range(bounds: list[int], start: int, end: int) -> None:
@@ -11,8 +24,8 @@ def add_range(bounds: list[int], start: int, end: int) -> None:
     elif start == bounds[-1]:
         bounds[-1] = end
     else:
-        left = bisect_left(bounds, start)
-        right = bisect_right(bounds, end)
+        left = count_up_to(bounds, start - 1)
+        right = count_up_to(bounds, end)
         inserted = [] if left & 1 else [start]
         if not right & 1:
             inserted.append(end)
@@ -20,8 +33,8 @@ def add_range(bounds: list[int], start: int, end: int) -> None:
 
 
 def _clip_ranges(bounds: list[int], start: int, end: int, parity: int) -> list[int]:
-    left = bisect_right(bounds, start)
-    right = bisect_left(bounds, end)
+    left = count_up_to(bounds, start)
+    right = count_up_to(bounds, end - 1)
     result = bounds[left:right]
     if left & 1 == parity:
         result.insert(0, start)

@@ -4,6 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from lighttime.plan.constants import NEVER
 
 
@@ -18,7 +22,7 @@ class Timer:
     def __init__(self) -> None:
         self.deadline = NEVER  # read-only; NEVER unless the timer is running
         self.order = 0
-        self.heap_index = 0
+        self.heap_index: i64 = 0
         self.scheduler: Scheduler | None = None  # while the timer is running
 
     def cancel(self) -> None:
@@ -53,7 +57,8 @@ class Scheduler:
 
     def __init__(self, now: int) -> None:
         self.now = now
-        self._heap: list[Timer] = []
+        self._heap = vec[Timer]()  # unlike a list, it needs no type check per item
+        self._next_deadline = NEVER
         self._order = 0
 
     def set_timer(self, timer: Timer, deadline: int) -> None:
@@ -71,7 +76,7 @@ class Scheduler:
         if timer.scheduler is None:
             timer.scheduler = self
             timer.heap_index = len(self._heap)
-            self._heap.append(timer)
+            self._heap = vecs.append(self._heap, timer)
         self._sift_timer(timer, timer.heap_index)
 
     def advance_timer(self, timer: Timer, deadline: int) -> None:
@@ -82,18 +87,20 @@ class Scheduler:
     def remove_timer(self, timer: Timer) -> None:
         timer.scheduler = None
         timer.deadline = NEVER
-        last = self._heap.pop()
+        self._heap, last = vecs.pop(self._heap)
         if last is not timer:
             self._sift_timer(last, timer.heap_index)
+        elif not timer.heap_index:
+            self._next_deadline = NEVER
 
     def is_empty(self) -> bool:
-        return not self._heap
+        return len(self._heap) == 0
 
     def get_next_timer(self) -> Timer:
         return self._heap[0]
 
     def get_next_deadline(self) -> int:
-        return self._heap[0].deadline if self._heap else NEVER
+        return self._next_deadline
 
     def fire_next(self) -> None:
         """Fire the timer whose deadline `get_next_deadline` has just returned."""
@@ -104,9 +111,10 @@ class Scheduler:
         self.remove_timer(timer)
         return timer
 
-    def _sift_timer(self, timer: Timer, index: int) -> None:
+    def _sift_timer(self, timer: Timer, index: i64) -> None:
         """Put `timer` at heap position `index`, and move it up or down to restore the order."""
         heap = self._heap
+        is_root = index == 0
         while index:
             parent = heap[(index - 1) >> 1]
             if not _is_earlier(timer, parent):
@@ -124,3 +132,5 @@ class Scheduler:
             child.heap_index, index = index, child.heap_index
         heap[index] = timer
         timer.heap_index = index
+        if is_root or not index:
+            self._next_deadline = heap[0].deadline

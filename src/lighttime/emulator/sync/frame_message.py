@@ -1,15 +1,16 @@
 """The message that carries frames from one node process to another.
 
-A message is a header, the frames in MessagePack, and their payload bytes. The first two are its
+A message is a header, the encoded frames, and their payload bytes. The first two are its
 *descriptor*. A message that is resent or replayed consists of its descriptor only.
 """
 
-import struct
 from typing import Final
 
-import msgspec
+from librt.strings import BytesWriter, read_i32_le, read_i64_le, write_i32_le, write_i64_le
+from mypy_extensions import mypyc_attr
 
 from lighttime.emulator.frame import Frame, carries_signal
+from lighttime.emulator.sync.frame_codec import FrameReader, write_frame
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.ltp.messages import is_passive
 from lighttime.store.interface import MessagePart, PayloadRange
@@ -18,29 +19,39 @@ from lighttime.store.interface import MessagePart, PayloadRange
 UNNUMBERED: Final = -1
 # The active time of frames that cause no output. Their receiver reads them at its next grant.
 PASSIVE: Final = NEVER - 1
-HEADER_SIZE: Final = 44
-
-_HEADER: Final = struct.Struct("<HHIIqqqq")
-_pack_header: Final = _HEADER.pack
-_unpack_header: Final = _HEADER.unpack_from
-_encode_frames: Final = msgspec.msgpack.Encoder().encode
-_decode_frames: Final = msgspec.msgpack.Decoder(list[Frame]).decode
+HEADER_SIZE: Final = 48
+_SIZE_OFFSET: Final = 8  # of the descriptor size in the header
+# Copying a message of up to this size is faster than slicing its view.
+_MAX_COPIED_SIZE: Final = 2048
 
 
+def _copy_descriptor(message: memoryview) -> bytes:
+    if len(message) <= _MAX_COPIED_SIZE:
+        data = message.tobytes()
+    else:
+        data = message[:HEADER_SIZE].tobytes()
+    size: int = read_i32_le(data, _SIZE_OFFSET)
+    return data if size == len(data) else message[:size].tobytes()
+
+
+@mypyc_attr(acyclic=True)
 class MessageHeader:
     def __init__(self, message: memoryview) -> None:
-        fields = _unpack_header(message)
-        self.sender: int = fields[0]
-        self.receiver: int = fields[1]
-        self.descriptor_size: int = fields[2]
-        self.frame_count: int = fields[3]
-        self.sequence: int = fields[4]  # of the first frame, among all from `sender` to `receiver`
-        self.earliest_time: int = fields[5]
-        self.latest_time: int = fields[5] + fields[6]
-        self.active_time: int = fields[7]  # of the earliest frame that may cause an output
+        self.descriptor = descriptor = _copy_descriptor(message)
+        self.sender: int = read_i32_le(descriptor, 0)
+        self.receiver: int = read_i32_le(descriptor, 4)
+        self.descriptor_size = len(descriptor)
+        self.frame_count: int = read_i32_le(descriptor, 12)
+        # Of the first frame, among all from `sender` to `receiver`.
+        self.sequence: int = read_i64_le(descriptor, 16)
+        self.earliest_time: int = read_i64_le(descriptor, 24)
+        self.latest_time: int = read_i64_le(descriptor, 32)
+        # Of the earliest frame that may cause an output.
+        self.active_time: int = read_i64_le(descriptor, 40)
 
     def decode_frames(self, message: memoryview) -> list[Frame]:
-        return _decode_frames(message[HEADER_SIZE : self.descriptor_size])
+        reader = FrameReader(self.descriptor, HEADER_SIZE)
+        return [reader.read_frame() for _ in range(self.frame_count)]
 
 
 class OutboundMessage:
@@ -78,18 +89,19 @@ class OutboundMessage:
         return any(carries_signal(frame) for frame in self.frames)
 
     def encode_descriptor(self, sender: int, sequence: int) -> bytes:
-        body: bytes = _encode_frames(self.frames)
-        header: bytes = _pack_header(
-            sender,
-            self.receiver,
-            HEADER_SIZE + len(body),
-            len(self.frames),
-            sequence,
-            self.earliest_time,
-            self.latest_time - self.earliest_time,
-            self.active_time,
-        )
-        return header + body
+        body = BytesWriter()
+        for frame in self.frames:
+            write_frame(body, frame)
+        header = BytesWriter()
+        write_i32_le(header, sender)
+        write_i32_le(header, self.receiver)
+        write_i32_le(header, HEADER_SIZE + len(body))
+        write_i32_le(header, len(self.frames))
+        write_i64_le(header, sequence)
+        write_i64_le(header, self.earliest_time)
+        write_i64_le(header, self.latest_time)
+        write_i64_le(header, self.active_time)
+        return header.getvalue() + body.getvalue()
 
 
 def split_descriptors(data: bytes) -> list[memoryview]:

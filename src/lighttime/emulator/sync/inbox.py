@@ -45,15 +45,13 @@ class Inbox:
             return
         if self.log is None:
             return
-        descriptor = message
         if len(message) > header.descriptor_size:
-            descriptor = message[: header.descriptor_size]
             # The sender's next incarnation may have overwritten the pages behind the payload.
             may_be_zero_copy = len(message) >= MIN_ZERO_COPY_SIZE and not self._is_paced
             if may_be_zero_copy and connection.is_peer_closed():
-                message = descriptor
+                message = memoryview(header.descriptor)
         if self.accept_message(header, message):
-            self.log.append_descriptor(descriptor.tobytes(), header.latest_time)
+            self.log.append_descriptor(header.descriptor, header.latest_time)
 
     def accept_message(self, header: MessageHeader, message: memoryview) -> bool:
         """Take the new frames of a numbered message; return False if it has none."""
@@ -70,7 +68,7 @@ class Inbox:
         time = header.earliest_time
         has_no_bytes = len(message) == header.descriptor_size and self.node.payloads.mover is None
         if time > self.node.now + _MAX_DECODED_LEAD and has_no_bytes:
-            heappush(self._encoded, (time, header.sequence, message.tobytes(), duplicate_count))
+            heappush(self._encoded, (time, header.sequence, header.descriptor, duplicate_count))
             self._encoded_time = min(self._encoded_time, time)
         else:
             self._deliver_frames(header, message, duplicate_count)

@@ -1,5 +1,7 @@
 """Decides on custody of the bundles in a received block."""
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.ledger.schema import DECLINE, DUPLICATE, QUEUED_NEW, QUEUED_RETRY, STATE_UNCONFIRMED
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.bp.block import Block, Entry
@@ -19,6 +21,7 @@ def record_expedited_refusal(services: NodeServices, span: Span, session: int, c
     services.division.record_expedited_refusal(span.peer, charge, delay)
 
 
+@mypyc_attr(acyclic=True)
 class BlockPart:
     """Bundles `first:end` of the entry at `entry_index` of a block."""
 
@@ -40,6 +43,7 @@ class BlockPart:
         self.custody_offset = custody_offset  # custody identifier less sequence number
 
 
+@mypyc_attr(acyclic=True)
 class BlockReception:
     """Sorts a block's bundles into delivered, already stored, new and refused.
 

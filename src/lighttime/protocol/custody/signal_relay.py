@@ -4,8 +4,6 @@ from __future__ import annotations
 
 from typing import Final
 
-import msgspec
-
 from lighttime.ledger.schema import USE_CONTROL
 from lighttime.plan.constants import ALL_LINK_TYPES, CONTROL, HOUR, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, SignalBundle
@@ -114,4 +112,4 @@ class SignalRelay:
     def relay_signal(self, signal: SignalBundle) -> None:
         """Send `signal` on toward its destination, unless it has reached its hop limit."""
         if signal.hop_count < SIGNAL_HOP_LIMIT:
-            self.send_signal(msgspec.structs.replace(signal, hop_count=signal.hop_count + 1), True)
+            self.send_signal(signal.copy_for_next_hop(), True)

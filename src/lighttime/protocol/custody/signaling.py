@@ -1,6 +1,5 @@
 """Aggregates the custody signals to one neighbor."""
 
-from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
@@ -11,7 +10,7 @@ from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SignalRelay
 from lighttime.protocol.custody.storage_status import STATUS_SCARCE
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ports import StatusSource
-from lighttime.protocol.ranges import add_range
+from lighttime.protocol.ranges import add_range, count_up_to
 from lighttime.protocol.timers import Timer, round_up
 
 __all__ = ["MAX_DIRECT_WAIT", "SignalAggregator", "SignalRelay"]
@@ -213,7 +212,7 @@ class SignalAggregator(Timer):
             add_range(history, accepted[bound], accepted[bound + 1])
             if accepted[bound] < scope_start:
                 add_range(listed, accepted[bound], accepted[bound + 1])
-        for bound in range(bisect_right(history, scope_start) & ~1, len(history), 2):
+        for bound in range(count_up_to(history, scope_start) & ~1, len(history), 2):
             add_range(listed, history[bound], history[bound + 1])
         return listed
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from bisect import bisect_left, bisect_right
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -30,7 +29,7 @@ from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ranges import covers_prefix, find_missing, find_present
+from lighttime.protocol.ranges import count_up_to, covers_prefix, find_missing, find_present
 from lighttime.protocol.timers import Timer
 
 # Unanswered queries after which an overdue transfer is retransmitted regardless.
@@ -482,7 +481,7 @@ class TransferTable:
         self.update_first_open_id()
 
     def update_first_open_id(self) -> None:
-        index = bisect_left(self._custody_ids, self.signals.first_open_id)
+        index = count_up_to(self._custody_ids, self.signals.first_open_id - 1)
         transfers = self.transfers
         while index < len(transfers) and transfers[index].is_abandoned:
             index += 1
@@ -495,14 +494,14 @@ class TransferTable:
         for bound in range(0, len(ranges), 2):
             first_id = ranges[bound]
             end_id = ranges[bound + 1]
-            left = max(0, bisect_right(self._custody_ids, first_id) - 1)
-            for transfer in self.transfers[left : bisect_left(self._custody_ids, end_id)]:
+            left = max(0, count_up_to(self._custody_ids, first_id) - 1)
+            for transfer in self.transfers[left : count_up_to(self._custody_ids, end_id - 1)]:
                 has_changed |= transfer.apply_disposition(first_id, end_id, is_accepted)
         return has_changed
 
     def _apply_scope(self, scope_start: int, named_end: int, created: int) -> None:
         last_start_time = created - self.span.round_trip.inbound.get_delay() // 2
-        index = max(0, bisect_right(self._custody_ids, scope_start) - 1)
+        index = max(0, count_up_to(self._custody_ids, scope_start) - 1)
         while index < len(self.transfers) and self.transfers[index].start_time < last_start_time:
             self.transfers[index].apply_scope(scope_start, named_end, created)
             index += 1

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from copy import copy
-
 from lighttime.ledger.schema import TIMER_CANCEL, USE_CONTROL, USE_CONTROL_RESEND
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.layout import measure_header
@@ -31,7 +29,7 @@ class ControlRequest(Request):
         if not self._is_queued:
             self.is_waiting = False
             self.cancel()
-            self._enqueue(copy(self.segment), USE_CONTROL_RESEND)
+            self._enqueue(self.segment.copy(), USE_CONTROL_RESEND)
 
     def start_timer(self, departure: int) -> None:
         self._is_queued = False

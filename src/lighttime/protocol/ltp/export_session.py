@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from copy import copy
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -73,7 +72,7 @@ class Checkpoint(Request):
         previous = self.transmission
         end = previous.ranges[-1]
         self.transmission = self._export.queue_data(
-            [end - previous.tail_length, end], USE_CHECKPOINT_RESEND, copy(previous.tail), True
+            [end - previous.tail_length, end], USE_CHECKPOINT_RESEND, previous.tail.copy(), True
         )
 
     def handle_retry_limit(self) -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from copy import copy
 from typing import Final
 
 from lighttime.ledger.schema import TIMER_INACTIVITY, TIMER_REPORT
@@ -291,7 +290,7 @@ class ImportSession(Timer):
         if checkpoint_serial in self._checkpoint_serials:
             for report in self.reports:
                 if report.segment.reply_serial == checkpoint_serial:
-                    report.segment = copy(report.segment)
+                    report.segment = report.segment.copy()
                     report.segment.echo = checkpoint.departure
                     report.resend()
             # Late data may have completed the red part since that report.

@@ -2,9 +2,13 @@
 
 from typing import Final
 
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
+
 from lighttime.plan.cursor import compute_airtime, compute_volume
 from lighttime.protocol.ltp.messages import CHECKPOINT_END_OF_BLOCK, Segment
-from lighttime.protocol.ranges import add_range
+from lighttime.protocol.ranges import add_range, measure_ranges
 
 # A segment has at most one private header extension, with a tag byte and a length byte.
 RESERVATION_EXTENSION_SIZE: Final = 3  # priority byte; the charge follows as an SDNV
@@ -66,6 +70,7 @@ class Transmission:
         return 1 if size >= self.size else 0
 
 
+@mypyc_attr(acyclic=True)
 class DataFormat:
     """What the data segments of one session share."""
 
@@ -108,8 +113,8 @@ class DataTransmission(Transmission):
         self._tail_position = 0
         # Per stretch: its first segment's index, encoded position and block offset, and each
         # segment's data length and encoded size. Built when the transmission is first divided.
-        self._stretches: list[int] | None = None
-        self._measure_stretches(None)
+        self._stretches = vec[i64]()
+        self._measure_stretches(False)
 
     def get_size_before(self, index: int) -> int:
         if index == 0:
@@ -148,14 +153,18 @@ class DataTransmission(Transmission):
                 first = stop
         return ranges
 
-    def _get_stretches(self) -> list[int]:
-        if self._stretches is None:
-            self._stretches = []
-            self._measure_stretches(self._stretches)
+    def measure_data(self, first: int, end: int) -> int:
+        """Return the bytes of block data in segments `first:end`."""
+        is_whole = end - first == self.count
+        return measure_ranges(self.ranges if is_whole else self.find_data_ranges([first, end]))
+
+    def _get_stretches(self) -> vec[i64]:
+        if len(self._stretches) == 0:
+            self._measure_stretches(True)
         return self._stretches
 
-    def _measure_stretches(self, stretches: list[int] | None) -> None:
-        """Set the totals, and append a row per stretch to `stretches` unless it is None."""
+    def _measure_stretches(self, keeps_rows: bool) -> None:
+        """Set the totals and, if `keeps_rows`, append a row per stretch to `_stretches`."""
         data_format = self.data_format
         ranges = self.ranges
         charge_size = measure_sdnv(self.plain_charge)
@@ -170,8 +179,9 @@ class DataTransmission(Transmission):
                 same_size_count = ((1 << 7 * offset_size) - offset + length - 1) // length
                 count = min((end - offset) // length, same_size_count)
                 size = fixed_size + offset_size + measure_sdnv(length) + length
-                if stretches is not None:
-                    stretches += [index, position, offset, length, size]
+                if keeps_rows:
+                    row = vec[i64]([index, position, offset, length, size])
+                    self._stretches = vecs.extend(self._stretches, row)
                 index += count
                 position += count * size
                 offset += count * length
@@ -187,7 +197,7 @@ class DataTransmission(Transmission):
                 self.size += measure_sdnv(tail.block.expedited_distance)
 
 
-def _find_stretch(stretches: list[int], column: int, value: int) -> int:
+def _find_stretch(stretches: vec[i64], column: int, value: int) -> int:
     """Return the start of the last row of `stretches` whose `column` is at most `value`."""
     low = 0
     high = len(stretches) // _STRETCH_WIDTH

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-import msgspec
+from mypy_extensions import mypyc_attr
 
 from lighttime.protocol.bp.block import Block
 
@@ -26,32 +26,67 @@ REASON_RETRY_LIMIT: Final = 2
 REASON_SYSTEM: Final = 4  # the receiver has no space for the block
 
 
-class Segment(msgspec.Struct, array_like=True, gc=False):
+@mypyc_attr(acyclic=True)
+class Segment:
     """The fields of a segment that causes an action: anything but plain red or green data."""
 
-    type: int
-    serial: int = 0  # checkpoint or report serial number; the reason of a cancellation
-    reply_serial: int = 0  # the report that a checkpoint answers, or the reverse
-    block: Block | None = None  # checkpoints and the end of a block
-    lower: int = 0  # report scope
-    upper: int = 0
-    claims: list[int] | None = None  # received ranges, as offsets in the block
-    # Timing extension of checkpoints and reports.
-    departure: int = 0  # when this segment's last bit left
-    excess_delay: int = 0  # measured less planned delay toward this segment's sender
-    echo: int = 0  # reports: `departure` of the latest checkpoint answered
-    reorder_time: int = 0  # checkpoints: how long after this one earlier segments may arrive
+    def __init__(
+        self,
+        type: int,
+        serial: int = 0,
+        reply_serial: int = 0,
+        block: Block | None = None,
+        lower: int = 0,
+        upper: int = 0,
+        claims: list[int] | None = None,
+        departure: int = 0,
+        excess_delay: int = 0,
+        echo: int = 0,
+        reorder_time: int = 0,
+    ) -> None:
+        self.type = type
+        self.serial = serial  # checkpoint or report serial number; the reason of a cancellation
+        self.reply_serial = reply_serial  # the report that a checkpoint answers, or the reverse
+        self.block = block  # checkpoints and the end of a block
+        self.lower = lower  # report scope
+        self.upper = upper
+        self.claims = claims  # received ranges, as offsets in the block
+        # Timing extension of checkpoints and reports.
+        self.departure = departure  # when this segment's last bit left
+        self.excess_delay = excess_delay  # measured less planned delay toward this segment's sender
+        self.echo = echo  # reports: `departure` of the latest checkpoint answered
+        # Checkpoints: how long after this one earlier segments may arrive.
+        self.reorder_time = reorder_time
+
+    def copy(self) -> "Segment":
+        return Segment(
+            self.type,
+            self.serial,
+            self.reply_serial,
+            self.block,
+            self.lower,
+            self.upper,
+            self.claims,
+            self.departure,
+            self.excess_delay,
+            self.echo,
+            self.reorder_time,
+        )
 
 
-class Batch(msgspec.Struct, array_like=True, gc=False):
+@mypyc_attr(acyclic=True)
+class Batch:
     """Surviving segments of one session that were radiated back to back."""
 
-    session: int
-    # Reservation extension of data segments.
-    priority: int
-    charge: int  # storage that the whole block needs; 0 if these segments reserve none
-    ranges: list[int]  # block data carried, `tail`'s included
-    tail: Segment | None  # the last segment, unless it is plain data
+    def __init__(
+        self, session: int, priority: int, charge: int, ranges: list[int], tail: Segment | None
+    ) -> None:
+        self.session = session
+        # Reservation extension of data segments.
+        self.priority = priority
+        self.charge = charge  # storage that the whole block needs; 0 if these segments reserve none
+        self.ranges = ranges  # block data carried, `tail`'s included
+        self.tail = tail  # the last segment, unless it is plain data
 
 
 def is_passive(batch: Batch) -> bool:
