@@ -1,6 +1,9 @@
 """Two LTP spans that exchange single segments, without agents or the emulator."""
 
 from functools import partial
+from types import SimpleNamespace
+
+from librt import vecs
 
 from lighttime.ledger.schema import USE_FIRST
 from lighttime.ledger.writer import LedgerWriter
@@ -9,11 +12,19 @@ from lighttime.plan.cursor import ContactCursor
 from lighttime.protocol.bp.block import Block, Entry
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.context import Context
-from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
+from lighttime.protocol.link_scheduler import LinkScheduler
+from lighttime.protocol.ltp.events import (
+    BundlesReceived,
+    ExportCancelled,
+    ExportCompleted,
+    ImportEnded,
+    ImportOpened,
+)
+from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.layout import DataTransmission
 from lighttime.protocol.ltp.messages import Batch
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ltp.span import Span, SpanClient
+from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import resolve_plan
@@ -27,16 +38,6 @@ class NoPayloads(PayloadPort):
         pass
 
     open_import = close_import = open_export = close_export = ignore_call
-
-
-class RecordingObserver(ExportObserver):
-    result = None
-
-    def handle_completed(self, arrival):
-        self.result = "completed"
-
-    def handle_cancelled(self, reason):
-        self.result = f"cancelled with reason {reason}"
 
 
 class SegmentRadio(Radio):
@@ -68,7 +69,7 @@ class SegmentRadio(Radio):
         self._engine.carry_batch(batch, burst.get_start_time(index + 1) + self.schedule.delay)
 
 
-class Engine(SpanClient):
+class Engine:
     """A span and its client. `get_extra_delay(batch)` returns seconds, or None for a loss."""
 
     def __init__(self, scenario, node):
@@ -81,21 +82,33 @@ class Engine(SpanClient):
             LedgerWriter(),
             NoPayloads(),
         )
-        self.service_queue = []
         radios = [SegmentRadio(self, node)]
-        self.span = Span(self.context, 1 - node, radios, [1 - node], self, self.service_queue)
+        self.span = Span(self.context, 1 - node, radios, [1 - node])
+        # The bundle layer of a node at which no bundle waits.
+        idle = SimpleNamespace(
+            context=self.context,
+            span=self.span,
+            queues={},
+            get_ready_time=lambda *_: NEVER,
+            get_queue_key=lambda *_: NEVER,
+            has_expedited=lambda _: False,
+            has_refused_expedited=lambda _: False,
+            is_resending=lambda _: False,
+        )
+        idle.back_pressure = idle.expedited = idle
+        self._link = LinkScheduler(self.span.transmitters[0], idle, idle, idle)
+        self._reservations = {}
         self.peer = None
         self.get_extra_delay = lambda batch: 0
         self.sent = []
         self.free_size = NEVER
-        self.reserved_size = 0
         self.deliveries = []  # (seconds, session, bundle index ranges)
 
     def send_block(self, count, size, *, priority=NORMAL, key=0):
         """Send `count` bundles of `size` bytes, and return the session's observer."""
         length = count * size
         block = Block(length, length, 1, [Entry(b"", 0, count, 1, size, ())])
-        observer = RecordingObserver()
+        observer = SimpleNamespace(result=None)
         session = self.context.allocate_session()
         ExportSession(
             self.span.exports, session, block, priority, key, length, ALL_LINK_TYPES, observer
@@ -119,39 +132,38 @@ class Engine(SpanClient):
         extra_delay = self.get_extra_delay(batch)
         if extra_delay is not None:
             arrival += to_nanoseconds(extra_delay)
-            receive = partial(self.peer.span.receive_batch, self.context.node, arrival, batch)
+            receive = partial(self.peer.receive_batch, self.context.node, arrival, batch)
             self.peer.context.set_timer(CallbackTimer(receive), arrival + SECOND)
 
-    def get_ready_time(self, transmitter):
-        return NEVER
+    @property
+    def reserved_size(self):
+        return sum(self._reservations.values())
 
-    def get_queue_key(self, priority, transmitter):
-        return NEVER
+    def receive_batch(self, link, arrival, batch):
+        self.span.receive_batch(link, arrival, batch, batch.charge <= self.free_size)
 
-    def has_expedited(self, type_bit):
-        return False
+    def finish_event(self):
+        if self.span.queue.needs_service:
+            self._link.serve()
+            self.span.queue.needs_service = False
+        while len(self.context.events):
+            self.context.events, event = vecs.pop(self.context.events, 0)
+            self._handle_event(event)
 
-    def open_block(self, priority, transmitter):
-        return False
-
-    def reserve_block(self, session, priority, charge):
-        self.reserved_size += charge * (charge <= self.free_size)
-        return charge <= self.free_size
-
-    def receive_bundles(self, session, charge, block, received, indexes):
-        self.deliveries.append((self.context.now / SECOND, session, indexes))
-        size = measure_ranges(indexes) * block.entries[0].encoded_size
-        self.reserved_size -= size
-        return size
-
-    def close_block(self, session, charge):
-        self.reserved_size -= charge
-
-    def handle_silence(self):
-        pass
-
-    def handle_silence_end(self):
-        pass
+    def _handle_event(self, event):
+        match event:
+            case ExportCompleted():
+                event.owner.result = "completed"
+            case ExportCancelled():
+                event.owner.result = f"cancelled with reason {event.reason}"
+            case ImportOpened():
+                self._reservations[event.session] = event.charge
+            case BundlesReceived():
+                self.deliveries.append((self.context.now / SECOND, event.session, event.indexes))
+                size = measure_ranges(event.indexes) * event.block.entries[0].encoded_size
+                self._reservations[event.session] -= size
+            case ImportEnded():
+                del self._reservations[event.session]
 
 
 def has_type(segment_type):
@@ -176,8 +188,7 @@ def run_until(engine, seconds):
     engines = (engine, engine.peer)
     while True:
         for member in engines:
-            while member.service_queue:
-                member.service_queue.pop().serve()
+            member.finish_event()
         context = min((member.context for member in engines), key=Context.get_next_deadline)
         for member in engines:
             member.context.now = min(context.get_next_deadline(), to_nanoseconds(seconds))

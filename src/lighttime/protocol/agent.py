@@ -3,13 +3,14 @@
 from collections.abc import Callable
 from functools import partial
 
+from librt import vecs
+
 from lighttime.ledger.schema import (
     QUEUED_RECOVERED,
     STATE_NO_ROUTE,
 )
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
-from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.backlog_table import BacklogTable
@@ -28,10 +29,12 @@ from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarding.bundle_forwarder import BundleForwarder
 from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from lighttime.protocol.forwarding.forwarder import Forwarder, sort_for_routing
+from lighttime.protocol.ltp.events import (
+    SignalReceived,
+)
 from lighttime.protocol.ltp.messages import Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.neighbor import Neighbor
-from lighttime.protocol.peer_table import PeerTable
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.factory import create_router
 from lighttime.protocol.routing.interface import NeighborState, Router, RouterContext
@@ -81,8 +84,8 @@ class Agent:
         self._services = NodeServices(
             self.custodian, journal, self.delivery, self.forwarder, division, commit_now
         )
-        self.neighbors: dict[int, Neighbor] = PeerTable(self._connect_peer)
-        self._services.signal_relay.spans = PeerTable(self._connect_peer)
+        self.neighbors: dict[int, Neighbor] = {}  # those that the node has used
+        self._last_neighbor: Neighbor | None = None
 
     def recover_bundles(
         self, table: BacklogTable, restore_location: Callable[[Location], None]
@@ -120,9 +123,15 @@ class Agent:
 
     def receive_batch(self, peer: int, link: int, arrival: int, batch: Batch) -> int:
         """Process segments from `link` and return how many of their data bytes were redundant."""
-        if peer not in self.neighbors and is_passive(batch):
-            return 0  # after a restart; a new neighbor would start timers
-        return self.neighbors[peer].receive_batch(link, arrival, batch)
+        neighbor = self.neighbors.get(peer)
+        if neighbor is None:
+            if is_passive(batch):
+                return 0  # after a restart; a new neighbor would start timers
+            neighbor = self._get_neighbor(peer)
+        self._last_neighbor = neighbor
+        redundant_size = neighbor.receive_batch(link, arrival, batch)
+        self._handle_events()
+        return redundant_size
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         self._services.dispatch_range(bundle_range, reason)
@@ -151,19 +160,23 @@ class Agent:
 
         If it `is_passive`, the next event advertises the storage that clients have freed.
         """
-        queue = self._services.service_queue
+        context = self.context
         forwarder = self.forwarder
         while True:
+            self._handle_events()
             forwarder.drain_work()
             while forwarder.changed_hops:
                 hop = forwarder.changed_hops.pop()
                 hop.is_changed, hop.moving_mask = False, 0
-                self.neighbors[hop.peer].handle_queue_change()
+                self._get_neighbor(hop.peer).handle_queue_change()
             while forwarder.outages.due_peers:
-                self.neighbors[forwarder.outages.due_peers.pop()].signals.request_signal(0)
-            if not queue:
+                self._get_neighbor(forwarder.outages.due_peers.pop()).signals.request_signal(0)
+            if len(context.events):
+                continue
+            if not len(context.due_peers):
                 break
-            queue.pop().serve()
+            context.due_peers, peer = vecs.pop(context.due_peers)
+            self._get_neighbor(peer).serve_links()
         used = self.custodian.budget.used
         if is_passive:
             used = max(used, self._checked_size)
@@ -178,15 +191,33 @@ class Agent:
             for transmitter in neighbor.span.transmitters:
                 transmitter.preempt()
 
-    def _connect_peer(self, peer: int) -> None:
-        radios = self._create_radios(self._outbound_links.pop(peer))
-        self.neighbors[peer] = Neighbor(
-            self._services,
-            peer,
-            radios,
-            self._inbound_links.pop(peer),
-            self._deliver_signal,
-        )
+    def _handle_events(self) -> None:
+        """Handle the pending events in order, and those that their handlers emit."""
+        context = self.context
+        index = 0
+        while index < len(context.events):
+            event = context.events[index]
+            index += 1
+            if not isinstance(event, SignalReceived):
+                self._get_neighbor(event.peer).handle_event(event)
+            elif event.signal.destination == context.node:
+                self._get_neighbor(event.signal.source).receive_signal(event.signal)
+            else:
+                self._services.signal_relay.relay_signal(event.signal)
+        while len(context.events):
+            context.events, _ = vecs.pop(context.events)
+
+    def _get_neighbor(self, peer: int) -> Neighbor:
+        """Return the state for `peer`, which is created on first use."""
+        neighbor = self._last_neighbor
+        if neighbor is None or neighbor.peer != peer:
+            neighbor = self.neighbors.get(peer)
+            if neighbor is None:
+                radios = self._create_radios(self._outbound_links.pop(peer))
+                neighbor = Neighbor(self._services, peer, radios, self._inbound_links.pop(peer))
+                self.neighbors[peer] = neighbor
+            self._last_neighbor = neighbor
+        return neighbor
 
     def _create_router(self, routing_tables: dict[str, IntArray]) -> tuple[RouterContext, Router]:
         context = self.context
@@ -194,9 +225,6 @@ class Agent:
             context.plan, context.settings, routing_tables, context.node, self._states
         )
         return routing, create_router(routing)
-
-    def _deliver_signal(self, signal: SignalBundle) -> None:
-        self.neighbors[signal.source].receive_signal(signal)
 
     def _dispatch_deferred(self, deferred_ranges: RangeList, reason: int) -> None:
         self.dispatch_ranges(deferred_ranges.list_ranges(), reason)

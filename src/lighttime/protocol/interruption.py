@@ -4,11 +4,11 @@ from typing import Final
 
 from lighttime.plan.constants import BULK, EXPEDITED, MINUTE, NEVER, NORMAL
 from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.custody.transfers import Transfer, TransferObserver, TransferTable, can_wait
+from lighttime.protocol.custody.transfers import Transfer, TransferTable, can_wait
 from lighttime.protocol.forwarding.forwarder import Forwarder
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.timers import CallbackTimer, round_up
+from lighttime.protocol.timers import CallbackTimer, Timer, round_up
 
 # A silent neighbor is avoided until its window ends, but at most this long after a probe's reply
 # is due.
@@ -27,7 +27,7 @@ def _has_data(counts: list[int]) -> bool:
     return counts[BULK] + counts[NORMAL] + counts[EXPEDITED] > 0
 
 
-class InterruptionMonitor(TransferObserver):
+class InterruptionMonitor(Timer):
     """Its timer fires when the radio's schedule for one neighbor next changes."""
 
     def __init__(
@@ -56,7 +56,6 @@ class InterruptionMonitor(TransferObserver):
         self._queued_arrival = 0  # at the neighbor
         self._repair_arrival = 0  # the same, after a probe and its report
         self._failed_expiries: dict[tuple[int, int, int, int], int] = {}
-        transfers.observer = self
 
     def watch_contact(self) -> None:
         """Make sure that the timer runs, because bundles wait for the neighbor."""

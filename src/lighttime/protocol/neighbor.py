@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
-
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
-from lighttime.protocol.bp.block import Block, SignalBundle
+from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.eviction import EvictionPeer
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception, record_expedited_refusal
-from lighttime.protocol.custody.signaling import SignalAggregator
+from lighttime.protocol.custody.signal_relay import SignalExport, SignalRouted
+from lighttime.protocol.custody.signaling import SignalAggregator, SignalDue
 from lighttime.protocol.custody.storage_status import (
     EMPTY_STATUS,
     STATUS_SCARCE,
@@ -20,33 +19,31 @@ from lighttime.protocol.custody.storage_status import (
     decode_status,
     encode_status,
 )
-from lighttime.protocol.custody.transfers import TransferTable
-from lighttime.protocol.forwarding.bound_queue import ClaimDecision
+from lighttime.protocol.custody.transfers import Transfer, TransferTable
 from lighttime.protocol.interruption import InterruptionMonitor
+from lighttime.protocol.link_scheduler import LinkScheduler
+from lighttime.protocol.ltp.events import (
+    BundlesReceived,
+    Event,
+    ExportCancelled,
+    ExportCompleted,
+    ExportEvent,
+    ExportRadiated,
+    ImportEnded,
+    ImportOpened,
+    ImportRefused,
+    RepairQueued,
+    SilenceDetected,
+    SilenceEnded,
+)
 from lighttime.protocol.ltp.messages import REPORT, Batch, is_passive
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ltp.span import Span, SpanClient
-from lighttime.protocol.ltp.transmitter import Transmitter
-from lighttime.protocol.ports import StatusSource
+from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.services import NodeServices
 
 
-class NeighborStatus(StatusSource):
-    def __init__(self, neighbor: Neighbor) -> None:
-        self._neighbor = neighbor
-
-    def build_status(self, flags: int) -> bytes:
-        return self._neighbor.build_status(flags)
-
-    def get_signal_limit(self) -> int:
-        return self._neighbor.get_signal_limit()
-
-
-class Neighbor(SpanClient):
-    """Connects the queues, transfers, signals and storage credit of `peer` to its LTP span.
-
-    `deliver_signal` takes a signal that is addressed to this node, from any source.
-    """
+class Neighbor:
+    """Connects the queues, transfers, signals and storage credit of `peer` to its LTP span."""
 
     def __init__(
         self,
@@ -54,37 +51,74 @@ class Neighbor(SpanClient):
         peer: int,
         radios: list[Radio],
         inbound_links: list[int],
-        deliver_signal: Callable[[SignalBundle], None],
     ) -> None:
         custodian, forwarder = services.custodian, services.forwarder
         self._services = services
         self.peer = peer
         self.hop = forwarder.get_hop(peer)
         self._context = services.context
-        self._deliver_signal = deliver_signal
-        self._reserved_sessions: set[int] = set()
+        self.reservations: dict[int, int] = {}  # the remaining bytes, by import session
         self._status_time = -1  # creation time of the latest signal
         self._was_status_empty = True
-        self.span = span = Span(
-            self._context, peer, radios, inbound_links, self, services.service_queue
-        )
-        self.signals = SignalAggregator(
-            span, services.commit_now, services.signal_relay, NeighborStatus(self)
-        )
+        self.span = span = Span(self._context, peer, radios, inbound_links)
+        self.signals = SignalAggregator(span, services.signal_relay)
         self._advertiser = Advertiser(
             span, custodian.budget, services.division, services.advertisers, self.signals
         )
         self.back_pressure = BackPressure(span, custodian, forwarder, self.signals)
         self.transfers = TransferTable(span, custodian, forwarder, self.signals, self.back_pressure)
-        self.aggregator = Aggregator(
+        aggregator = Aggregator(
             span, self.hop, self.back_pressure, forwarder.router.orders_by_deadline
         )
+        self._links = [
+            LinkScheduler(transmitter, self.hop, aggregator, self.transfers)
+            for transmitter in span.transmitters
+        ]
         self._interruptions = InterruptionMonitor(span, self.transfers, forwarder)
         self._eviction = EvictionPeer(
             span, self.signals, self._advertiser, self.back_pressure, self.list_outbound_ranges
         )
         services.evictor.peers.append(self._eviction)
         services.signal_relay.spans[peer] = span
+
+    def serve_links(self) -> None:
+        # A lone link sees the work that it causes itself, so that needs no second pass.
+        queue = self.span.queue
+        is_lone = queue.needs_service = len(self._links) == 1
+        for link in self._links:
+            link.serve()
+        if is_lone:
+            queue.needs_service = False
+
+    def handle_event(self, event: Event) -> None:
+        if isinstance(event, ImportOpened):
+            self._change_reservation(event.session, event.charge)
+            self.reservations[event.session] = event.charge
+            self._context.payloads.open_import(self.peer, event.session)
+        elif isinstance(event, BundlesReceived):
+            self._receive_bundles(event)
+        elif isinstance(event, ImportEnded):
+            self._end_reservation(event.session)
+        elif isinstance(event, ImportRefused):
+            if event.priority == EXPEDITED:
+                record_expedited_refusal(self._services, self.span, event.session, event.charge)
+            self.signals.request_signal(STATUS_SCARCE)
+        elif isinstance(event, SignalDue):
+            if self.signals.has_acceptances():
+                self._services.commit_now()
+            self.signals.send_signal(self._build_status(self.signals.flags))
+        elif isinstance(event, SignalRouted):
+            self._services.signal_relay.start_export(self.span, event.signal, event.is_reliable)
+        elif isinstance(event, SilenceDetected):
+            self._interruptions.handle_silence()
+        elif isinstance(event, SilenceEnded):
+            self.span.request_service()
+        elif isinstance(event, ExportEvent):
+            owner = event.owner
+            if isinstance(owner, Transfer):
+                self._handle_transfer_event(owner, event)
+            elif isinstance(owner, SignalExport):
+                owner.handle_event(event)
 
     def handle_queue_change(self) -> None:
         self.span.request_service()
@@ -106,7 +140,79 @@ class Neighbor(SpanClient):
         self.back_pressure.apply_plan_update()
         self._advertiser.apply_plan_update()
 
-    def build_status(self, flags: int) -> bytes:
+    def receive_signal(self, signal: SignalBundle) -> None:
+        """Process a signal from this neighbor, whichever route it took."""
+        refusal_count = self.back_pressure.refusal_count
+        session_count = len(self.span.exports.sessions)
+        has_accepted = self.transfers.receive_signal(signal)
+        if len(self.span.exports.sessions) < session_count:
+            self._interruptions.handle_session_end()
+        if signal.created >= self._status_time:
+            self._status_time = signal.created
+            is_empty = signal.status == EMPTY_STATUS
+            if not (is_empty and self._was_status_empty and self.back_pressure.is_idle()):
+                self._was_status_empty = is_empty
+                has_refused = self.back_pressure.refusal_count > refusal_count
+                self._apply_status(decode_status(signal.status), has_accepted, has_refused)
+
+    def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
+        """Process segments from `link` and return how many of their data bytes were redundant."""
+        has_storage = not batch.charge or self._can_reserve(batch.priority, batch.charge)
+        redundant_size = self.span.receive_batch(link, arrival, batch, has_storage)
+        # A neighbor that is heard may still be unable to hear this node.
+        tail = batch.tail if self._interruptions.silence_start < NEVER else None
+        if tail is not None and tail.type >= REPORT and not is_passive(batch):
+            self._interruptions.handle_answer()
+        return redundant_size
+
+    def _handle_transfer_event(self, transfer: Transfer, event: ExportEvent) -> None:
+        if isinstance(event, ExportRadiated):
+            transfer.handle_radiated(event.departure)
+        elif isinstance(event, ExportCompleted):
+            transfer.handle_completed(event.arrival)
+            self._interruptions.handle_session_end()
+        elif isinstance(event, ExportCancelled):
+            transfer.handle_cancelled(event.reason)
+            self._interruptions.handle_session_end()
+        elif isinstance(event, RepairQueued) and transfer.is_obsolete():
+            transfer.cancel_export()
+        else:
+            self._interruptions.handle_loss(transfer)
+
+    def _can_reserve(self, priority: int, charge: int) -> bool:
+        budget = self._services.custodian.budget
+        return budget.can_reserve(priority, charge) or (
+            self._eviction.is_granted() and charge <= budget.get_free_size()
+        )
+
+    def _receive_bundles(self, event: BundlesReceived) -> None:
+        session = event.session
+        reserved_size = self.reservations.get(session, 0)
+        reception = BlockReception(
+            self._services,
+            self._eviction,
+            session,
+            event.block,
+            event.received,
+            event.indexes,
+            reserved_size > 0,
+        )
+        charge = min(reserved_size, reception.charge)
+        if charge:
+            self._change_reservation(session, -charge)
+            self.reservations[session] = reserved_size - charge
+        expiry = reception.process_bundles()
+        self.signals.schedule_signal(reception.charge, expiry, self._get_signal_limit())
+
+    def _end_reservation(self, session: int) -> None:
+        charge = self.reservations.get(session)
+        if charge is not None:
+            del self.reservations[session]
+            if charge:
+                self._change_reservation(session, -charge)
+            self._context.payloads.close_import(self.peer, session)
+
+    def _build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
         has_overflowed = bool(flags & STATUS_SCARCE) and not self._advertiser.is_passing_through()
         credit = self._advertiser.build_credit(stall is not None or has_overflowed)
@@ -116,103 +222,12 @@ class Neighbor(SpanClient):
             return EMPTY_STATUS
         return encode_status(StorageStatus(flags, credit, requests, stall, outages))
 
-    def get_signal_limit(self) -> int:
+    def _get_signal_limit(self) -> int:
         # The sender must free its copies, or learn that this node is filling up.
         budget = self._services.custodian.budget
         return min(
             self.back_pressure.credit.capacity // 8, (budget.shared_limit - budget.used) // 4
         )
-
-    def receive_signal(self, signal: SignalBundle) -> None:
-        """Process a signal from this neighbor, whichever route it took."""
-        refusal_count = self.back_pressure.refusal_count
-        has_accepted = self.transfers.receive_signal(signal)
-        if signal.created >= self._status_time:
-            self._status_time = signal.created
-            is_empty = signal.status == EMPTY_STATUS
-            if not (is_empty and self._was_status_empty and self.back_pressure.is_idle()):
-                self._was_status_empty = is_empty
-                has_refused = self.back_pressure.refusal_count > refusal_count
-                self._apply_status(decode_status(signal.status), has_accepted, has_refused)
-
-    def get_ready_time(self, transmitter: Transmitter) -> int:
-        return self.aggregator.get_ready_time(transmitter)
-
-    def has_expedited(self, type_bit: int) -> bool:
-        return (
-            self.hop.has_expedited(type_bit)
-            or self.back_pressure.has_refused_expedited(type_bit)
-            or self.transfers.expedited.is_resending(type_bit)
-        )
-
-    def open_block(self, priority: int, transmitter: Transmitter) -> bool:
-        if not self.hop.queues:
-            return False
-        ranges = self.aggregator.select_block(priority, transmitter)
-        if ranges:
-            decision = ranges[0].decision
-            needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage
-            self.transfers.start_transfer(ranges, self.aggregator.block_key, needs_storage)
-        return len(ranges) > 0
-
-    def reserve_block(self, session: int, priority: int, charge: int) -> bool:
-        if not charge:
-            return True
-        budget = self._services.custodian.budget
-        if not budget.can_reserve(priority, charge) and not (
-            self._eviction.is_granted() and charge <= budget.get_free_size()
-        ):
-            if priority == EXPEDITED:
-                record_expedited_refusal(self._services, self.span, session, charge)
-            self.signals.request_signal(STATUS_SCARCE)
-            return False
-        self._change_reservation(session, charge)
-        self._reserved_sessions.add(session)
-        self._context.payloads.open_import(self.peer, session)
-        return True
-
-    def receive_bundles(
-        self, session: int, charge: int, block: Block, received: list[int], indexes: list[int]
-    ) -> int:
-        reception = BlockReception(
-            self._services, self._eviction, session, block, received, indexes, charge > 0
-        )
-        charge = min(charge, reception.charge)
-        if charge:
-            self._change_reservation(session, -charge)
-        reception.process_bundles()
-        return charge
-
-    def close_block(self, session: int, charge: int) -> None:
-        if charge:
-            self._change_reservation(session, -charge)
-        if session in self._reserved_sessions:
-            self._reserved_sessions.remove(session)
-            self._context.payloads.close_import(self.peer, session)
-
-    def receive_signal_block(self, signal: SignalBundle) -> None:
-        if signal.destination == self._context.node:
-            self._deliver_signal(signal)
-        else:
-            self._services.signal_relay.relay_signal(signal)
-
-    def get_queue_key(self, priority: int, transmitter: Transmitter) -> int:
-        return self.aggregator.get_queue_key(priority, transmitter)
-
-    def handle_silence(self) -> None:
-        self._interruptions.handle_silence()
-
-    def handle_silence_end(self) -> None:
-        self.span.request_service()
-
-    def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
-        """Process segments from `link` and return how many of their data bytes were redundant."""
-        redundant_size = self.span.receive_batch(link, arrival, batch)
-        # A neighbor that is heard may still be unable to hear this node.
-        tail = batch.tail if self._interruptions.silence_start < NEVER else None
-        if tail is not None and tail.type >= REPORT and not is_passive(batch):
-            self._interruptions.handle_answer()
-        return redundant_size
 
     def _apply_status(self, status: StorageStatus, has_accepted: bool, has_refused: bool) -> None:
         services = self._services

@@ -11,7 +11,6 @@ from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarding.forwarder import Forwarder
-from lighttime.protocol.ltp.span import Span
 
 
 class NodeServices:
@@ -34,7 +33,6 @@ class NodeServices:
         self.signal_relay = SignalRelay(self.context, forwarder.router, custodian.encoder)
         self.evictor = Evictor(custodian, delivery, forwarder)
         self.advertisers: dict[int, Advertiser] = {}  # of the neighbors that keep within credit
-        self.service_queue: list[Span] = []
 
     def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
         """Deliver or route a stored range; `reason` is a QUEUED_* value."""

@@ -4,10 +4,10 @@ from lighttime.emulator.channel import Channel
 from lighttime.plan.constants import BULK, EXPEDITED, NEVER, NORMAL, SECOND
 from lighttime.plan.cursor import ContactCursor
 from lighttime.protocol.custody.transfers import Transfer, TransferTable
+from lighttime.protocol.link_scheduler import LinkScheduler
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.send_queue import SendQueue
-from lighttime.protocol.ltp.transmitter import Transmitter
 from tests.support import audit_cases
 from tests.support.audit_cases import ROVER
 from tests.support.defects.registry import register_defect
@@ -36,13 +36,13 @@ def release_on_ltp_report(patcher):
 
 @register_defect(audit_cases.make_priority_run_config, "priority.bulk_first")
 def disable_preemption(patcher):
-    patcher.replace_attribute(Transmitter, "_has_urgent_work", lambda *_: False)
+    patcher.replace_attribute(LinkScheduler, "_has_urgent_work", lambda *_: False)
 
 
 @register_defect(audit_cases.make_priority_run_config, "priority.interleaved")
 def resume_bulk_at_contact_start(patcher):
     def prefer_bulk(call, queue, priority, type_bit):
-        is_contact_start = queue.requester.context.now == 21 * SECOND and priority == EXPEDITED
+        is_contact_start = queue.context.now == 21 * SECOND and priority == EXPEDITED
         return call(queue, BULK if is_contact_start else priority, type_bit)
 
     patcher.wrap_function(SendQueue, "find_sender", prefer_bulk)

@@ -74,7 +74,8 @@ class BlockReception:
         self.charge = 0
         self._add_parts(indexes)
 
-    def process_bundles(self) -> None:
+    def process_bundles(self) -> int:
+        """Add the dispositions to the next signal, and return the earliest expiry."""
         services = self._services
         expiry = NEVER
         for part in self._parts:
@@ -91,7 +92,7 @@ class BlockReception:
             services.custodian.discard_if_empty(holding)
         if self._unrouted:
             services.forwarder.submit_received(self._unrouted, QUEUED_NEW)
-        self._signals.schedule_signal(self.charge, expiry)
+        return expiry
 
     def _add_parts(self, indexes: list[int]) -> None:
         custodian = self._services.custodian

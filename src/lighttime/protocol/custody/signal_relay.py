@@ -9,19 +9,34 @@ from lighttime.plan.constants import ALL_LINK_TYPES, CONTROL, HOUR, MINUTE, NEVE
 from lighttime.protocol.bp.block import Block, SignalBundle
 from lighttime.protocol.bp.encoder import SIGNAL_HOP_LIMIT, SIGNAL_LIFETIME, BundleEncoder
 from lighttime.protocol.context import Context
-from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
+from lighttime.protocol.ltp.events import (
+    Event,
+    ExportCancelled,
+    ExportCompleted,
+    ExportEvent,
+)
+from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.messages import REASON_RETRY_LIMIT, REASON_USER
 from lighttime.protocol.ltp.round_trip import Direction
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.routing.interface import Router
+from lighttime.protocol.timers import Timer
 
 # A signal waits this long for a direct contact before it takes the earliest route instead.
 MAX_DIRECT_WAIT: Final = 4 * HOUR
 SELECTIVE_DIRECT_WAIT: Final = 10 * MINUTE  # with `custody.selective_resend`
-_NO_OBSERVER: Final = ExportObserver()
 
 
-class SignalExport(ExportObserver):
+class SignalRouted(Event):
+    """`peer` is the next hop of `signal`."""
+
+    def __init__(self, peer: int, signal: SignalBundle, is_reliable: bool) -> None:
+        super().__init__(peer)
+        self.signal = signal
+        self.is_reliable = is_reliable
+
+
+class SignalExport(Timer):
     """One reliable hop of a signal. Its timer detects that the hop's contact has ended."""
 
     def __init__(self, relay: SignalRelay, span: Span, signal: SignalBundle) -> None:
@@ -35,10 +50,13 @@ class SignalExport(ExportObserver):
     def watch_contact(self) -> None:
         self._span.context.set_timer(self, self._span.find_radio_window()[1])
 
-    def handle_completed(self, arrival: int) -> None:
-        self.cancel()
+    def handle_event(self, event: ExportEvent) -> None:
+        if isinstance(event, ExportCompleted):
+            self.cancel()
+        elif isinstance(event, ExportCancelled):
+            self._handle_cancelled(event.reason)
 
-    def handle_cancelled(self, reason: int) -> None:
+    def _handle_cancelled(self, reason: int) -> None:
         self.cancel()
         span = self._span
         # Fixed timers can reach their retry limit before the plan has a contact for the report.
@@ -65,7 +83,7 @@ class SignalRelay:
         self._context = context
         self.router = router
         self._encoder = encoder
-        self.spans: dict[int, Span] = {}  # by neighbor
+        self.spans: dict[int, Span] = {}  # of the neighbors that the node has used
         is_selective = context.settings.custody.selective_resend
         self.max_direct_wait = SELECTIVE_DIRECT_WAIT if is_selective else MAX_DIRECT_WAIT
 
@@ -91,21 +109,22 @@ class SignalRelay:
         """Send `signal` as a red block or, unless `is_reliable`, as one green segment."""
         context = self._context
         next_hop = self.find_next_hop(signal.destination)
-        if next_hop < 0 or context.now - signal.created > SIGNAL_LIFETIME:
-            return
-        span = self.spans[next_hop]
+        if next_hop >= 0 and context.now - signal.created <= SIGNAL_LIFETIME:
+            context.emit_event(SignalRouted(next_hop, signal, is_reliable))
+
+    def start_export(self, span: Span, signal: SignalBundle, is_reliable: bool) -> None:
         size = self._encoder.measure_signal(signal)
-        session = context.allocate_session()
-        observer = _NO_OBSERVER
+        session = self._context.allocate_session()
+        owner: SignalExport | None = None
         red_length = 0
         if is_reliable or size > span.parameters.segment_size:
             red_length = size
-            observer = signal_export = SignalExport(self, span, signal)
-            signal_export.session = session
+            owner = SignalExport(self, span, signal)
+            owner.session = session
             if span.parameters.has_selective_resend and (signal.accepted or signal.refused):
-                signal_export.watch_contact()
+                owner.watch_contact()
         block = Block(size, red_length, 0, [], signal)
-        ExportSession(span.exports, session, block, CONTROL, 0, 0, ALL_LINK_TYPES, observer).start(
+        ExportSession(span.exports, session, block, CONTROL, 0, 0, ALL_LINK_TYPES, owner).start(
             USE_CONTROL
         )
 

@@ -1,6 +1,5 @@
 """Aggregates the custody signals to one neighbor."""
 
-from collections.abc import Callable
 from typing import Final
 
 from lighttime.plan.constants import HOUR, MAX_SHORT_DELAY, MINUTE, NEVER
@@ -8,12 +7,14 @@ from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.encoder import FIRST_SIGNAL_SEQUENCE
 from lighttime.protocol.custody.signal_relay import MAX_DIRECT_WAIT, SignalRelay
 from lighttime.protocol.custody.storage_status import STATUS_SCARCE
+from lighttime.protocol.ltp.events import (
+    Event,
+)
 from lighttime.protocol.ltp.span import Span
-from lighttime.protocol.ports import StatusSource
 from lighttime.protocol.ranges import add_range, count_up_to
 from lighttime.protocol.timers import Timer, round_up
 
-__all__ = ["MAX_DIRECT_WAIT", "SignalAggregator", "SignalRelay"]
+__all__ = ["MAX_DIRECT_WAIT", "SignalAggregator", "SignalDue", "SignalRelay"]
 
 QUERY_BACKOFF_STEP: Final = MINUTE
 MAX_QUERY_BACKOFF_EXPONENT: Final = 6
@@ -25,27 +26,22 @@ BEST_EFFORT_STORAGE_DIVISOR: Final = 32
 QUERY_TIME: Final = 5 * MINUTE
 
 
+class SignalDue(Event):
+    """The signal to `peer` must be sent."""
+
+
 class SignalAggregator(Timer):
-    """Collects the dispositions owed to one neighbor. Its timer sends them as one signal.
+    """Collects the dispositions owed to one neighbor. Its timer makes them due as one signal.
 
     A signal lists every acceptance so far from its `scope_start` on. It therefore shows which
-    bundles are missing, whatever became of earlier signals. `commit_now` makes a commit point on
-    which later custody signals depend.
+    bundles are missing, whatever became of earlier signals.
     """
 
-    def __init__(
-        self,
-        span: Span,
-        commit_now: Callable[[], None],
-        relay: SignalRelay,
-        status_source: StatusSource,
-    ) -> None:
+    def __init__(self, span: Span, relay: SignalRelay) -> None:
         super().__init__()
         self._context = span.context
         self._span = span
-        self._commit_now = commit_now
         self._relay = relay
-        self._status_source = status_source
         self._delay = span.parameters.signal_delay
         self._max_best_effort_size: int = (
             span.context.plan.nodes[span.peer].storage_bytes // BEST_EFFORT_STORAGE_DIVISOR
@@ -64,7 +60,7 @@ class SignalAggregator(Timer):
         self._refused: list[int] = []
         self._unsignalled_size = 0
         self._expiry = NEVER
-        self._flags = 0
+        self.flags = 0
         self._is_requested = False
         self._is_query = False
         self._queried_id = NEVER
@@ -72,8 +68,11 @@ class SignalAggregator(Timer):
     def add_disposition(self, custody_id: int, count: int, is_accepted: bool) -> None:
         add_range(self._accepted if is_accepted else self._refused, custody_id, custody_id + count)
 
-    def schedule_signal(self, size: int, expiry: int) -> None:
-        """Set the timer after a block of `size` bytes whose first bundle expires at `expiry`."""
+    def schedule_signal(self, size: int, expiry: int, size_limit: int) -> None:
+        """Set the timer after a block of `size` bytes whose first bundle expires at `expiry`.
+
+        A signal for `size_limit` bytes or more is due at once.
+        """
         now = self._context.now
         self._unsignalled_size += size
         self._expiry = min(self._expiry, expiry)
@@ -83,7 +82,7 @@ class SignalAggregator(Timer):
         deadline = round_up(now, self._delay)
         round_trip = self._span.round_trip
         guard_time = 3 * round_trip.turnaround
-        if self._unsignalled_size >= self._status_source.get_signal_limit():
+        if self._unsignalled_size >= size_limit:
             self.request_signal(0)
         elif expiry < deadline + round_trip.inbound.get_delay() + guard_time:
             # A late signal would make the sender report an expiry.
@@ -96,7 +95,7 @@ class SignalAggregator(Timer):
 
     def request_signal(self, flags: int) -> None:
         """Send a reliable signal with the STATUS_* `flags` at the current time."""
-        self._flags |= flags
+        self.flags |= flags
         self._is_requested = True
         self._context.advance_timer(self, self._context.now)
 
@@ -148,9 +147,14 @@ class SignalAggregator(Timer):
         return min(NEVER, arrival + MINUTE)
 
     def fire(self) -> None:
+        self._context.emit_event(SignalDue(self._span.peer))
+
+    def has_acceptances(self) -> bool:
+        return len(self._accepted) > 0
+
+    def send_signal(self, status: bytes) -> None:
+        """Send the dispositions, whose acceptances must be committed, with the block `status`."""
         context = self._context
-        if self._accepted:
-            self._commit_now()
         self._record_dispositions(self._accepted, True)
         self._record_dispositions(self._refused, False)
         is_reliable = self._is_requested or not self._can_use_best_effort()
@@ -168,7 +172,7 @@ class SignalAggregator(Timer):
             self._refused,
             scope_start,
             self.first_open_id if self._is_query else 0,
-            self._status_source.build_status(self._flags),
+            status,
         )
         self._previous_end = self._signalled_end
         for ranges in (self._accepted, self._refused):
@@ -176,7 +180,7 @@ class SignalAggregator(Timer):
                 self._signalled_end = max(self._signalled_end, ranges[-1])
         self._accepted = []
         self._refused = []
-        self._unsignalled_size = self._flags = 0
+        self._unsignalled_size = self.flags = 0
         self._expiry = self._queried_id = NEVER
         self._is_requested = self._is_query = False
         self._relay.send_signal(signal, is_reliable)

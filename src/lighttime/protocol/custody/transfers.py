@@ -26,7 +26,10 @@ from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeList
 from lighttime.protocol.custody.overtaking import ExpeditedTransfers
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.forwarding.forwarder import Forwarder
-from lighttime.protocol.ltp.export_session import ExportObserver, ExportSession
+from lighttime.protocol.ltp.events import (
+    ExportEvent,
+)
+from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.messages import REASON_SYSTEM, REASON_USER
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ranges import count_up_to, covers_prefix, find_missing, find_present
@@ -42,7 +45,7 @@ MAX_CACHED_ARRIVALS: Final = 1024
 
 def can_wait(context: Context, bundle_range: BundleRange, arrival: int) -> bool:
     """Return whether `arrival` leaves part of the remaining lifetime for one more failure."""
-    expiry = min(bundle_range.expiry, context.plan.end)
+    expiry = min(bundle_range.expiry, context.plan_end)
     return arrival < expiry - (expiry - context.now) // LIFETIME_RESERVE_DIVISOR
 
 
@@ -59,7 +62,7 @@ class SentRange:
         self.custody_offset = first_id - first  # custody identifier less sequence number
 
 
-class Transfer(ExportObserver):
+class Transfer(Timer):
     """One block of bundles. Once abandoned, it remains for a day to accept a late signal.
 
     Its timer is the custody timer.
@@ -138,29 +141,28 @@ class Transfer(ExportObserver):
 
     def handle_radiated(self, departure: int) -> None:
         deadline = self._table.span.policy.find_custody_deadline(departure)
-        if deadline < NEVER:
+        if deadline < NEVER and not self.is_closed:
             self._has_fixed_deadline = True
             self._table.context.set_timer(self, deadline)
-
-    def handle_repair(self) -> None:
-        self._table.observer.handle_loss(self)
 
     def handle_completed(self, arrival: int) -> None:
         table = self._table
         export = self.export
-        if export is not None and covers_prefix(export.claimed, export.block.red_length):
+        if export is None:
+            return
+        if covers_prefix(export.claimed, export.block.red_length):
             self._is_reported = True
             table.expedited.record_arrival(self.session)
-        self._end_export()
+        self.export = None
         self._arrival = arrival
         if not self._has_fixed_deadline:
             # A lower bound of the deadline: most signals arrive before it needs computing.
             table.context.set_timer(self, table.context.now + table.signal_delay + MINUTE)
 
     def handle_cancelled(self, reason: int) -> None:
-        if self.export is None:  # by `resend_missing`
+        if self.export is None:  # this transfer has ended the session itself
             return
-        self._end_export()
+        self.export = None
         if reason == REASON_SYSTEM:
             for bundle_range in self.ranges.list_ranges():
                 self._table.expedited.record_refusal(bundle_range)
@@ -176,6 +178,7 @@ class Transfer(ExportObserver):
     def cancel_export(self) -> None:
         if self.export is not None:
             self.export.cancel_session(REASON_USER)
+            self.handle_cancelled(REASON_USER)
 
     def resend_missing(self) -> None:
         """End the session, and reroute the bundles that the peer has not reported as intact."""
@@ -243,7 +246,7 @@ class Transfer(ExportObserver):
         if not self._unsignalled and not self.ranges.size:
             if self.export is not None:
                 self.export.close()
-                self._end_export()
+                self.export = None
             self._close()
         return len(identifiers) > 0
 
@@ -264,7 +267,7 @@ class Transfer(ExportObserver):
         if not self.is_omitted():
             return
         if self.export is not None:
-            self._table.observer.handle_loss(self)
+            self._table.context.emit_event(TransferOmitted(self._table.peer, self))
         elif not self._has_fixed_deadline:
             self._resend_unsignalled()
 
@@ -347,10 +350,6 @@ class Transfer(ExportObserver):
         for bundle_range in self.ranges.list_ranges():
             table.forwarder.submit_range(bundle_range, reason)
 
-    def _end_export(self) -> None:
-        self.export = None
-        self._table.observer.handle_session_end()
-
     def _end_flight(self, identifiers: list[int]) -> None:
         """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
         if identifiers:
@@ -371,14 +370,8 @@ class Transfer(ExportObserver):
         self._table.remove_transfer(self)
 
 
-class TransferObserver(Timer):
-    """Follows the LTP sessions of the transfers to one neighbor. The timer is for its own use."""
-
-    def handle_loss(self, transfer: Transfer) -> None:
-        """A report or a signal has shown missing data of `transfer`."""
-
-    def handle_session_end(self) -> None:
-        """A transfer's session has closed."""
+class TransferOmitted(ExportEvent):
+    """A signal has shown that the peer lacks bundles of a transfer whose session is open."""
 
 
 def _is_assembled(bundle_range: BundleRange) -> bool:
@@ -418,7 +411,6 @@ class TransferTable:
         self.signals = signals
         self.back_pressure = back_pressure
         self.signal_delay: int = self.context.settings.custody_signal_delay
-        self.observer = TransferObserver()
         self.expedited = ExpeditedTransfers(span)
         self.transfers: list[Transfer] = []
         self._custody_ids: list[int] = []

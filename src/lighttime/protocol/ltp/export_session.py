@@ -14,6 +14,13 @@ from lighttime.plan.constants import CONTROL, MAX_SHORT_DELAY, MILLISECOND, MINU
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
+from lighttime.protocol.ltp.events import (
+    ExportCancelled,
+    ExportCompleted,
+    ExportEvent,
+    ExportRadiated,
+    RepairQueued,
+)
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.layout import DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import (
@@ -23,13 +30,12 @@ from lighttime.protocol.ltp.messages import (
     CHECKPOINT_END_OF_RED,
     GREEN_END_OF_BLOCK,
     REASON_RETRY_LIMIT,
-    REASON_USER,
     Segment,
 )
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.ltp.send_queue import DataSender
 from lighttime.protocol.ranges import add_range, covers_prefix, find_missing, measure_ranges
-from lighttime.protocol.timers import Timer, round_up
+from lighttime.protocol.timers import round_up
 
 INACTIVITY_TIMEOUT: Final = MINUTE
 
@@ -37,26 +43,6 @@ INACTIVITY_TIMEOUT: Final = MINUTE
 def choose_first_serial(session: int) -> int:
     """Return a pseudorandom initial serial number in 1..2**14 - 1."""
     return 1 + session * 7919 % 16381
-
-
-class ExportObserver(Timer):
-    """The client service's end of an export session. The timer is for its own use."""
-
-    def handle_radiated(self, departure: int) -> None:
-        """Every byte of the block has left once, the last at `departure`."""
-
-    def handle_repair(self) -> None:
-        """A report has listed missing data, which is now queued."""
-
-    def handle_completed(self, arrival: int) -> None:
-        """The session closed normally; if the block reached the peer, it did so by `arrival`."""
-
-    def handle_cancelled(self, reason: int) -> None:
-        """Either side cancelled the session."""
-
-    def is_obsolete(self) -> bool:
-        """Return whether the block is no longer worth repairing."""
-        return False
 
 
 class Checkpoint(Request):
@@ -96,12 +82,15 @@ class ExportTable:
     def remove_session(self, export: ExportSession) -> None:
         del self.sessions[export.session]
         if self.counts[export.priority] >= self.hop.parameters.max_sessions:
-            self.hop.queue.requester.request_service()
+            self.hop.queue.request_service()
         self.counts[export.priority] -= 1
 
 
 class ExportSession(DataSender):
-    """Transmits one block and repairs its red part. Its own timer detects inactivity."""
+    """Transmits one block and repairs its red part. Its own timer detects inactivity.
+
+    Its events carry `owner`. If that is None, it emits none.
+    """
 
     def __init__(
         self,
@@ -112,7 +101,7 @@ class ExportSession(DataSender):
         key: int,
         charge: int,
         link_mask: int,
-        observer: ExportObserver,
+        owner: object,
     ) -> None:
         super().__init__(priority, key, link_mask)
         parameters = table.hop.parameters
@@ -126,7 +115,7 @@ class ExportSession(DataSender):
         self.block = block
         self._length: int = block.length
         self._red_length: int = block.red_length
-        self._observer = observer
+        self._owner = owner
         has_pointer = (
             parameters.has_partial_custody
             and self._length > parameters.segment_size
@@ -215,14 +204,14 @@ class ExportSession(DataSender):
             if self._initial_count:
                 self._initial_count -= 1
                 if not self._initial_count:
-                    self._observer.handle_radiated(departure)
+                    self._emit_event(ExportRadiated(self.hop.peer, self._owner, departure))
         if self.pending:
             self.hop.queue.add_sender(self, True)
             return
         self._is_scheduled = False
         if is_finished or covers_prefix(self.claimed, self._red_length):
             self.close()
-            self._observer.handle_completed(self.get_arrival())
+            self._emit_event(ExportCompleted(self.hop.peer, self._owner, self.get_arrival()))
         elif not self._checkpoints:
             self._start_inactivity_timer()
 
@@ -237,18 +226,16 @@ class ExportSession(DataSender):
         if covers_prefix(self.claimed, self._red_length):
             if not self._initial_count:
                 self.close()
-                self._observer.handle_completed(report.departure)
+                self._emit_event(ExportCompleted(self.hop.peer, self._owner, report.departure))
             return
         if self._report_serials is None:
             self._report_serials = []
         self._report_serials.append(serial)
         lower, upper = (0, self._red_length) if has_reneged else (report.lower, report.upper)
         missing = find_missing(self.claimed, lower, upper)
-        if missing and self._observer.is_obsolete():
-            self.cancel_session(REASON_USER)
-        elif missing:
+        if missing:
             self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
-            self._observer.handle_repair()
+            self._emit_event(RepairQueued(self.hop.peer, self._owner))
         elif not self._checkpoints:
             self._start_inactivity_timer()
 
@@ -273,14 +260,17 @@ class ExportSession(DataSender):
             self._start_inactivity_timer()
 
     def cancel_session(self, reason: int) -> None:
-        self._table.cancellations.send_cancellation(self.session, reason)
-        self.handle_cancellation(reason)
+        if not self._is_closed:
+            self._table.cancellations.send_cancellation(self.session, reason)
+            self.handle_cancellation(reason)
 
     def handle_cancellation(self, reason: int) -> None:
         self.close()
-        self._observer.handle_cancelled(reason)
+        self._emit_event(ExportCancelled(self.hop.peer, self._owner, reason))
 
     def close(self) -> None:
+        if self._is_closed:
+            return
         self._is_closed = True
         self.cancel()
         while self._checkpoints:
@@ -290,6 +280,10 @@ class ExportSession(DataSender):
         self._table.remove_session(self)
         if self.priority != CONTROL:
             self.hop.context.payloads.close_export(self.session)
+
+    def _emit_event(self, event: ExportEvent) -> None:
+        if event.owner is not None:
+            self.hop.context.emit_event(event)
 
     def _can_buffer(self, size: int) -> bool:
         hop = self.hop

@@ -9,6 +9,11 @@ from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles, find_intact_bundles
 from lighttime.protocol.ltp.control import CancellationTable, ControlRequest
+from lighttime.protocol.ltp.events import (
+    BundlesReceived,
+    ImportEnded,
+    SignalReceived,
+)
 from lighttime.protocol.ltp.export_session import choose_first_serial
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.layout import measure_header, measure_report_body
@@ -102,14 +107,13 @@ class DeferredCheckpoint(Timer):
 
 
 class ImportSession(Timer):
-    """Collects one block, for which `charge` bytes are reserved. Its timer detects inactivity."""
+    """Collects one block. Its timer detects inactivity."""
 
-    def __init__(self, owner: ImportOwner, session: int, charge: int, received: list[int]) -> None:
+    def __init__(self, owner: ImportOwner, session: int, received: list[int]) -> None:
         super().__init__()
         self._owner = owner
         self.hop = owner.hop
         self.session = session
-        self.charge = charge  # still reserved
         self.is_delivered = False
         self.is_closed = False
         self.reports: list[Report] = []  # unacknowledged
@@ -264,8 +268,8 @@ class ImportSession(Timer):
                 indexes += find_missing(self._taken, intact[bound], intact[bound + 1])
         self._taken = intact
         if indexes:
-            self.charge -= self.hop.client.receive_bundles(
-                self.session, self.charge, block, self._received, indexes
+            self.hop.context.emit_event(
+                BundlesReceived(self.hop.peer, self.session, block, self._received, indexes)
             )
 
     def _deliver_block(self) -> None:
@@ -278,11 +282,10 @@ class ImportSession(Timer):
             self._deliver_bundles(block, [0, count_bundles(block)])
             self._end_reservation()
         else:
-            self.hop.client.receive_signal_block(signal)
+            self.hop.context.emit_event(SignalReceived(self.hop.peer, signal))
 
     def _end_reservation(self) -> None:
-        self.hop.client.close_block(self.session, self.charge)
-        self.charge = 0
+        self.hop.context.emit_event(ImportEnded(self.hop.peer, self.session))
 
     def _answer_checkpoint(self, checkpoint: Segment, upper: int) -> None:
         """Send the report whose scope RFC 5326, 6.11 defines, in as many segments as needed."""

@@ -5,6 +5,11 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.plan.constants import CONTROL, DAY
+from lighttime.protocol.ltp.events import (
+    ImportOpened,
+    ImportRefused,
+    SignalReceived,
+)
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, merge_data
 from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, REASON_SYSTEM, Batch
@@ -41,7 +46,7 @@ class ImportTable(ImportOwner):
         # A delivered session whose report was never acknowledged is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
 
-    def receive_batch(self, batch: Batch, arrival: int) -> int:
+    def receive_batch(self, batch: Batch, arrival: int, has_storage: bool) -> int:
         """Process data segments, and return how many of their bytes were already here."""
         session: int = batch.session
         ranges = batch.ranges
@@ -61,7 +66,7 @@ class ImportTable(ImportOwner):
                 self._buffer_session = session
             if not is_active:
                 return self._buffer_data(session, ranges, arrival)
-            receiver = self._open_session(session, batch)
+            receiver = self._open_session(session, batch, has_storage)
             if receiver is None:
                 return 0
         redundant_size = receiver.receive_data(ranges)
@@ -96,23 +101,26 @@ class ImportTable(ImportOwner):
         elif not session.is_delivered or session.tail_count > 1 or self._can_reorder():
             self._add_closed(session.session, None)
 
-    def _open_session(self, session: int, batch: Batch) -> ImportSession | None:
+    def _open_session(self, session: int, batch: Batch, has_storage: bool) -> ImportSession | None:
         """Return the new session, or None if its block is refused or needs no session."""
         hop = self.hop
         tail = batch.tail
         if tail is not None and batch.priority == CONTROL and tail.type == GREEN_END_OF_BLOCK:
             # A best-effort signal is one segment.
             assert tail.block is not None and tail.block.signal is not None
-            hop.client.receive_signal_block(tail.block.signal)
+            hop.context.emit_event(SignalReceived(hop.peer, tail.block.signal))
             return None
-        if not hop.client.reserve_block(session, batch.priority, batch.charge):
+        if not has_storage:
+            hop.context.emit_event(ImportRefused(hop.peer, session, batch.priority, batch.charge))
             self.close_session(session)
             self.cancellations.send_cancellation(session, REASON_SYSTEM)
             return None
         received = self._take_buffered(session) if session in self.buffered else []
-        if received and not batch.charge:  # the client stores none of this block
+        if batch.charge:
+            hop.context.emit_event(ImportOpened(hop.peer, session, batch.charge))
+        elif received:  # the client stores none of this block
             hop.context.payloads.close_import(hop.peer, session)
-        receiver = self.sessions[session] = ImportSession(self, session, batch.charge, received)
+        receiver = self.sessions[session] = ImportSession(self, session, received)
         return receiver
 
     def _can_reorder(self) -> bool:

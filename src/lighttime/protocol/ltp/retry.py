@@ -7,6 +7,7 @@ from typing import Final
 
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.protocol.context import Context
+from lighttime.protocol.ltp.events import SilenceDetected, SilenceEnded
 from lighttime.protocol.ltp.timer_policy import TimerPolicy
 from lighttime.protocol.timers import Timer
 
@@ -14,15 +15,6 @@ BACKOFF_STEP: Final = 2 * SECOND
 MAX_BACKOFF_EXPONENT: Final = 4
 # Consecutive timeouts after which a neighbor counts as silent.
 SILENCE_THRESHOLD: Final = 3
-
-
-class SilenceObserver:
-    def handle_silence(self) -> None:
-        """A timer expired while the peer has not answered for several timeouts."""
-        raise NotImplementedError
-
-    def handle_silence_end(self) -> None:
-        raise NotImplementedError
 
 
 class Request(Timer):
@@ -99,14 +91,11 @@ class Request(Timer):
 class Prober(Timer):
     """Resends one overdue request per round trip, until an answer proves the others lost."""
 
-    def __init__(
-        self, context: Context, peer: int, policy: TimerPolicy, observer: SilenceObserver
-    ) -> None:
+    def __init__(self, context: Context, peer: int, policy: TimerPolicy) -> None:
         super().__init__()
         self.context = context
         self.peer = peer
         self.policy = policy
-        self._observer = observer
         self._overdue: deque[Request] | None = None  # an empty deque takes 600 bytes per neighbor
         self._answered_departure = 0
         self._answer_time = 0
@@ -134,7 +123,7 @@ class Prober(Timer):
         self._timeout_count += 1
         if self._timeout_count >= SILENCE_THRESHOLD and self._probe_count:
             self.is_silent = True
-            self._observer.handle_silence()
+            self.context.emit_event(SilenceDetected(self.peer))
 
     def record_answer(self, departure: int) -> None:
         """Note an answer to a segment that left at `departure`. This transmits nothing."""
@@ -181,4 +170,4 @@ class Prober(Timer):
         self._probe_count = self._timeout_count = 0
         if self.is_silent:
             self.is_silent = False
-            self._observer.handle_silence_end()
+            self.context.emit_event(SilenceEnded(self.peer))

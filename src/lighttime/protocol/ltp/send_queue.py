@@ -1,6 +1,10 @@
 """The segments that wait for a link to one neighbor."""
 
+from librt import vecs
+from librt.vecs import vec
+
 from lighttime.plan.constants import CONTROL
+from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import DataTransmission, Transmission
 from lighttime.protocol.ltp.messages import Segment
 from lighttime.protocol.ltp.retry import Request
@@ -36,30 +40,41 @@ class DataSender(Timer):
         raise NotImplementedError
 
 
-class ServiceRequester:
-    def request_service(self) -> None:
-        """Make the transmitters examine the queue at the end of the current event."""
-        raise NotImplementedError
-
-
 class SendQueue:
     """Control segments in order of arrival, and senders by priority and key."""
 
-    def __init__(self, requester: ServiceRequester) -> None:
-        self.requester = requester
-        self.control: list[ControlTransmission] = []
+    def __init__(self, context: Context, peer: int) -> None:
+        self.context = context
+        self._peer = peer
+        self.needs_service = False
+        self.control = vec[ControlTransmission]()  # an emptied list would free its buffer
         self.has_urgent_control = False  # one of `control` may not wait for the end of a burst
         self.sender_count = 0
         self._senders: list[list[DataSender]] = [[], [], [], []]
 
+    def request_service(self) -> None:
+        """Have the queue examined at the end of the current event."""
+        if not self.needs_service:
+            self.needs_service = True
+            self.context.due_peers = vecs.append(self.context.due_peers, self._peer)
+
     def add_control(self, transmission: ControlTransmission, is_urgent: bool) -> None:
-        self.control.append(transmission)
+        self.control = vecs.append(self.control, transmission)
         self.has_urgent_control = self.has_urgent_control or is_urgent
-        self.requester.request_service()
+        self.request_service()
+
+    def find_control(self) -> ControlTransmission | None:
+        """Return the first control segment, after dropping those whose request has closed."""
+        while len(self.control):
+            request = self.control[0].request
+            if request is None or not request.is_closed:
+                return self.control[0]
+            self.remove_first_control()
+        return None
 
     def remove_first_control(self) -> None:
-        self.control.pop(0)
-        if not self.control:
+        self.control, _ = vecs.pop(self.control, 0)
+        if not len(self.control):
             self.has_urgent_control = False
 
     def add_sender(self, sender: DataSender, is_resumed: bool) -> None:
@@ -76,7 +91,7 @@ class SendQueue:
                 high = middle
         senders.insert(low, sender)
         self.sender_count += 1
-        self.requester.request_service()
+        self.request_service()
 
     def remove_sender(self, sender: DataSender) -> None:
         self._senders[sender.priority].remove(sender)

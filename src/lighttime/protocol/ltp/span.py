@@ -9,7 +9,7 @@ from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.plan.cursor import find_next_window
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.export_session import ExportTable
-from lighttime.protocol.ltp.hop import Hop, SpanClient
+from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.import_table import ImportTable
 from lighttime.protocol.ltp.layout import measure_header, measure_sdnv
 from lighttime.protocol.ltp.messages import (
@@ -24,20 +24,17 @@ from lighttime.protocol.ltp.messages import (
     Segment,
 )
 from lighttime.protocol.ltp.radio import Radio
-from lighttime.protocol.ltp.send_queue import ControlTransmission, ServiceRequester
+from lighttime.protocol.ltp.send_queue import ControlTransmission
 from lighttime.protocol.timers import CallbackTimer
-
-__all__ = ["Span", "SpanClient"]
 
 # Added to the planned time of the last reply on a link, for delays that exceed the plan.
 LAST_REPLY_TIMEOUT: Final = 10 * MINUTE
 
 
-class Span(ServiceRequester):
+class Span:
     """Sessions in both directions with `peer`, and the transmitters of all links to it.
 
-    A span that has new work adds itself to `service_queue`; its owner calls `serve` once the
-    current event is fully processed.
+    It reports through `context.events`, and adds `peer` to `context.due_peers` if it has new work.
     """
 
     def __init__(
@@ -46,14 +43,11 @@ class Span(ServiceRequester):
         peer: int,
         radios: list[Radio],
         inbound_links: list[int],
-        client: SpanClient,
-        service_queue: list[Span],
     ) -> None:
         self.context = context
         self.peer = peer
-        self._service_queue = service_queue
-        self._needs_service = False
-        self._hop = hop = Hop(context, peer, radios, inbound_links, client, self)
+        self._hop = hop = Hop(context, peer, radios, inbound_links)
+        self.queue = hop.queue
         self.parameters = hop.parameters
         self.round_trip = hop.round_trip
         self.policy = hop.policy
@@ -67,17 +61,7 @@ class Span(ServiceRequester):
         self._start_stall_timer()
 
     def request_service(self) -> None:
-        if not self._needs_service:
-            self._needs_service = True
-            self._service_queue.append(self)
-
-    def serve(self) -> None:
-        # A lone transmitter sees the work that it causes itself, so that needs no second pass.
-        is_lone = self._needs_service = len(self.transmitters) == 1
-        for transmitter in self.transmitters:
-            transmitter.serve()
-        if is_lone:
-            self._needs_service = False
+        self.queue.request_service()
 
     def can_answer(self, departure: int) -> bool:
         return self.round_trip.can_answer(departure)
@@ -86,8 +70,11 @@ class Span(ServiceRequester):
         """Return the current or next time span in which a radio is on, or (NEVER, NEVER)."""
         return find_next_window(self._schedules, self.context.now)
 
-    def receive_batch(self, link: int, arrival: int, batch: Batch) -> int:
-        """Process `batch`, whose last bit arrived at `arrival`; return its redundant bytes."""
+    def receive_batch(self, link: int, arrival: int, batch: Batch, has_storage: bool) -> int:
+        """Process `batch`, whose last bit arrived at `arrival`; return its redundant bytes.
+
+        Unless the node `has_storage` for `batch.charge`, a new block is refused.
+        """
         tail = batch.tail
         if tail is not None:
             segment_type: int = tail.type
@@ -96,7 +83,7 @@ class Span(ServiceRequester):
             if segment_type >= REPORT:
                 self._receive_control(batch.session, segment_type, tail)
                 return 0
-        return self.imports.receive_batch(batch, arrival)
+        return self.imports.receive_batch(batch, arrival, has_storage)
 
     def resend_checkpoints(self) -> None:
         """Queue the unanswered checkpoints of all sessions on long-delay links."""

@@ -1,0 +1,99 @@
+"""What the LTP spans of a node report. They call nothing in the bundle layer."""
+
+from lighttime.protocol.bp.block import Block, SignalBundle
+
+
+class Event:
+    """Something that concerns the neighbor `peer`."""
+
+    def __init__(self, peer: int) -> None:
+        self.peer = peer
+
+
+class ExportEvent(Event):
+    """`owner` is the value with which the export session was created."""
+
+    def __init__(self, peer: int, owner: object) -> None:
+        super().__init__(peer)
+        self.owner = owner
+
+
+class ExportRadiated(ExportEvent):
+    """Every byte of the block has left once, the last at `departure`."""
+
+    def __init__(self, peer: int, owner: object, departure: int) -> None:
+        super().__init__(peer, owner)
+        self.departure = departure
+
+
+class RepairQueued(ExportEvent):
+    """A report has listed missing data, which is now queued."""
+
+
+class ExportCompleted(ExportEvent):
+    """The session closed normally; if the block reached the peer, it did so by `arrival`."""
+
+    def __init__(self, peer: int, owner: object, arrival: int) -> None:
+        super().__init__(peer, owner)
+        self.arrival = arrival
+
+
+class ExportCancelled(ExportEvent):
+    """Either side cancelled the session."""
+
+    def __init__(self, peer: int, owner: object, reason: int) -> None:
+        super().__init__(peer, owner)
+        self.reason = reason
+
+
+class ImportEvent(Event):
+    def __init__(self, peer: int, session: int) -> None:
+        super().__init__(peer)
+        self.session = session
+
+
+class ImportOpened(ImportEvent):
+    """The session needs a reservation of `charge` bytes."""
+
+    def __init__(self, peer: int, session: int, charge: int) -> None:
+        super().__init__(peer, session)
+        self.charge = charge
+
+
+class ImportRefused(ImportEvent):
+    """The session was cancelled, because the node had no storage for `charge` bytes."""
+
+    def __init__(self, peer: int, session: int, priority: int, charge: int) -> None:
+        super().__init__(peer, session)
+        self.priority = priority
+        self.charge = charge
+
+
+class BundlesReceived(ImportEvent):
+    """The bundles in the index ranges `indexes` are intact in the byte ranges `received`."""
+
+    def __init__(
+        self, peer: int, session: int, block: Block, received: list[int], indexes: list[int]
+    ) -> None:
+        super().__init__(peer, session)
+        self.block = block
+        self.received = received
+        self.indexes = indexes
+
+
+class ImportEnded(ImportEvent):
+    """The session delivers no further bundles."""
+
+
+class SignalReceived(Event):
+    def __init__(self, peer: int, signal: SignalBundle) -> None:
+        super().__init__(peer)
+        self.signal = signal
+
+
+class SilenceDetected(Event):
+    """A timer expired while the peer has not answered for several timeouts."""
+
+
+class SilenceEnded(Event):
+    """A silent peer has answered, or no request is overdue any more."""
