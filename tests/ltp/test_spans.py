@@ -132,9 +132,11 @@ def test_each_bundle_arrives_once_despite_loss_and_reordering(seed):
         "ltp.max_retries=50", f"ltp.checkpoint_interval={seed % 2 * 7}", delay=1 + seed // 4 * 60
     )
 
-    def receive_and_check(link, arrival, batch, receive_batch=receiver.span.receive_batch):
+    def receive_and_check(
+        link, arrival, batch, has_storage, receive_batch=receiver.span.receive_batch
+    ):
         deadline = receiver.context.get_next_deadline()
-        receive_batch(link, arrival, batch)
+        receive_batch(link, arrival, batch, has_storage)
         if is_passive(batch):
             assert not receiver.service_queue
             assert receiver.context.get_next_deadline() >= deadline

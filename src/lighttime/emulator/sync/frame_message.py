@@ -49,7 +49,7 @@ class MessageHeader:
         # Of the earliest frame that may cause an output.
         self.active_time: int = read_i64_le(descriptor, 40)
 
-    def decode_frames(self, message: memoryview) -> list[Frame]:
+    def decode_frames(self) -> list[Frame]:
         reader = FrameReader(self.descriptor, HEADER_SIZE)
         return [reader.read_frame() for _ in range(self.frame_count)]
 

@@ -79,7 +79,7 @@ class Inbox:
     ) -> None:
         offset = header.descriptor_size
         has_payloads = len(message) > offset
-        for frame in header.decode_frames(message):
+        for frame in header.decode_frames():
             payload: memoryview | None = None
             if frame.pieces is not None:
                 size = measure_ranges(frame.pieces.ranges)
