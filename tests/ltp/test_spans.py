@@ -138,7 +138,7 @@ def test_each_bundle_arrives_once_despite_loss_and_reordering(seed):
         deadline = receiver.context.get_next_deadline()
         receive_batch(link, arrival, batch, has_storage)
         if is_passive(batch):
-            assert not receiver.service_queue
+            assert not receiver.span.queue.needs_service
             assert receiver.context.get_next_deadline() >= deadline
 
     receiver.span.receive_batch = receive_and_check
