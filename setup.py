@@ -5,7 +5,6 @@ installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
 """
 
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -81,11 +80,6 @@ INTERPRETED_PATTERNS = [
     "protocol/custody/version_1_records.py",
     "protocol/routing/primitives.py",
 ]
-# The functions of mypyc's runtime that report errors, or handle integers of over 62 bits.
-COLD_FUNCTION_PATTERN = (
-    r"\b(CPy_AddTraceback|CPy_TypeError\w*|CPy_AttributeError|CPyError_OutOfMemory"
-    r"|CPyTagged_(?:X?DecRef|IncRef|\w+_))\("
-)
 
 
 def list_compiled_modules() -> list[str]:
@@ -101,15 +95,6 @@ def can_compile() -> bool:
     compiler = os.environ.get("CC") or sysconfig.get_config_var("CC")
     header = Path(sysconfig.get_path("include"), "Python.h")
     return shutil.which(compiler.split()[0]) is not None and header.exists()
-
-
-def write_cold_declarations(runtime_directory: str) -> Path:
-    """Write a header that makes the C compiler move the rare paths out of the hot code."""
-    names = re.findall(COLD_FUNCTION_PATTERN, Path(runtime_directory, "CPy.h").read_text())
-    lines = [f"__typeof__({name}) {name} __attribute__((cold));\n" for name in sorted(set(names))]
-    path = Path("build/cold_functions.h")
-    path.write_text("#include <CPy.h>\n" + "".join(lines))
-    return path
 
 
 class ParallelBuild(build_ext):
@@ -148,7 +133,7 @@ class BuildWithKernels(build):
 is_compiled = "bdist_wheel" in sys.argv and os.environ.get("LIGHTTIME_COMPILE") != "0"
 extensions = []
 if is_compiled and can_compile():
-    from mypyc.build import include_dir, mypycify
+    from mypyc.build import mypycify
 
     extensions = mypycify(
         ["--follow-imports=silent", *list_compiled_modules()],
@@ -157,9 +142,6 @@ if is_compiled and can_compile():
         debug_level="0",
         group_name="lighttime_compiled",
     )
-    library = extensions[0]  # the others are stubs, which import it
-    header = write_cold_declarations(include_dir())
-    library.extra_compile_args = [*library.extra_compile_args, "-fno-plt", "-include", str(header)]
 
 commands = {"build": BuildWithKernels, "build_ext": ParallelBuild} if is_compiled else {}
 setup(ext_modules=extensions, cmdclass=commands)
