@@ -3,8 +3,6 @@
 from functools import partial
 from types import SimpleNamespace
 
-from librt import vecs
-
 from lighttime.ledger.schema import USE_FIRST
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, NORMAL, SECOND
@@ -146,8 +144,7 @@ class Engine:
         if self.span.queue.needs_service:
             self._link.serve()
             self.span.queue.needs_service = False
-        while len(self.context.events):
-            self.context.events, event = vecs.pop(self.context.events, 0)
+        while event := self.context.take_event():
             self._handle_event(event)
 
     def _handle_event(self, event):

@@ -171,7 +171,7 @@ class Agent:
                 self._get_neighbor(hop.peer).handle_queue_change()
             while forwarder.outages.due_peers:
                 self._get_neighbor(forwarder.outages.due_peers.pop()).signals.request_signal(0)
-            if len(context.events):
+            if context.has_events():
                 continue
             if not len(context.due_peers):
                 break
@@ -194,18 +194,13 @@ class Agent:
     def _handle_events(self) -> None:
         """Handle the pending events in order, and those that their handlers emit."""
         context = self.context
-        index = 0
-        while index < len(context.events):
-            event = context.events[index]
-            index += 1
+        while (event := context.take_event()) is not None:
             if not isinstance(event, SignalReceived):
                 self._get_neighbor(event.peer).handle_event(event)
             elif event.signal.destination == context.node:
                 self._get_neighbor(event.signal.source).receive_signal(event.signal)
             else:
                 self._services.signal_relay.relay_signal(event.signal)
-        while len(context.events):
-            context.events, _ = vecs.pop(context.events)
 
     def _get_neighbor(self, peer: int) -> Neighbor:
         """Return the state for `peer`, which is created on first use."""

@@ -33,13 +33,29 @@ class Context(Scheduler):
         self.incarnation = incarnation
         self.ledger = ledger
         self.payloads = payloads
-        # For `Agent.finish_event`: unhandled events, and the neighbors whose links need service.
-        self.events = vec[Event]()
-        self.due_peers = vec[i64]()
+        self.due_peers = vec[i64]()  # the neighbors whose links need service
+        self._first_event: Event | None = None
+        self._last_event: Event | None = None
         self._session = incarnation << 32
 
     def emit_event(self, event: Event) -> None:
-        self.events = vecs.append(self.events, event)
+        if self._last_event is None:
+            self._first_event = event
+        else:
+            self._last_event.next = event
+        self._last_event = event
+
+    def has_events(self) -> bool:
+        return self._first_event is not None
+
+    def take_event(self) -> Event | None:
+        """Remove and return the oldest event."""
+        event = self._first_event
+        if event is not None:
+            self._first_event = event.next
+            if event.next is None:
+                self._last_event = None
+        return event
 
     def allocate_session(self) -> int:
         """Return an LTP session number that no incarnation of this node has used."""

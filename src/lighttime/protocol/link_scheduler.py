@@ -63,7 +63,7 @@ class LinkScheduler:
         """Return the earliest time, not before now, at which there is a segment to send."""
         now = self._context.now
         queue = self._queue
-        if len(queue.control):
+        if queue.control:
             return now
         if queue.sender_count:
             for priority in range(CONTROL + 1):
@@ -80,7 +80,7 @@ class LinkScheduler:
         if queue.has_urgent_control or queue.find_sender(CONTROL, self._type_bit) is not None:
             return True
         now = self._context.now
-        if len(queue.control):
+        if queue.control:
             transmitter.radio.schedule.seek(now)
             if (
                 transmitter.deadline + self._round_trip.turnaround

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from typing import Final
 
 from librt import vecs
 from librt.vecs import vec
@@ -40,6 +41,9 @@ class CallbackTimer(Timer):
 
     def fire(self) -> None:
         self.callback()
+
+
+_NO_TIMER: Final = Timer()
 
 
 def _is_earlier(first: Timer, second: Timer) -> bool:
@@ -87,7 +91,9 @@ class Scheduler:
     def remove_timer(self, timer: Timer) -> None:
         timer.scheduler = None
         timer.deadline = NEVER
-        self._heap, last = vecs.pop(self._heap)
+        last = self._heap[-1]
+        self._heap[-1] = _NO_TIMER  # a vec keeps the reference to a popped item
+        self._heap, _ = vecs.pop(self._heap)
         if last is not timer:
             self._sift_timer(last, timer.heap_index)
         elif not timer.heap_index:

@@ -8,6 +8,7 @@ class Event:
 
     def __init__(self, peer: int) -> None:
         self.peer = peer
+        self.next: Event | None = None  # in the queue of `Context`
 
 
 class ExportEvent(Event):

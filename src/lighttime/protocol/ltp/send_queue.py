@@ -1,7 +1,6 @@
 """The segments that wait for a link to one neighbor."""
 
 from librt import vecs
-from librt.vecs import vec
 
 from lighttime.plan.constants import CONTROL
 from lighttime.protocol.context import Context
@@ -47,7 +46,7 @@ class SendQueue:
         self.context = context
         self._peer = peer
         self.needs_service = False
-        self.control = vec[ControlTransmission]()  # an emptied list would free its buffer
+        self.control: list[ControlTransmission] = []
         self.has_urgent_control = False  # one of `control` may not wait for the end of a burst
         self.sender_count = 0
         self._senders: list[list[DataSender]] = [[], [], [], []]
@@ -59,13 +58,13 @@ class SendQueue:
             self.context.due_peers = vecs.append(self.context.due_peers, self._peer)
 
     def add_control(self, transmission: ControlTransmission, is_urgent: bool) -> None:
-        self.control = vecs.append(self.control, transmission)
+        self.control.append(transmission)
         self.has_urgent_control = self.has_urgent_control or is_urgent
         self.request_service()
 
     def find_control(self) -> ControlTransmission | None:
         """Return the first control segment, after dropping those whose request has closed."""
-        while len(self.control):
+        while self.control:
             request = self.control[0].request
             if request is None or not request.is_closed:
                 return self.control[0]
@@ -73,8 +72,8 @@ class SendQueue:
         return None
 
     def remove_first_control(self) -> None:
-        self.control, _ = vecs.pop(self.control, 0)
-        if not len(self.control):
+        self.control.pop(0)
+        if not self.control:
             self.has_urgent_control = False
 
     def add_sender(self, sender: DataSender, is_resumed: bool) -> None:
