@@ -32,7 +32,8 @@ class Simulation:
     def run_until(self, end: int) -> None:
         """Process all events up to and including plan time `end`."""
         thresholds = gc.get_threshold()
-        gc.set_threshold(*GC_THRESHOLDS)
+        # Each node may allocate as much between collections as in a process of its own.
+        gc.set_threshold(GC_THRESHOLDS[0] * len(self.nodes), *GC_THRESHOLDS[1:])
         try:
             self._run_events(end)
         finally:
