@@ -1,6 +1,5 @@
 """What all parts of one node's protocol core share."""
 
-from librt import vecs
 from librt.vecs import vec
 from mypy_extensions import i64
 
