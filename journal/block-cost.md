@@ -37,9 +37,53 @@ shared one core, because the machine's load changed single timings by a factor o
 - Buffered segments first had no timer, so that their frames would be passive too. The fault
   simulation found them leaking in 8 of 500 seeds.
 
+## Native frames
+
+`perf` with DWARF stacks attributed each sample to the nearest compiled function, and to the runtime
+call that it made. On Halcyon, 29% of the time was in compiled functions themselves; generic calls
+took 16%, attributes of msgspec structures 7%, and the timer heap, with its type checks, 7%.
+
+CPU seconds of the event loop, in process, with equal ledgers. The variants of a column ran at the
+same time on one core of a loaded machine, because separate timings varied by a factor of two.
+
+| Change, cumulative | Halcyon week | `multihomed`, 120 nodes, 3 h |
+|---|---|---|
+| None | 9.63 | 9.52 |
+| Native frames, segments and blocks; the timer heap as a `vec`, also for the driver's nodes; compiled bisection; contacts read without NumPy; no frame plan for one segment | 7.48 | 8.05 |
+| [LTP events](ltp-events.md), which change Halcyon's ledger | 7.53 | 8.16 |
+
+The parts of the second row were not timed separately. On 120 processes, that row cut the samples in
+libpython by 11%; those in the kernel, 28% of all, hardly changed.
+
+Garbage collection took 5% to 10% of the `multihomed` run in process, and freed 1,902 objects. The
+driver now multiplies the threshold by the node count.
+
+A `vec` keeps its reference to a popped item until the slot is reused. Frames and events were
+therefore freed late, and retained up to the peak queue size. The heap now overwrites the slot, and
+events form a linked list.
+
+## Events per block
+
+The guess was that stale timers cause many wake-ups. In 3 h of `multihomed` with 40 nodes, 12,917
+blocks took 72,439 events. A first event is one that follows a second without any at its node.
+
+| Event | Per block | First events per block |
+|---|---|---|
+| Data frame | 1.15 | 0.44 |
+| Report | 1.05 | 0.41 |
+| Report acknowledgement, which wakes no process | 1.05 | 0.41 |
+| End of a burst | 0.96 | 0.15 |
+| Submission | 0.43 | 0.36 |
+| Signal sent; received | 0.35; 0.36 | 0.17; 0.15 |
+| Deferred routing | 0.15 | 0.14 |
+| Probes, cancellations and other timers | 0.11 | 0.07 |
+
+Only 1.6% of the events wrote no ledger record, so no kind was removed.
+
 ## What binds
 
 RFC 5326 needs three segments per red block, each at its own time, so small blocks cost in
-proportion to their number. The profile is flat: no function has more than 5%, and LTP with the
-channel has about a quarter. The rest is allocation, attribute access on message structures and the
-cost per range. Halcyon's week does not reach 5 s.
+proportion to their number. The profile is flat: no protocol function has more than 3%, and LTP with
+the channel has about a quarter. Allocating and freeing objects, lists and boxed integers takes a
+fifth, and commits with ledger rows a tenth. Halcyon's week, with its 638,000 events, does not reach
+5 s.

@@ -31,3 +31,23 @@ Same commit, idle 32-core VM, one run each, equal digests:
   interrupts are deferred.
 - msgspec structures cannot be compiled and live in their own modules.
 - Editable installs and machines without a C compiler run the plain source.
+
+## Cython
+
+`experiments/cython_block_path` reduces a block's path to its operations: two allocations, two
+heaps, a session dictionary, sizes and ranges. The Cython 3.3 variant, in pure Python mode, has C
+classes, C functions and 64-bit integers throughout. Nine alternating runs, in ns per block:
+
+| Interpreted | mypyc | Cython |
+|---|---|---|
+| 4,194 (3,966 to 5,867) | 420 (401 to 630) | 527 (501 to 688) |
+
+Both use the same objects, lists and dictionaries of libpython, so mypyc stays.
+
+## C compiler options
+
+- Declaring mypyc's error and big-integer functions `cold`, with `-fno-plt`
+  (`experiments/cold_functions.patch`), was meant to shrink the code that a wake-up touches. Halcyon took 13.35 s
+  against 13.20 s, and 120 processes spent 11.68 s against 11.69 s in compiled code.
+- Debian's Python 3.11 ran the same modules in 5.41 s, against 5.84 s for a shared build without
+  profile-guided optimization.
