@@ -7,8 +7,8 @@ from lighttime.emulator.in_process import run_in_process
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_byte_ranges_survive_loss_reordering_and_crashes(seed):
+@pytest.mark.parametrize(("seed", "flow_count"), [(0, 1), (1, 1), (2, 3)])
+def test_byte_ranges_survive_loss_reordering_and_crashes(seed, flow_count):
     generator = Random(seed)
     sizes = [generator.choice([1, 40, 300, 900]) for _ in range(5000)]
     sizes[::50] = [5000] * 100  # fragmented
@@ -18,7 +18,10 @@ def test_byte_ranges_survive_loss_reordering_and_crashes(seed):
     ]
     run_config = make_run_config(
         both_ways("a", "b", 100, 5000, 1e5, 2, 0.02) + both_ways("b", "c", 300, 5000, 1e5, 9, 0.02),
-        [make_flow("a", "c", submissions=submissions)],
+        [
+            make_flow("a", "c", name=f"flow{index}", submissions=submissions[index::flow_count])
+            for index in range(flow_count)
+        ],
         crashes=[(node, generator.uniform(150, 600), 5) for node in "abc"],
         settings=["max_bundle_size=2000"],
         seed=seed,

@@ -1,7 +1,6 @@
 """The life of a node process, from fork to exit."""
 
 import ctypes
-import gc
 import logging
 import os
 import signal
@@ -46,7 +45,7 @@ from lighttime.emulator.tcpcl.service import TcpclService
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
 from lighttime.plan.constants import NEVER
-from lighttime.plan.garbage_collection import GC_THRESHOLDS
+from lighttime.plan.garbage_collection import set_node_thresholds
 from lighttime.protocol.custody import record_index
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.routing import factory
@@ -229,7 +228,7 @@ def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -
 
 
 def run_node(context: NodeContext) -> None:
-    gc.set_threshold(*GC_THRESHOLDS)
+    set_node_thresholds(len(context.run_config.plan.nodes))
     context.status[STATUS_PID] = os.getpid()
     if context.run_config.speed is None:
         _disable_wakeup_preemption()

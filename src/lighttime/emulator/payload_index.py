@@ -64,7 +64,7 @@ class PayloadIndex:
         self._unshared_extents = memoryview(b"")
         self._unrecorded_extents: set[int] = set()  # those that no record has named
         self._added: Location | None = None  # grows until `apply_addition`
-        self._removed: _PendingRange | None = None  # applied after `_added`
+        self._removed: dict[int, _PendingRange] = {}  # by stream; applied after `_added`
         self.open_position = -1  # of the `SourceExtent`, until its last reference is removed
         # Unreferenced extents that the committed records may still name, as (position, size).
         self.retired_extents: list[tuple[int, int]] = []
@@ -135,7 +135,7 @@ class PayloadIndex:
         self, header: Header, first: int, count: int, position: int, size: int, start: int
     ) -> None:
         """Record that the payloads begin `start` bytes into the extent (`position`, `size`)."""
-        removed = self._removed
+        removed = self._removed.get(header.stream)
         if removed is not None and first < removed.end and removed.first < first + count:
             self.apply_changes()
         added = self._added
@@ -167,6 +167,26 @@ class PayloadIndex:
         self.apply_changes()
         return self._table.find_locations(header, first, count)
 
+    def cancel_addition(self, header: Header, first: int, count: int) -> bool:
+        """Forget bundles that have just been added to a pinned extent; return whether they were.
+
+        No commit point has had them, so they need no record. The extent is still retired by a
+        commit, which syncs their bytes.
+        """
+        added = self._added
+        if (
+            added is None
+            or added.first != first
+            or added.count != count
+            or added.stream != header.stream
+            or added.offset != header.offset
+            or added.extent_position not in self._references
+        ):
+            return False
+        self._added = None
+        self._unrecorded_extents.discard(added.extent_position)
+        return True
+
     def remove_locations(self, header: Header, first: int, count: int) -> None:
         self.apply_addition()
         for removed in self._table.remove_locations(header, first, count):
@@ -174,20 +194,21 @@ class PayloadIndex:
 
     def defer_removal(self, header: Header, first: int, size: int) -> None:
         """Remove one-byte bundles together with those that follow, or in `apply_changes`."""
-        removed = self._removed
+        removed = self._removed.get(header.stream)
         if removed is not None:
             is_small = removed.end - removed.first < _MAX_SHARED_SIZE
             if is_small and removed.header is header and removed.end == first:
                 removed.end += size
                 return
-            self.apply_changes()
-        self._removed = _PendingRange(header, first, first + size)
+            self.remove_locations(removed.header, removed.first, removed.end - removed.first)
+        self._removed[header.stream] = _PendingRange(header, first, first + size)
 
     def apply_changes(self) -> None:
         self.apply_addition()
-        removed, self._removed = self._removed, None
-        if removed is not None:
-            self.remove_locations(removed.header, removed.first, removed.end - removed.first)
+        if self._removed:
+            for removed in self._removed.values():
+                self.remove_locations(removed.header, removed.first, removed.end - removed.first)
+            self._removed.clear()
 
     def list_locations(self) -> list[Location]:
         self.apply_changes()

@@ -17,7 +17,12 @@ from typing import Final
 from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import GeneratedPayloads, InboundBytes
 from lighttime.emulator.payload_index import allocate_buffer
-from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
+from lighttime.emulator.payload_streams import (
+    InboundStream,
+    OutboundStream,
+    ScatteredRange,
+    StreamListener,
+)
 from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.ranges import measure_ranges
@@ -26,6 +31,8 @@ from lighttime.store.payload_buffer import PayloadBuffer
 
 # More nodes keep all cores busy without the threads.
 MAX_NODE_COUNT: Final = 32
+# A frame whose ranges in the payload file have a smaller mean size is copied to its socket.
+_MIN_SENDFILE_SIZE: Final = 16_000
 _RECEIVE_SIZE: Final = 1 << 20
 _MAX_BATCH_COUNT: Final = 256
 _MAX_JOINED_SIZE: Final = 4_000_000
@@ -100,9 +107,14 @@ class PayloadMover(GeneratedPayloads):
             except (FileNotFoundError, ConnectionError):
                 pieces.loss_cause = LOST_AT_RECEIVER
                 return []
-        parts = [PayloadRange(self._fd, position, size) for position, size in file_ranges]
+        total_size = measure_ranges(pieces.ranges)
+        parts: list[PayloadRange]
+        if total_size < _MIN_SENDFILE_SIZE * len(file_ranges):
+            parts = [ScatteredRange(self._fd, file_ranges[0][0], total_size, file_ranges)]
+        else:
+            parts = [PayloadRange(self._fd, position, size) for position, size in file_ranges]
         pieces.stream = (stream.identifier, stream.offset)
-        stream.offset += measure_ranges(pieces.ranges)
+        stream.offset += total_size
         self._add_operation(partial(self._send_ranges, stream, parts), 0)
         self._submit_batch(None)
         return parts

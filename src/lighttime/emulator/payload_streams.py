@@ -9,11 +9,13 @@ import os
 import queue
 import socket
 import threading
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
 from lighttime.store.errors import StoreError
 from lighttime.store.interface import PayloadRange
+from lighttime.store.payload_buffer import gather_ranges
 from lighttime.transport.sockets import configure_socket, connect_socket, create_listener
 from lighttime.transport.zero_copy import RangeSender, is_peer_closed
 
@@ -25,6 +27,13 @@ _logger: Final = logging.getLogger(__name__)
 
 def _get_socket_path(directory: Path, node: int) -> Path:
     return directory / f"payloads-{node}.sock"
+
+
+@dataclass
+class ScatteredRange(PayloadRange):
+    """`size` bytes in `parts`, each (position, size), that are too small to send one by one."""
+
+    parts: list[tuple[int, int]]
 
 
 class OutboundStream:
@@ -50,15 +59,17 @@ class OutboundStream:
             while True:
                 timeout = _RELEASE_POLL_SECONDS if sender.unread_ranges else None
                 with contextlib.suppress(queue.Empty):
-                    _send_range(sender, self.ranges.get(timeout=timeout))
+                    self._send_range(sender, self.ranges.get(timeout=timeout))
                 sender.release_read_ranges()
         self.is_broken = True
         self.ranges = queue.SimpleQueue()  # releases the unsent ranges
 
-
-def _send_range(sender: RangeSender, part: PayloadRange) -> None:
-    while not sender.send_range(part):
-        pass
+    def _send_range(self, sender: RangeSender, part: PayloadRange) -> None:
+        if isinstance(part, ScatteredRange):
+            self._socket.sendall(gather_ranges(part.fd, part.parts))
+            return
+        while not sender.send_range(part):
+            pass
 
 
 class InboundStream:

@@ -50,16 +50,39 @@ class Spool(InboundBytes):
         self.layout: BlockLayout | None = None
 
 
+class _ExportedRange:
+    """Converted bundles `first:end` of a block, between which it may have those of other flows."""
+
+    def __init__(self, header: Header, first: int) -> None:
+        self.header = header
+        self.first = self.end = first
+        self.location_index = 0  # in `Outbound.locations`
+
+
 class Outbound:
-    """The pinned locations of an outbound block, and where each starts among its payloads."""
+    """The pinned locations of an outbound block, and the parts of its payloads in the file."""
 
     def __init__(self, layout: BlockLayout) -> None:
         self.layout = layout
         self.locations: list[Location] = []
         self.headers: list[Header] = []  # of each location
-        self.starts = [0]
+        self.starts = [0]  # of each part, among the block's payloads
+        self.positions: list[int] = []  # of each part, in the file
         self.is_damaged = False
         self.file_ranges: list[weakref.ref[PayloadRange]] = []
+
+    def append_bundles(self, exported: _ExportedRange, count: int) -> None:
+        """Move the first `count` bundles of `exported` to the end of the parts."""
+        while count:
+            location = self.locations[exported.location_index]
+            index = exported.first - location.first
+            part_count = min(count, location.count - index)
+            self.positions.append(location.position + index * location.length)
+            self.starts.append(self.starts[-1] + part_count * location.length)
+            if index + part_count == location.count:
+                exported.location_index += 1
+            exported.first += part_count
+            count -= part_count
 
     def locate_ranges(self, ranges: list[int]) -> list[tuple[int, int]]:
         """Return the (position, size) in the payload file of `ranges`, joining adjacent ones."""
@@ -70,7 +93,7 @@ class Outbound:
             index = bisect_right(self.starts, start) - 1
             while start < ranges[bound + 1]:
                 size = min(ranges[bound + 1], self.starts[index + 1]) - start
-                position: int = self.locations[index].position + start - self.starts[index]
+                position = self.positions[index] + start - self.starts[index]
                 first = file_ranges.pop()[0] if position == end else position
                 end = position + size
                 file_ranges.append((first, end - first))
@@ -80,7 +103,9 @@ class Outbound:
 
     def is_referenced(self) -> bool:
         """Return whether an unsent or unread frame refers to the block's bytes in the file."""
-        return any(reference() is not None for reference in self.file_ranges)
+        while self.file_ranges and self.file_ranges[-1]() is None:
+            self.file_ranges.pop()
+        return bool(self.file_ranges)
 
 
 class Payloads(PayloadPort):
@@ -321,14 +346,18 @@ class Payloads(PayloadPort):
         if self.index.is_empty():
             return
         outbound = Outbound(BlockLayout(block, self._generates_payloads))
-        for header, first, count in self._join_entries(block, outbound.layout):
-            for location in self.index.find_locations(header, first, count):
+        ranges, parts = self._join_entries(block, outbound.layout)
+        for exported in ranges:
+            header, first = exported.header, exported.first
+            exported.location_index = len(outbound.locations)
+            for location in self.index.find_locations(header, first, exported.end - first):
                 self.index.pin_extent(location.extent_position)
                 outbound.locations.append(location)
                 outbound.headers.append(header)
                 if is_client_bundle(header) and self._read_exported(header, location) is None:
                     outbound.is_damaged = True
-                outbound.starts.append(outbound.starts[-1] + location.count * location.length)
+        for exported, count in parts:
+            outbound.append_bundles(exported, count)
         if outbound.locations:
             self._outbound[session] = outbound
 
@@ -350,10 +379,13 @@ class Payloads(PayloadPort):
         return count == 0
 
     def release_bundles(self, header: Header, first: int, count: int) -> None:
-        self._unpin_closed_exports()
+        if self._closed_outbound and not self._closed_outbound[0].is_referenced():
+            self._unpin_closed_exports()
         if self.index.is_empty():
             return
         converted, first, count = self._addressing.convert_bundles(header, first, count)
+        if self.index.cancel_addition(converted, first, count):
+            return
         if converted is header:
             self.index.remove_locations(header, first, count)
         else:
@@ -372,23 +404,29 @@ class Payloads(PayloadPort):
             size, peer, cause = self.mover.regenerations.popleft()
             self._on_regeneration(size, peer, cause)
 
-    def _join_entries(self, block: Block, layout: BlockLayout) -> list[tuple[Header, int, int]]:
-        """Return the converted bundles of `block` in as few ranges as possible."""
-        ranges: list[tuple[Header, int, int]] = []
-        previous: Header | None = None
-        start = end = 0
-        for entry, header in zip(block.entries, layout.headers, strict=True):
+    def _join_entries(
+        self, block: Block, layout: BlockLayout
+    ) -> tuple[list[_ExportedRange], list[tuple[_ExportedRange, int]]]:
+        """Return the real payloads of `block` in few ranges, and each entry's range and count."""
+        ranges: list[_ExportedRange] = []
+        parts: list[tuple[_ExportedRange, int]] = []
+        by_stream: dict[int, _ExportedRange] = {}
+        for index, entry in enumerate(block.entries):
             header, first, count = self._addressing.convert_bundles(
-                header, entry.first, entry.count
+                layout.headers[index], entry.first, entry.count
             )
-            if header is not previous or first != end:
-                if previous is not None and start < end:
-                    ranges.append((previous, start, end - start))
-                previous, start = header, first
-            end = first + count
-        if previous is not None and start < end:
-            ranges.append((previous, start, end - start))
-        return ranges
+            if not self._has_real_payload(header):
+                continue
+            exported = by_stream.get(header.stream)
+            if exported is None or exported.header is not header or exported.end != first:
+                exported = by_stream[header.stream] = _ExportedRange(header, first)
+                ranges.append(exported)
+            exported.end += count
+            parts.append((exported, count))
+        return ranges, parts
+
+    def _has_real_payload(self, header: Header) -> bool:
+        return header.length > 0 and (self._generates_payloads or is_client_bundle(header))
 
     def _write_new_bytes(self, spool: Spool, start: int, data: memoryview) -> None:
         """Skip repeated bytes: they may be in custody here, and damaged at the sender by now."""
@@ -421,7 +459,7 @@ class Payloads(PayloadPort):
         if spool.layout is None:
             spool.layout = BlockLayout(block, self._generates_payloads)
         header = spool.layout.headers[entry_index]
-        if not header.length or not (self._generates_payloads or is_client_bundle(header)):
+        if not self._has_real_payload(header):
             return header, -1
         index: int = first - block.entries[entry_index].first
         return header, spool.layout.payload_starts[entry_index] + index * header.length

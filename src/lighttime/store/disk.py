@@ -117,7 +117,7 @@ class DiskStore:
         return self._writer.durable_ticket
 
     def get_notification_descriptor(self) -> int:
-        return self._writer.notification_fd
+        return self._writer.get_notification_descriptor()
 
     def needs_snapshot(self) -> bool:
         writer = self._writer

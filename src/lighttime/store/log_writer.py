@@ -55,7 +55,7 @@ class LogWriter:
         self.issued_ticket = 0
         self.durable_ticket = 0
         self.full_mirror_disk = ""  # its description, while it is full
-        self.notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.term = term
         self._watermark = watermark
         self._send_frame: Callable[[Frame], None] | None = None
@@ -66,6 +66,7 @@ class LogWriter:
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
         self._mirrored_sequence = 0
         self._error: Exception | None = None
+        self._is_observed = False  # by a caller of `get_notification_descriptor`
         self._is_notified = False
         self._is_closing = False
 
@@ -109,14 +110,22 @@ class LogWriter:
             self._wait_until_durable()
         return self.issued_ticket
 
+    def get_notification_descriptor(self) -> int:
+        """Until this is called, a commit saves the two system calls of its notification."""
+        with self._lock:
+            if self._thread is not None and not self._is_observed:
+                self._signal_descriptor()
+            self._is_observed = True
+        return self._notification_fd
+
     def clear_notification(self) -> None:
-        """Make `notification_fd` unreadable, and raise any failure of another thread."""
+        """Make the notification descriptor unreadable, and raise any failure of another thread."""
         if self._is_notified:
             self._raise_failure()
             with self._lock:
                 self._is_notified = self._error is not None
                 if not self._is_notified:
-                    os.eventfd_read(self.notification_fd)
+                    os.eventfd_read(self._notification_fd)
 
     def close(self) -> None:
         """Wait until all commits are durable, then stop the thread."""
@@ -129,7 +138,7 @@ class LogWriter:
             if self._thread is not None:
                 self._thread.join()
             self._is_notified = False
-            os.close(self.notification_fd)
+            os.close(self._notification_fd)
 
     def _wait_until_durable(self) -> None:
         with self._lock:
@@ -195,10 +204,10 @@ class LogWriter:
                 self._watermark.write_sequence(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
-            if self._thread is not None:
+            if self._thread is not None and self._is_observed:
                 self._signal_descriptor()
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:
             self._is_notified = True
-            os.eventfd_write(self.notification_fd, 1)
+            os.eventfd_write(self._notification_fd, 1)
