@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain
-from operator import attrgetter
 from typing import Final
 
 import numpy as np
@@ -13,7 +12,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.cost_tables import END_SOURCE, FIRST_SOURCE, MIN_ENTRY_COUNT
+from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT
 from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
@@ -31,7 +30,7 @@ _EPOCH_WINDOWS_PER_NODE: Final = 6
 # Larger cost tables shorten each search, but take longer to build.
 _ENTRIES_PER_SUBMISSION: Final = (30, 100)  # by hop cost: a lower one makes searches wider
 _MAX_ENTRIES_PER_NODE: Final = 3
-_SAMPLING_ENTRIES_PER_SOURCE: Final = 4
+_SAMPLING_ENTRIES_PER_FLOW: Final = 4
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
 _LOAD_SAMPLES_PER_FLOW: Final = (1, 48)
@@ -78,6 +77,10 @@ def choose_hop_costs(settings: Settings, typical_latency: int) -> list[int]:
     return [max(MIN_HOP_COST, cost), max(MIN_HOP_COST, expedited_cost)]
 
 
+def _get_target(flow: Flow, hop_costs: list[int]) -> int:
+    return 2 * flow.destination.node + hop_costs.index(hop_costs[flow.priority == EXPEDITED])
+
+
 def choose_targets(
     plan: Plan, window_count: int, hop_costs: list[int], typical_latency: int
 ) -> dict[str, IntArray]:
@@ -90,7 +93,7 @@ def choose_targets(
     counts = [0] * (2 * node_count)
     sources = defaultdict(set)
     for flow in _list_active_flows(plan):
-        target = 2 * flow.destination.node + hop_costs.index(hop_costs[flow.priority == EXPEDITED])
+        target = _get_target(flow, hop_costs)
         counts[target] += flow.count_submissions(plan.end)
         sources[target].add(flow.source.node)
     columns = []
@@ -114,11 +117,15 @@ def choose_targets(
     }
 
 
-def create_sampling_search(tables: dict[str, IntArray], settings: Settings) -> RouteSearch:
-    """Return a search with small cost tables, because each serves only a few samples."""
+def create_sampling_search(
+    tables: dict[str, IntArray], settings: Settings, flows: list[Flow]
+) -> RouteSearch:
+    """Return a search with small cost tables: each serves about one sample of each of `flows`."""
     if "targets" in tables:
-        targets = tables["targets"].copy()
-        limits = _SAMPLING_ENTRIES_PER_SOURCE * (targets[END_SOURCE] - targets[FIRST_SOURCE])
+        targets, hop_costs = tables["targets"].copy(), tables["hop_costs"].tolist()
+        limits = np.zeros_like(targets[MIN_ENTRY_COUNT])
+        for flow in flows:
+            limits[_get_target(flow, hop_costs)] += _SAMPLING_ENTRIES_PER_FLOW
         targets[MIN_ENTRY_COUNT] = targets[MIN_ENTRY_COUNT].clip(max=limits)
         tables = tables | {"targets": targets}
     return RouteSearch(tables, settings.processing_delay)
@@ -126,8 +133,8 @@ def create_sampling_search(tables: dict[str, IntArray], settings: Settings) -> R
 
 def _sample_routes(
     plan: Plan, search: RouteSearch, hop_costs: list[int], flows: list[Flow]
-) -> Iterator[tuple[Flow, list[list[int]]]]:
-    """Yield each flow with the windows of the routes of some of its submissions.
+) -> list[tuple[Flow, list[list[int]]]]:
+    """Return each flow with the windows of the routes of some of its submissions.
 
     The routes avoid links that could carry only a small share of the flow, if others exist.
     """
@@ -156,20 +163,32 @@ def _sample_routes(
         return windows
 
     last_time = min(plan.end, max((flow.end for flow in flows), default=0))
-    for flow in sorted(flows, key=attrgetter("destination.node")):
-        submission_count = flow.count_submissions(plan.end)
-        count = min(max_count, submission_count)
-        min_volume = _MIN_LINK_SHARE * flow.count_bytes(plan.end)
-        routes = []
-        for index in range(count):
-            # Flows to one destination are sampled at similar times, and so share cost tables.
-            fraction = (index + (index + flow.destination.node) * _GOLDEN_RATIO % 1) / count
-            time = flow.get_time(int(fraction * submission_count))
-            if count < submission_count and abs(fraction * last_time - time) < 2 * flow.interval:
-                time = int(fraction * last_time)
-            routes.append(find_windows(flow, time, min_volume))
-        if any(routes):
-            yield flow, [windows for windows in routes if windows]
+    # In this order, the samples that share a cost table are consecutive.
+    samples = sorted(
+        (_get_target(flow, hop_costs), time, index)
+        for index, flow in enumerate(flows)
+        for time in _choose_sample_times(flow, plan.end, last_time, max_count)
+    )
+    min_volumes = [_MIN_LINK_SHARE * flow.count_bytes(plan.end) for flow in flows]
+    routes: dict[int, list[list[int]]] = defaultdict(list)
+    for _, time, index in samples:
+        if windows := find_windows(flows[index], time, min_volumes[index]):
+            routes[index].append(windows)
+    return [(flows[index], flow_routes) for index, flow_routes in routes.items()]
+
+
+def _choose_sample_times(
+    flow: Flow, plan_end: int, last_time: int, max_count: int
+) -> Iterator[int]:
+    """Yield up to `max_count` times, which are similar for all flows to one destination."""
+    submission_count = flow.count_submissions(plan_end)
+    count = min(max_count, submission_count)
+    for index in range(count):
+        fraction = (index + (index + flow.destination.node) * _GOLDEN_RATIO % 1) / count
+        time = flow.get_time(int(fraction * submission_count))
+        if count < submission_count and abs(fraction * last_time - time) < 2 * flow.interval:
+            time = int(fraction * last_time)
+        yield time
 
 
 def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntArray]) -> list[Flow]:
@@ -181,7 +200,7 @@ def limit_fragment_sizes(plan: Plan, settings: Settings, tables: dict[str, IntAr
         return min(flow.max_size, settings.max_bundle_size) > MAX_UNFRAGMENTED_FACTOR * limit
 
     flows = [flow for flow in _list_active_flows(plan) if is_too_large(flow, least_limit)]
-    search = create_sampling_search(tables, settings)
+    search = create_sampling_search(tables, settings, flows)
     limits = {}
     for flow, routes in _sample_routes(plan, search, tables["hop_costs"].tolist(), flows):
         limit = int(link_limits[search.windows[LINK, [*chain(*routes)]]].min())
