@@ -8,7 +8,16 @@ import pytest
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
-from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT, CostTables
+from lighttime.plan.settings_file import load_settings
+from lighttime.protocol.routing.cost_tables import (
+    END_SOURCE,
+    FIRST_SOURCE,
+    MAX_LOOKAHEAD,
+    MIN_ENTRY_COUNT,
+    CostTables,
+)
+from lighttime.protocol.routing.graph import REGION
+from lighttime.protocol.routing.search import RouteSearch
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.solvers.tables import build_routing_tables
 
@@ -56,3 +65,36 @@ def test_prefetched_period_needs_no_further_table(tables):
         for time in range(0, 8000 * SECOND, 799 * SECOND):
             _, position = cost_tables.get_table(target // 2, hop_costs[target % 2], time)
             assert 0 < position < end_position
+
+
+def test_distant_search_has_a_smaller_table_and_the_same_arrival():
+    plan = generate_stress(0, nodes=100, days=1).plan
+    tables = build_routing_tables(plan, load_settings(assignments=["routing.algorithm=cgr"]))
+    destination = int(tables["targets"][MIN_ENTRY_COUNT].argmax()) // 2
+    cost_tables, search = CostTables(tables, SECOND), RouteSearch(tables, SECOND)
+    distant_table, _ = cost_tables.get_table(destination, 1, 0, is_distant=True)
+    assert len(distant_table) < len(cost_tables.get_table(destination, 1, 0)[0])
+    for source in range(len(plan.nodes)):
+        arrival, _ = search.find_route(source, destination, 0, lookahead=MAX_LOOKAHEAD + 1)
+        assert arrival == search.find_route(source, destination, 0)[0]
+
+
+def test_reused_workspace_gives_the_same_tables(tables):
+    reusing_tables = CostTables(tables, SECOND, keeps_workspace=True)
+    private_tables = CostTables(tables | {"targets": tables["targets"].copy()}, SECOND)
+    hop_cost = tables["hop_costs"].item(0)
+    for destination in range(40):
+        expected, _ = private_tables.get_table(destination, hop_cost, 0)
+        np.testing.assert_equal(reusing_tables.get_table(destination, hop_cost, 0)[0], expected)
+
+
+def test_expedited_tables_cover_custody_signals_from_other_regions():
+    plan = generate_stress(0, nodes=40, days=0.1).plan
+    tables = build_routing_tables(plan, Settings())
+    regions = tables["nodes"][REGION]
+    links = np.flatnonzero(regions[plan.link_source] != regions[plan.link_destination])
+    assert len(links)
+    for link in links:
+        fields = tables["targets"][:, 2 * plan.link_source[link] + 1]
+        sources = tables["target_sources"][fields[FIRST_SOURCE] : fields[END_SOURCE]]
+        assert fields[MIN_ENTRY_COUNT] and plan.link_destination[link] in sources

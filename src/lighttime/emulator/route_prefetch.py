@@ -6,13 +6,13 @@ from typing import Final
 
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.constants import MINUTE
-from lighttime.protocol.routing.cost_tables import CostTables
+from lighttime.protocol.routing.cost_tables import MAX_LOOKAHEAD, CostTables
 from lighttime.scenario.run_config import RunConfig
 
 _MIN_NODE_COUNT: Final = 100
 _MIN_CORE_COUNT: Final = 8
 _CORES_PER_PROCESS: Final = 12
-_LEAD_TIME: Final = 40 * MINUTE
+_LEAD_TIME: Final = MAX_LOOKAHEAD + 20 * MINUTE
 _STEP_TIME: Final = 5 * MINUTE
 _POLL_SECONDS: Final = 0.05
 
@@ -27,7 +27,9 @@ def count_prefetchers(run_config: RunConfig) -> int:
 
 def prefetch_cost_tables(run_config: RunConfig, table: SyncTable, part: int) -> None:
     """Build one `part` of the tables until the process is killed. No result depends on it."""
-    tables = CostTables(run_config.routing_tables, run_config.settings.processing_delay)
+    tables = CostTables(
+        run_config.routing_tables, run_config.settings.processing_delay, keeps_workspace=True
+    )
     part_count = count_prefetchers(run_config)
     start = 0
     while True:

@@ -13,7 +13,13 @@ from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR, measure_links
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing.cost_tables import MIN_ENTRY_COUNT
-from lighttime.protocol.routing.graph import LINK, MAX_VOLUME, MIN_HOP_COST, compute_window_volumes
+from lighttime.protocol.routing.graph import (
+    LINK,
+    MAX_VOLUME,
+    MIN_HOP_COST,
+    REGION,
+    compute_window_volumes,
+)
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
 
@@ -29,7 +35,7 @@ _MIN_TABLE_NODE_COUNT: Final = 32
 _EPOCH_WINDOWS_PER_NODE: Final = 6
 # Larger cost tables shorten each search, but take longer to build.
 _ENTRIES_PER_SUBMISSION: Final = (30, 100)  # by hop cost: a lower one makes searches wider
-_MAX_ENTRIES_PER_NODE: Final = 3
+_ENTRIES_PER_NODE: Final = (0.3, 3)  # the range for a target that has traffic
 _SAMPLING_ENTRIES_PER_FLOW: Final = 4
 
 _LOAD_SAMPLE_COUNT: Final = 10_000
@@ -82,10 +88,10 @@ def _get_target(flow: Flow, hop_costs: list[int]) -> int:
 
 
 def choose_targets(
-    plan: Plan, window_count: int, hop_costs: list[int], typical_latency: int
+    plan: Plan, tables: dict[str, IntArray], hop_costs: list[int], typical_latency: int
 ) -> dict[str, IntArray]:
     """Return "targets" and "target_sources", which size each destination's cost tables."""
-    node_count = len(plan.nodes)
+    node_count, window_count = len(plan.nodes), tables["windows"].shape[1]
     if node_count < _MIN_TABLE_NODE_COUNT or not window_count:
         return {}
     duration = _EPOCH_WINDOWS_PER_NODE * node_count * plan.end // window_count
@@ -96,6 +102,12 @@ def choose_targets(
         target = _get_target(flow, hop_costs)
         counts[target] += flow.count_submissions(plan.end)
         sources[target].add(flow.source.node)
+    # The receiver of a link sends custody signals to its sender, at the expedited hop cost.
+    regions = tables["nodes"][REGION]
+    for link in np.flatnonzero(regions[plan.link_source] != regions[plan.link_destination]):
+        target = 2 * plan.link_source.item(link) + hop_costs.index(hop_costs[1])
+        sources[target].add(plan.link_destination.item(link))
+    min_entry_count, max_entry_count = (int(node_count * factor) for factor in _ENTRIES_PER_NODE)
     columns = []
     all_sources: list[int] = []
     for target, count in enumerate(counts):
@@ -106,7 +118,7 @@ def choose_targets(
         columns.append(
             (
                 duration,
-                min(entry_count, _MAX_ENTRIES_PER_NODE * node_count),
+                min(max(entry_count, min_entry_count), max_entry_count) if sources[target] else 0,
                 first_source,
                 len(all_sources),
             )

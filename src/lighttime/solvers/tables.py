@@ -25,7 +25,7 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     latency = estimate_typical_latency(plan, RouteSearch(tables, delay))
     hop_costs = choose_hop_costs(settings, latency)
     tables["hop_costs"] = np.array(hop_costs, dtype=np.int64)
-    tables |= choose_targets(plan, tables["windows"].shape[1], hop_costs, latency)
+    tables |= choose_targets(plan, tables, hop_costs, latency)
     search = create_sampling_search(tables, settings, plan.flows)
     tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":

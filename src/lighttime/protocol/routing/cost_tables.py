@@ -11,6 +11,7 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.plan.constants import HOUR
 from lighttime.plan.model import IntArray
 from lighttime.protocol.routing.cost_kernel import (
     build_cost_table,
@@ -26,16 +27,21 @@ MIN_ENTRY_COUNT: Final = 1  # a table gains hops until it has this many entries
 FIRST_SOURCE: Final = 2  # in "target_sources"
 END_SOURCE: Final = 3
 
+# A search that starts further ahead of the plan time is distant. Its table is not prefetched, and
+# serves few searches, so it has 1/n of the entries.
+MAX_LOOKAHEAD: Final = HOUR
+_DISTANT_DIVISOR: Final = 16
+
 NO_TABLE: Final = np.empty(0, dtype=np.int64)
 _ELEMENT_SIZE: Final = 8
 _MAX_RING_LENGTH: Final = (256 << 20) // _ELEMENT_SIZE
-_TABLES_PER_TARGET: Final = 3  # that the ring holds, at twice their least entry count
+_TABLES_PER_TARGET: Final = 4  # that the ring holds, at twice their least entry count
 _LABELS_PER_ENTRY: Final = 6
 _MIN_LABEL_COUNT: Final = 1024
-_EPOCHS_PER_TARGET: Final = 32  # directory entries, for nodes that are at different plan times
+_KEYS_PER_TARGET: Final = 64  # directory entries, for nodes that are at different plan times
 _PHASE_COUNT: Final = 89
 _PHASE_STEP: Final = 55
-_HEADER_LENGTH: Final = 2  # epoch and length
+_HEADER_LENGTH: Final = 2  # key and length
 
 
 def _count_max_labels(min_entry_count: int) -> int:
@@ -63,18 +69,18 @@ class TableRing:
         max_length = compute_table_length(node_count, _count_max_labels(int(entry_counts.max())))
         length = min(_MAX_RING_LENGTH, _TABLES_PER_TARGET * target_count * mean_length)
         self._capacity: int = max(length, _TABLES_PER_TARGET * max_length)
-        self._base: int = 1 + target_count * _EPOCHS_PER_TARGET
+        self._base: int = 1 + target_count * _KEYS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
         flags = mmap.MAP_PRIVATE if lock is None else mmap.MAP_SHARED
         self._array = _map_array(self._base + self._capacity, flags)
         self._elements = self._array.data
         self._elements[0] = 2 * self._capacity  # so that position 0 counts as overwritten
 
-    def find_table(self, target: int, epoch: int) -> tuple[IntArray, int]:
+    def find_table(self, target: int, key: int) -> tuple[IntArray, int]:
         """Return a table and its position, or (NO_TABLE, 0)."""
-        position = self._elements[1 + target * _EPOCHS_PER_TARGET + epoch % _EPOCHS_PER_TARGET]
+        position = self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET]
         start = self._base + position % self._capacity + _HEADER_LENGTH
-        if not self.is_intact(position) or self._elements[start - 2] != epoch:
+        if not self.is_intact(position) or self._elements[start - 2] != key:
             return NO_TABLE, 0
         return self._array[start : start + self._elements[start - 1]], position
 
@@ -83,7 +89,7 @@ class TableRing:
         fence_memory()
         return self._elements[0] - position <= self._capacity
 
-    def add_table(self, target: int, epoch: int, table: IntArray) -> None:
+    def add_table(self, target: int, key: int, table: IntArray) -> None:
         length = _HEADER_LENGTH + len(table)
         with self._lock:
             position = self._elements[0]
@@ -92,10 +98,10 @@ class TableRing:
             self._elements[0] = position + length
             fence_memory()
             start = self._base + position % self._capacity
-            self._array[start : start + _HEADER_LENGTH] = epoch, len(table)
+            self._array[start : start + _HEADER_LENGTH] = key, len(table)
             self._array[start + _HEADER_LENGTH : start + length] = table
             fence_memory()
-            self._elements[1 + target * _EPOCHS_PER_TARGET + epoch % _EPOCHS_PER_TARGET] = position
+            self._elements[1 + target * _KEYS_PER_TARGET + key % _KEYS_PER_TARGET] = position
 
 
 _RINGS: Final[dict[int, TableRing]] = {}  # by the identity of a live "targets" table
@@ -115,9 +121,16 @@ def create_table_ring(
 
 
 class CostTables:
-    """One router's access to the cost tables."""
+    """One router's access to the cost tables.
 
-    def __init__(self, tables: dict[str, IntArray], processing_delay: int) -> None:
+    `keeps_workspace` saves the page faults of each build, at the cost of megabytes of memory.
+    """
+
+    def __init__(
+        self, tables: dict[str, IntArray], processing_delay: int, keeps_workspace: bool = False
+    ) -> None:
+        self._keeps_workspace = keeps_workspace
+        self._workspace: IntArray = NO_TABLE
         self.ring = _RINGS.get(id(tables["targets"])) or create_table_ring(tables)
         self._tables = tables
         self._targets = tables["targets"]
@@ -125,7 +138,9 @@ class CostTables:
         self._hop_costs: list[int] = tables["hop_costs"].tolist()
         self._durations = self._targets[EPOCH_DURATION].data
 
-    def get_table(self, destination: int, hop_cost: int, time: int) -> tuple[IntArray, int]:
+    def get_table(
+        self, destination: int, hop_cost: int, time: int, is_distant: bool = False
+    ) -> tuple[IntArray, int]:
         """Return the table for `time` and its position in `ring`, or (NO_TABLE, 0)."""
         index = 0 if hop_cost == self._hop_costs[0] else 1
         if hop_cost != self._hop_costs[index]:
@@ -135,11 +150,13 @@ class CostTables:
         duration = self._durations[target]
         phase = duration // _PHASE_COUNT * (target * _PHASE_STEP % _PHASE_COUNT)
         epoch = (time + phase) // duration
+        key = 2 * epoch + int(is_distant)
         while True:
-            table, position = self.ring.find_table(target, epoch)
+            table, position = self.ring.find_table(target, key)
             if position:
                 return table, position
-            self.ring.add_table(target, epoch, self._build_table(target, epoch * duration - phase))
+            table = self._build_table(target, epoch * duration - phase, is_distant)
+            self.ring.add_table(target, key, table)
 
     def prefetch_tables(self, start: int, end: int, part: int = 0, part_count: int = 1) -> None:
         """Build the forecast's tables whose epochs begin in `start:end`; at 0, also the first ones.
@@ -157,17 +174,27 @@ class CostTables:
         for time, target in sorted(due):
             self.get_table(target // 2, self._hop_costs[target % 2], time)
 
-    def _build_table(self, target: int, epoch_start: int) -> IntArray:
+    def _get_workspace(self, length: int) -> IntArray:
+        if length <= len(self._workspace):
+            return self._workspace[:length]
+        workspace = _map_array(length, mmap.MAP_PRIVATE)
+        if self._keeps_workspace:
+            self._workspace = workspace
+        return workspace
+
+    def _build_table(self, target: int, epoch_start: int, is_distant: bool) -> IntArray:
         fields: list[int] = self._targets[:, target].tolist()
         nodes, inbound = (
             view_read_only(self._tables["nodes"]),
             view_read_only(self._tables["inbound"]),
         )
         sources = view_read_only(self._tables["target_sources"])
-        node_count, label_count = nodes.shape[1] - 1, _count_max_labels(fields[MIN_ENTRY_COUNT])
-        table = _map_array(compute_table_length(node_count, label_count), mmap.MAP_PRIVATE)
-        labels = _map_array(label_count * WORKSPACE_WIDTH, mmap.MAP_PRIVATE)
-        min_length = compute_table_length(node_count, fields[MIN_ENTRY_COUNT])
+        min_entry_count = fields[MIN_ENTRY_COUNT] // (_DISTANT_DIVISOR if is_distant else 1)
+        node_count, label_count = nodes.shape[1] - 1, _count_max_labels(min_entry_count)
+        max_length = compute_table_length(node_count, label_count)
+        workspace = self._get_workspace(max_length + label_count * WORKSPACE_WIDTH)
+        table, labels = workspace[:max_length], workspace[max_length:]
+        min_length = compute_table_length(node_count, min_entry_count)
         max_hops = 0
         previous_table: IntArray | None = None
         while True:

@@ -150,6 +150,7 @@ class RouteFinder:
             ready_times=self.forbidden,
             hop_cost=router.hop_costs[self.cost_index],
             deadline=deadline,
+            lookahead=time - self.now,
         )
 
     def _search_route(

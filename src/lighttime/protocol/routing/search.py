@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables
+from lighttime.protocol.routing.cost_tables import MAX_LOOKAHEAD, NO_TABLE, CostTables
 from lighttime.protocol.routing.graph import LINK, MIN_HOP_COST, RECEIVER, view_read_only
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
@@ -54,22 +54,24 @@ class RouteSearch:
         ready_times: dict[int, int] | None = None,
         hop_cost: int = MIN_HOP_COST,
         deadline: int = NEVER,
+        lookahead: int = 0,
     ) -> tuple[int, list[int]]:
         """Return the arrival and the windows of the best route up to `deadline`, or (NEVER, []).
 
         By default that is the earliest route and, among those, one with the fewest hops. Every
         window must carry `size` bytes, and every node's budget must be at least `storage_size`.
         `ready_times` maps window indexes, node keys and link keys to earliest departures.
+        `lookahead` is `time` less the current plan time, and selects the size of the cost table.
         """
         restrictions = _NO_RESTRICTIONS
         if ready_times:
             restrictions = np.array(sorted(ready_times.items()), dtype=np.int64)
         cost_tables, workspace = self._cost_tables, _WORKSPACE
         table: IntArray = NO_TABLE
-        position = 0
+        position, is_distant = 0, lookahead > MAX_LOOKAHEAD
         while True:
             if cost_tables is not None:
-                table, position = cost_tables.get_table(destination, hop_cost, time)
+                table, position = cost_tables.get_table(destination, hop_cost, time, is_distant)
             arrival, hop_count = search_route(
                 self.windows,
                 self.links,
