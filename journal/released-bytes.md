@@ -55,9 +55,21 @@ of 7.0 to 7.5 GB against 6.9 to 7.7 GB.
 
 ## Left as it is
 
-The release record still precedes the next hop's sync, in about 60% of those releases. And if the killed
-node's own disk is the slow one, its replay commits the records of 100 to 250 copies that it has since
-released, without writing their bytes again. No recovery reads either.
+The release record still precedes the next hop's sync, in about 60% of those releases.
+
+A killed node's replay commits the records of copies that it has since released, without writing their
+bytes again. The trace counts these as "bytes not synced before commit": 100 to 250 if the killed node's
+disk is the slow one. One count of 18 with b killed and c slow was at first unexplained. It is the same
+effect, and needs only a kill while b's frame log is ahead of its store. Eleven more runs gave 14, 24 and
+nine times 0. For all 38 copies:
+
+- The record was in b's last log frame of the replay, and its location had never been written.
+- The killed process had written the bytes elsewhere, and the restart had synced them before that frame.
+- 32 were released in the same frame, which is atomic. The other six were released in the next one. Until
+  then the store had the value `unwritten_payloads`, with which a recovery generates all payloads again.
+
+So no recovery reads such a location. The trace's rule is stricter than the design: it should exempt a copy
+that is released in its own frame or before that value is cleared.
 
 ## No test noticed skipped syncs
 
