@@ -30,7 +30,8 @@ def tune(tmp_path, monkeypatch):
         return Confirmation(str(run_directory), replay_scenario(scenario, settings))
 
     def tune_scenario(scenario, **options):
-        options = TuningOptions(6000, executor=InlineExecutor(), **{"job_count": 1} | options)
+        defaults = {"budget_seconds": 6000, "job_count": 1}
+        options = TuningOptions(executor=InlineExecutor(), **defaults | options)
         return tuning.tune_scenario(scenario, tmp_path, options)
 
     monkeypatch.setattr(tuning, "run_confirmation", confirm_in_process)

@@ -51,11 +51,11 @@ def test_failure_rate_bound_is_that_of_clopper_and_pearson():
     assert [bound_failure_rate(*pair) for pair in counts] == [0.096, 0.03, 0.047, 1]
 
 
-def test_validation_needs_thirty_finished_samples():
+def test_validation_passes_only_after_its_last_sample():
     samples = [Sample(seed) for seed in range(100)]
-    assert not Validation(samples, [make_outcome()] * 29).has_passed
-    assert Validation(samples, [make_outcome()] * 30).has_passed
-    assert not Validation(samples, [make_outcome()] * 30 + [make_outcome(late=1)] * 2).has_passed
+    assert not Validation(samples, [make_outcome()] * 96).has_verdict
+    assert Validation(samples, [make_outcome()] * 97 + [make_outcome(late=1)] * 3).has_passed
+    assert not Validation(samples, [make_outcome()] * 96 + [make_outcome(late=1)] * 4).has_passed
 
 
 def test_unfinished_validation_fails_only_if_the_remaining_samples_cannot_pass_it():

@@ -196,19 +196,44 @@ def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypat
     assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
 
 
-def test_faster_settings_are_rejected_if_they_miss_more_at_a_higher_load():
+def test_every_stress_at_which_changes_miss_more_is_described():
     scenario = make_products(range(4))
     search = SettingsSearch(
         create_runner(scenario), scenario.settings, scenario.settings, FixedKeys(scenario.plan, [])
     )
-    stresses = {"a higher load": [Sample(0, stress=Change("", load=8))]}
+    stresses = {f"load {load}": [Sample(0, stress=Change("", load=load))] for load in (8, 1, 9)}
     harmless, harmful = (
         MeasuredChange(Change("", (f"nodes.rover1.storage={size}",)), "a gain")
         for size in ("1MB", "9kB")
     )
-    assert search.check_stresses([harmless], stresses) == [harmless]
-    assert search.check_stresses([harmful], stresses) == []
-    assert search.tradeoffs[0].cost.endswith("with a higher load")
+    assert search.describe_stress_costs([harmless], stresses) == ""
+    costs = search.describe_stress_costs([harmful], stresses).split("; ")
+    assert [cost.partition(" with ")[2] for cost in costs] == ["load 8", "load 9"]
+
+
+def test_only_cures_survive_a_cost_under_stress_and_they_state_it(tune, monkeypatch):
+    def describe_costs(search, changes, stresses):
+        assert any(
+            "relay down for" in item.stress.description for item in stresses["a single loss"]
+        )
+        return f"{len(changes)} misses"
+
+    monkeypatch.setattr(SettingsSearch, "describe_stress_costs", describe_costs)
+    start = load_settings(None, [*STORM_SETTINGS, "flows.science.lifetime=10s"])
+    result = tune(make_relay_scenario(), settings=start)
+    assert [item.change.assignments for item in result.changes] == [("flows.science.lifetime=",)]
+    assert ("timers.policy=plan",) in [item.change.assignments for item in result.tradeoffs]
+    assert "The changes reduce misses, but cost 1 misses." in list_verdicts(result)
+
+
+def test_fault_at_the_start_is_not_extended_to_the_whole_plan(tune):
+    scenario = make_relay_scenario(0.001, faults=[make_fault("relay", "earth", 0, 3500, rate=9000)])
+    result = tune(scenario)
+    assert (result.get_exit_status(), result.diagnosis) == (0, None)
+    for sample, outcome in zip(result.validation.samples, result.validation.outcomes, strict=True):
+        summary = replay_scenario(replace(scenario, seed=sample.seed), result.settings)
+        assert outcome.max_latency / SECOND == pytest.approx(summary.latency["normal"].max)
+    assert "the rate is" in result.findings.contradictions[0]
 
 
 def test_crashes_of_the_error_model_fail_validation(tune):

@@ -92,11 +92,18 @@ def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
     assert (
         runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
     )
+    runner.run_trials("", [Trial(Settings(max_bundle_size=20_000), Sample(1))])
     observer = Observer()
     observer.show_progress = lambda *_: pytest.fail("the trial's run was not reused")
     confirmation = run_confirmation(scenario, "lighttime", tmp_path, observer, 0, Settings())
     assert confirmation.summary.digest == replay_scenario(scenario, None).digest
-    assert [str(path) for path in tmp_path.iterdir()] == [confirmation.run_directory]
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+def test_finished_timing_replay_is_not_repeated(tmp_path):
+    runner, trial = create_runner(make_relay_scenario()), Trial(Settings(), Sample(1))
+    runner.select_driver(trial, tmp_path, max_seconds=6000)
+    assert runner.get_result(trial).outcome.is_complete
 
 
 def test_trial_on_a_host_equals_the_local_one(tmp_path):

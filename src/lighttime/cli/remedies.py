@@ -1,7 +1,6 @@
 """The replays with which `report`, `explain` and `compare` test their advice."""
 
 import contextlib
-from functools import partial
 from typing import TYPE_CHECKING, Annotated, Final
 
 import msgspec
@@ -12,6 +11,7 @@ from lighttime.plan.units import parse_duration
 
 if TYPE_CHECKING:
     from lighttime.analysis.finished_run import FinishedRun
+    from lighttime.analysis.trial.outcome import Outcome
     from lighttime.scenario.changes import Change, RemedyReport
 
 BudgetOption = Annotated[
@@ -27,7 +27,10 @@ def parse_budget(text: str) -> float:
     return parse_duration(text) / SECOND
 
 
-def replay_changes(run: "FinishedRun", changes: "list[Change]", seconds: float) -> "RemedyReport":
+def replay_changes(
+    run: "FinishedRun", changes: "list[Change]", seconds: float, outcome: "Outcome | None" = None
+) -> "RemedyReport":
+    """`outcome` is that of `run`, if the caller has measured it."""
     from lighttime.scenario.changes import RemedyReport
 
     if run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
@@ -42,7 +45,7 @@ def replay_changes(run: "FinishedRun", changes: "list[Change]", seconds: float) 
         run.run_config,
         changes,
         seconds,
-        measure_baseline=partial(measure_run, run) if is_complete else None,
+        measure_baseline=(lambda: outcome or measure_run(run)) if is_complete else None,
     )
 
 
@@ -70,7 +73,8 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import list_candidate_changes
 
-    report = replay_changes(run, list_candidate_changes(run.run_config, measure_run(run)), seconds)
+    outcome = measure_run(run)
+    report = replay_changes(run, list_candidate_changes(run.run_config, outcome), seconds, outcome)
     files = {path: msgspec.json.encode((run.summary.digest, seconds, report))}
     if report.best and any(change.assignments for change in report.best.changes):
         settings = change_settings(run.run_config.settings, report.best.changes)

@@ -11,7 +11,7 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.targets import Target, apply_link_timing
-from lighttime.tuner.trials.processes import LATEST_RUN_NAME, has_run, run_on_processes
+from lighttime.tuner.trials.processes import KEPT_RUN_NAMES, has_run, run_on_processes
 from lighttime.tuner.trials.runner import Observer
 
 CONFIRMATION_NAME: Final = "confirmation"
@@ -54,9 +54,9 @@ def run_confirmation(
     run_directory = directory / _PENDING_NAME
     if has_run(directory / CONFIRMATION_NAME, run_config):
         run_directory = directory / CONFIRMATION_NAME
-    elif has_run(directory / LATEST_RUN_NAME, run_config):
+    elif names := [name for name in KEPT_RUN_NAMES if has_run(directory / name, run_config)]:
         shutil.rmtree(run_directory, ignore_errors=True)
-        (directory / LATEST_RUN_NAME).rename(run_directory)
+        (directory / names[0]).rename(run_directory)
     elif not has_run(run_directory, run_config):
         observer.show_progress("Confirming on node processes", 0, 1)
         seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())

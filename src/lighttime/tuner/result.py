@@ -66,6 +66,7 @@ class TuningResult:
     format_version: int = 3
     changes: list[MeasuredChange] = field(default_factory=list)
     tradeoffs: list[MeasuredChange] = field(default_factory=list)  # not adopted
+    stress_costs: str = ""  # of `changes`, where they miss more than the start
     reasons: dict[str, str] = field(default_factory=dict)  # by dotted key
     tried_count: int = 0  # combinations of changes that the search replayed
     is_search_finished: bool = False

@@ -5,10 +5,12 @@ of trials early, so a repeated command continues it and reaches the same result.
 """
 
 import contextlib
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final
 
+from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
@@ -54,9 +56,11 @@ class TuningSession:
         proof = prove_impossible(plan, change_settings(search.settings, search.corrections))
         has_verdict = False
         try:
-            self._find_settings()
+            self._find_settings(is_impossible=proof is not None)
+            if not (result.is_search_finished or proof):
+                raise OutOfTimeError  # the final settings could contradict the later stages
             required = self._replay_required_samples()
-            has_verdict = result.is_search_finished
+            has_verdict = True
             if result.has_misses:
                 self._diagnose_misses(required, proof)
             result.contingencies = self._losses.rank_losses(result.settings)
@@ -76,50 +80,91 @@ class TuningSession:
     def _draw_samples(self, purpose: str, count: int) -> list[Sample]:
         return self._model.draw_samples(self._options.seed, purpose, count)
 
-    def _adopt_changes(self, changes: list[MeasuredChange]) -> None:
+    def _adopt_changes(self, changes: list[MeasuredChange], stress_costs: str = "") -> None:
+        self._result.stress_costs = stress_costs
         self._result.set_changes(self._required_changes + changes)
 
-    def _find_settings(self) -> None:
-        self._adopt_changes(self._search.try_corrections(self._search_samples))
-        self._search_settings(self._search_samples, "first", SEARCH_SAMPLE_COUNT)
-        checked = self._validate_result("first")
+    def _find_settings(self, *, is_impossible: bool) -> None:
+        """With `is_impossible`, remedies get the time that an unfinished search has left."""
+        search, result, samples = self._search, self._result, self._search_samples
+        self._adopt_changes(corrections := search.replay_corrections(samples))
+        with self._reserve_seconds(self._estimate_reserved_seconds() if corrections else 0):
+            self._adopt_changes(search.compare_corrections(samples))
+        checked = self._search_and_validate(samples, "first", SEARCH_SAMPLE_COUNT, is_impossible)
         failures = checked.failed_samples
         is_rare = checked.has_failed and 2 * len(failures) <= checked.finished_count
-        if is_rare and self._result.is_search_finished:
+        if checked.has_failed and not checked.is_final:
+            result.is_search_finished = False  # the other samples decide on a second search
+        if is_rare and result.is_search_finished:
             # The first search had too few of these misses. Other samples validate the second.
-            settings = self._result.settings
-            self._search_settings(failures, "second", validation.VALIDATION_SAMPLE_COUNT)
-            if self._result.settings != settings:  # failed settings get no second validation
-                self._validate_result("second")
+            fresh_count = validation.VALIDATION_SAMPLE_COUNT
+            self._search_and_validate(failures, "second", fresh_count, is_impossible)
+
+    def _search_and_validate(
+        self, samples: list[Sample], purpose: str, fresh_count: int, is_impossible: bool
+    ) -> validation.Validation:
+        """Search, and validate each result once. An interrupted search continues afterwards."""
+        result = self._result
+
+        def attempt_search(reserved_seconds: float) -> validation.Validation:
+            settings, result.is_search_finished = result.settings, False
+            with self._reserve_seconds(reserved_seconds):
+                self._search_settings(samples, purpose, fresh_count)
+            if result.validation and result.settings == settings:
+                return result.validation
+            return self._validate_result(purpose)
+
+        reserved_seconds = self._estimate_reserved_seconds()
+        if reserved_seconds + self._estimate_seconds(len(samples)) > self._remaining_seconds:
+            reserved_seconds = self._remaining_seconds  # not even its first batch would finish
+        checked = attempt_search(reserved_seconds)
+        if result.is_search_finished or is_impossible:
+            return checked
+        return attempt_search(self._estimate_seconds(1))
+
+    @property
+    def _remaining_seconds(self) -> float:
+        return max(0, self._runner.deadline - time.monotonic())
+
+    @contextlib.contextmanager
+    def _reserve_seconds(self, seconds: float) -> Iterator[None]:
+        """End the block `seconds` before the deadline."""
+        deadline = self._runner.deadline
+        self._runner.deadline -= seconds
+        with contextlib.suppress(OutOfTimeError):
+            yield
+        self._runner.deadline = deadline
+
+    def _get_own_result(self) -> TrialResult:
+        return self._runner.get_result(Trial(self._result.settings, self._own_sample))
+
+    def _estimate_seconds(self, trial_count: int) -> float:
+        return math.ceil(trial_count / self._runner.worker_count) * self._get_own_result().seconds
 
     def _estimate_reserved_seconds(self) -> float:
         """Return the time that the search leaves for validation and, after a miss, remedies."""
-        runner = self._runner
-        max_seconds = MAX_RESERVED_SHARE * max(0, runner.deadline - time.monotonic())
-        replay = runner.get_result(Trial(self._result.settings, self._own_sample))
-        if not (replay.outcome and replay.outcome.is_on_time):
+        max_seconds = MAX_RESERVED_SHARE * self._remaining_seconds
+        if not ((outcome := self._get_own_result().outcome) and outcome.is_on_time):
             return max_seconds
-        round_count = 2 + validation.VALIDATION_SAMPLE_COUNT / runner.worker_count
-        return min(max_seconds, CONFIRMATION_STARTUP + 1.5 * round_count * replay.seconds)
+        trial_count = 2 * self._runner.worker_count + validation.VALIDATION_SAMPLE_COUNT
+        return min(max_seconds, CONFIRMATION_STARTUP + 1.5 * self._estimate_seconds(trial_count))
 
     def _search_settings(self, samples: list[Sample], purpose: str, fresh_count: int) -> None:
-        """Adopt what the search finds from `samples`, unless its time ends first."""
-        search, runner, result = self._search, self._runner, self._result
-        deadline, result.is_search_finished = runner.deadline, False
-        runner.deadline -= self._estimate_reserved_seconds()
-        with contextlib.suppress(OutOfTimeError):
-            losses = self._losses.list_tolerated(search.reference)
-            best = search.screen_changes(samples + losses)
-            fresh_samples = self._draw_samples(f"{purpose} verification", fresh_count)
-            changes = search.verify_changes(best, fresh_samples, self._observed_samples + losses)
-            if not all(item.delivers_more for item in changes):
-                changes = search.check_stresses(
-                    changes, self._losses.list_stresses(search.settings)
-                )
-            self._adopt_changes(changes)
-            result.tried_count, result.tradeoffs = search.tried_count, search.tradeoffs
-            result.is_search_finished = True
-        runner.deadline = deadline
+        """Adopt what the search finds from `samples`."""
+        search, result = self._search, self._result
+        search.compare_corrections([])  # sets `reference`, if the first call was interrupted
+        losses = self._losses.list_tolerated(search.reference)
+        best = search.screen_changes(samples + losses)
+        fresh_samples = self._draw_samples(f"{purpose} verification", fresh_count)
+        required_samples = self._observed_samples + losses
+        changes = search.verify_changes(best, fresh_samples, required_samples)
+        stresses = self._losses.list_stresses(search.settings) if changes else {}
+        if costs := search.describe_stress_costs(changes, stresses):
+            cures = search.select_cures(changes, costs)
+            changes = search.verify_changes(cures, fresh_samples, required_samples)
+        self._adopt_changes(changes, search.describe_stress_costs(changes, stresses))
+        result.tried_count, result.tradeoffs = len(search.tried_combinations), search.tradeoffs
+        result.is_search_finished = True
 
     def _validate_result(self, purpose: str) -> validation.Validation:
         """Confirm and validate the result. Revert it if it misses more than the start."""
@@ -200,8 +245,8 @@ class TuningSession:
                 "No sized.toml: its values did worse in validation. Raise --margin."
             )
             return
-        result.sizing = sized
         for stresses in self._losses.list_increasing_stresses(settings):
             sized.sacrifices.append(
                 sizing.find_sacrifice(runner, settings, sized.settings, stresses)
             )
+        result.sizing = sized

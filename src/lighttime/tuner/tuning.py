@@ -61,14 +61,13 @@ def _build_model(
         observer.show_progress("Measuring a pilot run", 0, 1)
         run = measure_pilot_run(scenario)
         learned_model, findings = learn_from_runs(scenario, [run])
-        # Every sample repeats the pilot run's outages anyway.
-        model = SampleModel(scenario, learned_model.contacts)
+        model = SampleModel(scenario, pilot_contacts=learned_model.contacts)
     return replace(model, target=options.target), findings
 
 
 def _derive_from_plan(model: SampleModel, options: TuningOptions, result: TuningResult) -> None:
     """Make the changes that need no replay."""
-    plan, settings, target = model.corrected_plan, result.settings, options.target
+    plan, settings, target = model.derivation_plan, result.settings, options.target
     fixed_keys = FixedKeys(plan, options.fixed_keys)
     changes: list[Change] = []
     if target in TARGET_MODELS:

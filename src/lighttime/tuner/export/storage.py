@@ -16,7 +16,7 @@ from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import round_up_significant
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.keys import format_assignments
-from lighttime.tuner.search.validation import MIN_SAMPLE_COUNT
+from lighttime.tuner.search.validation import SAMPLES_PER_TOLERATED_FAILURE
 
 _LOST_PASS_FACTOR: Final = 2
 
@@ -26,7 +26,9 @@ def estimate_peaks(plan: Plan, result: TuningResult, other_outcome: Outcome | No
     peaks: list[ArrayLike] = [other_outcome.peak_storage] if other_outcome else []
     if result.validation and result.validation.outcomes:
         samples = [outcome.peak_storage for outcome in result.validation.outcomes]
-        peaks.append(np.quantile(samples, 1 - 1 / MIN_SAMPLE_COUNT, 0, method="inverted_cdf"))
+        peaks.append(
+            np.quantile(samples, 1 - 1 / SAMPLES_PER_TOLERATED_FAILURE, 0, method="inverted_cdf")
+        )
     if result.confirmation:
         peaks.append([node.peak_storage_bytes for node in result.confirmation.summary.nodes])
     else:

@@ -31,7 +31,7 @@ from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.targets import Target
 from lighttime.tuner.trials.log import archive_outputs
-from lighttime.tuner.trials.processes import LATEST_RUN_NAME
+from lighttime.tuner.trials.processes import KEPT_RUN_NAMES
 
 SETTINGS_NAME: Final = "settings.toml"
 REMEDIES_NAME: Final = "remedies"
@@ -64,7 +64,8 @@ def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> di
 
 def _replace_confirmation(directory: Path, result: TuningResult) -> None:
     """Archive the earlier outputs, and give the result's run its final name."""
-    shutil.rmtree(directory / LATEST_RUN_NAME, ignore_errors=True)
+    for name in KEPT_RUN_NAMES:
+        shutil.rmtree(directory / name, ignore_errors=True)
     path = directory / CONFIRMATION_NAME
     run_directory = Path(result.confirmation.run_directory) if result.confirmation else None
     archive_outputs(directory, [name for name in OUTPUT_NAMES if directory / name != run_directory])

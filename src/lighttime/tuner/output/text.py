@@ -44,7 +44,10 @@ def _describe_margins(result: TuningResult) -> Iterator[str]:
     classes = [item for outcome in outcomes for item in outcome.classes if item.max_deadline_share]
     if classes and not result.has_misses and all(outcome.is_on_time for outcome in outcomes):
         slowest = max(classes, key=lambda item: item.max_deadline_share)
-        yield f"Least margin: {slowest.name} used {slowest.max_deadline_share:.0%} of its deadline."
+        yield (
+            f"Least margin in {format_count(len(outcomes), 'sample')}: {slowest.name} used "
+            f"{slowest.max_deadline_share:.0%} of its deadline."
+        )
     for kind in "pass", "node":
         if losses := [item for item in result.contingencies if item.kind == kind]:
             worst = losses[0]
@@ -77,12 +80,17 @@ def list_verdicts(result: TuningResult) -> list[str]:
             "The search for better settings did NOT finish within the budget. Repeat the command "
             "to continue."
         )
-    elif result.tried_count and not result.changes and result.has_misses:
-        lines.append(f"No better settings were found among {result.tried_count} tried.")
+        if any(item.gain for item in result.changes) and not result.tried_count:
+            lines.append(
+                "The changes are provisional: they were chosen together, on the scenario itself."
+            )
     elif result.tried_count and not result.changes:
-        lines.append(
-            f"Keep your settings: no better ones were found among {result.tried_count} tried."
-        )
+        text = "No better settings"
+        if not result.get_exit_status():
+            text = "Keep your settings: no better ones"
+        lines.append(f"{text} were found among {result.tried_count} tried.")
+    if result.stress_costs:
+        lines.append(f"The changes reduce misses, but cost {result.stress_costs}.")
     lines += [
         f"Not adopted: {join_names(item.change.assignments)} gives {item.gain}, "
         f"but {item.cost or 'slows a class of flows'}."

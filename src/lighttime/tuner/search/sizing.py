@@ -13,7 +13,7 @@ from lighttime.tuner.search.limits import Limit, MeasuredLimits, list_hop_timers
 from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.search.stages import SCREENING_SAMPLE_COUNT, Outcomes, select_worst
 from lighttime.tuner.search.validation import Validation, validate_trials
-from lighttime.tuner.trials.runner import TrialRunner
+from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial, list_trials
 
@@ -44,7 +44,7 @@ def choose_limits(
     margin: float,
 ) -> list[Limit]:
     """Return the lifetimes, the timers and the smallest budgets that cost nothing on `outcomes`."""
-    plan = runner.model.corrected_plan
+    plan = runner.model.derivation_plan
     measured = MeasuredLimits(plan, settings, list(outcomes.values()), margin)
     samples = select_worst(outcomes, SCREENING_SAMPLE_COUNT)
     experiment = Experiment(runner, "Sizing", settings, samples)
@@ -66,7 +66,7 @@ def choose_limits(
 def validate_sizing(
     runner: TrialRunner, sizing: Sizing, unsized: Validation, required_samples: list[Sample]
 ) -> bool:
-    """Return whether `sizing` does as well as the `unsized` settings, as far as the time lasts."""
+    """Return whether `sizing` does as well as the `unsized` settings on all their samples."""
     label = "Validating the sized settings"
     outcomes = runner.run_trials(label, list_trials(sizing.settings, required_samples))
     if not all(outcome and outcome.is_on_time for outcome in outcomes):
@@ -74,8 +74,12 @@ def validate_sizing(
     sizing.validation = validate_trials(
         runner, label, list_trials(sizing.settings, unsized.samples)
     )
-    after = sizing.validation.outcomes[: unsized.finished_count]
-    return not (after and Comparison(unsized.outcomes[: len(after)], after).is_worse)
+    if not (sizing.validation.has_verdict or runner.error_count):
+        raise OutOfTimeError
+    return (
+        sizing.validation.has_passed
+        and not Comparison(unsized.outcomes, sizing.validation.outcomes).is_worse
+    )
 
 
 def _describe_misses(outcome: Outcome) -> str:

@@ -18,6 +18,7 @@ SCREENING_SAMPLE_COUNT: Final = 4
 # A proposal is abandoned at this multiple of the bursts of the start or its corrections, plus:
 MAX_BURST_FACTOR: Final = 8
 MIN_BURST_LIMIT: Final = 50_000
+UNKNOWN_GAIN: Final = "unknown: the replay of the start did not finish"
 
 Outcomes = dict[Sample, Outcome]
 
@@ -71,11 +72,11 @@ class SettingsSearch:
     settings: Settings
     base: Settings
     fixed_keys: FixedKeys
-    tried_count: int = 0
+    tried_combinations: set[Combination] = field(default_factory=set)
     tradeoffs: list[MeasuredChange] = field(default_factory=list)  # gains that cost too much
 
     def __post_init__(self) -> None:
-        self._hops = HopClasses(self.runner.model.corrected_plan, self.settings)
+        self._hops = HopClasses(self.runner.model.derivation_plan, self.settings)
         corrections = list_corrections(self._hops, self.settings, self.base)
         changes = self._filter_changes(list(corrections))
         # A default is preferred to the many keys that would imitate it.
@@ -91,12 +92,25 @@ class SettingsSearch:
     def _create_experiment(self, label: str, samples: list[Sample]) -> Experiment:
         return Experiment(self.runner, label, self.settings, samples)
 
-    def try_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
+    def replay_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
+        """Return all corrections as one change, if they put the scenario itself on time.
+
+        This does not wait for the replay of `settings`, which can be many times slower.
+        """
+        corrections, samples = self.corrections, [self.runner.model.own_sample]
+        trials = list_trials(self.settings, samples, corrections)
+        next_trials = list_trials(self.settings, samples)
+        next_trials += list_trials(self.settings, next_samples, corrections)
+        (outcome,) = self.runner.run_trials("Measuring", trials, next_trials=next_trials)
+        if corrections and outcome and outcome.is_on_time:
+            return [MeasuredChange(merge_changes(corrections), UNKNOWN_GAIN)]
+        return []
+
+    def compare_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
         """Return all corrections as one change, if they improve the scenario itself."""
         corrections, samples = self.corrections, [self.runner.model.own_sample]
-        trials = list_trials(self.settings, samples) + list_trials(
-            self.settings, samples, corrections
-        )
+        trials = list_trials(self.settings, samples)
+        trials += list_trials(self.settings, samples, corrections)
         next_trials = list_trials(self.settings, next_samples, corrections)
         before, after = self.runner.run_trials("Measuring", trials, next_trials=next_trials)
         if before and after and (effect := Comparison([before], [after])).is_better:
@@ -109,11 +123,12 @@ class SettingsSearch:
         outcomes = measure_samples(self.runner, "Measuring", self.reference, samples)
         if not outcomes:
             return ()
-        subject = "the start" if self.reference == self.settings else "the start's corrections"
-        on_time_count = sum(outcome.is_on_time for outcome in outcomes.values())
-        self.runner.observer.show_message(
-            f"With {subject}, {on_time_count} of {len(outcomes)} replays are on time."
-        )
+        if not self.tried_combinations:  # a second search has only failing samples
+            subject = "the start" if self.reference == self.settings else "the start's corrections"
+            results = [item.is_on_time for sample, item in outcomes.items() if not sample.stress]
+            self.runner.observer.show_message(
+                f"With {subject}, {sum(results)} of {len(results)} replays are on time."
+            )
         proposals = propose_changes(self._hops, self.reference, list(outcomes.values()))
         corrections = self.corrections
         changes = [*corrections, *self._filter_changes(proposals)]
@@ -129,7 +144,7 @@ class SettingsSearch:
         best = screening.find_best_combination(
             changes, [corrections] if effect and effect.is_better else []
         )
-        self.tried_count += len(screening.results.keys() - {()})
+        self.tried_combinations |= screening.results.keys() - {()}
         self.tradeoffs = [
             measure_change(change, effect)
             for combination in screening.results
@@ -173,18 +188,21 @@ class SettingsSearch:
             best = subsets[max(range(len(best)), key=lambda index: (not gains[index], index))]
         return []
 
-    def check_stresses(
+    def describe_stress_costs(
         self, changes: list[MeasuredChange], stresses: dict[str, list[Sample]]
-    ) -> list[MeasuredChange]:
-        """Return `changes`, or only their cures if the start delivers more under a stress."""
-        combination = tuple(item.change for item in changes)
-        for condition, samples in stresses.items():
+    ) -> str:
+        """Describe the cost under each stress at which `changes` miss more than the start."""
+        combination, costs = tuple(item.change for item in changes), []
+        for condition, samples in stresses.items() if changes else ():
             experiment = self._create_experiment("Verifying changes under stress", samples)
             experiment.replay_combinations([(), combination])
             effect = experiment.compare_combinations((), combination)
             if effect and effect.reverse.delivers_more:
-                cost = f"{effect.describe_effects()[1] or 'more misses'} with {condition}"
-                others = [item for item in changes if not item.delivers_more]
-                self.tradeoffs += [MeasuredChange(item.change, item.gain, cost) for item in others]
-                return [item for item in changes if item.delivers_more]
-        return changes
+                costs.append(f"{effect.describe_effects()[1] or 'more misses'} with {condition}")
+        return "; ".join(costs)
+
+    def select_cures(self, changes: list[MeasuredChange], cost: str) -> Combination:
+        """Return the changes that reduce misses. The others become `tradeoffs` with `cost`."""
+        others = [item for item in changes if not item.delivers_more]
+        self.tradeoffs += [MeasuredChange(item.change, item.gain, cost) for item in others]
+        return tuple(item.change for item in changes if item.delivers_more)

@@ -13,7 +13,7 @@ from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial
 
 VALIDATION_SAMPLE_COUNT: Final = 100
-MIN_SAMPLE_COUNT: Final = 30  # that must finish, and per tolerated failure
+SAMPLES_PER_TOLERATED_FAILURE: Final = 30
 FIRST_BATCH_COUNT: Final = 16  # the other samples are skipped if these decide the verdict
 CONFIDENCE: Final = 0.95
 
@@ -64,7 +64,13 @@ class Validation:
     @property
     def has_failed(self) -> bool:
         """Whether too many samples failed, whatever the unfinished ones would show."""
-        return len(self.failed_samples) * MIN_SAMPLE_COUNT > len(self.samples)
+        return len(self.failed_samples) * SAMPLES_PER_TOLERATED_FAILURE > len(self.samples)
+
+    @property
+    def is_final(self) -> bool:
+        """Whether more time would add no outcome."""
+        is_rejected_early = self.has_failed and self.finished_count == FIRST_BATCH_COUNT
+        return is_rejected_early or self.finished_count == len(self.samples)
 
     @property
     def has_verdict(self) -> bool:
@@ -72,8 +78,8 @@ class Validation:
 
     @property
     def has_passed(self) -> bool:
-        has_evidence = self.finished_count >= min(MIN_SAMPLE_COUNT, len(self.samples))
-        return has_evidence and len(self.failed_samples) * MIN_SAMPLE_COUNT <= self.finished_count
+        """Whether all samples finished without failing; unfinished ones could still fail it."""
+        return self.finished_count == len(self.samples) and not self.has_failed
 
     def describe_evidence(self) -> str:
         count, failure_count = self.finished_count, len(self.failed_samples)

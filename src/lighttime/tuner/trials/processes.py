@@ -16,7 +16,8 @@ from lighttime.cluster.manifest import RunError, read_manifest
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.trials.digests import compute_context_digest
 
-LATEST_RUN_NAME: Final = ".latest-run"  # of the scenario itself; it can serve as the confirmation
+# The first runs of the scenario itself, with and without corrections. Either can confirm a result.
+KEPT_RUN_NAMES: Final = (".kept-run-1", ".kept-run-2")
 _KEY_NAME: Final = "tuning.key"
 
 
@@ -64,9 +65,9 @@ class ProcessDriver:
         if not run.summary.has_passed:
             raise RunError(f"the audit failed: {run.summary.violations[0]}")
         outcome = measure_run(run)
-        if run_config.seed == self.seed:
-            shutil.rmtree(self.directory / LATEST_RUN_NAME, ignore_errors=True)
-            run_directory.rename(self.directory / LATEST_RUN_NAME)
+        free_names = [name for name in KEPT_RUN_NAMES if not (self.directory / name).exists()]
+        if free_names and run_config.seed == self.seed:
+            run_directory.rename(self.directory / free_names[0])
         shutil.rmtree(run_directory, ignore_errors=True)
         seconds = time.monotonic() - start_time
         return TrialResult(seconds, outcome.burst_count, run_config.plan.end, outcome=outcome)

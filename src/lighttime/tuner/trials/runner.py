@@ -104,6 +104,9 @@ class TrialRunner:
                 InlineExecutor(),
                 [ProcessDriver(directory, self.model.scenario.seed)],
             )
+        elif result.outcome and not self.get_result(trial).outcome:
+            self._log.append_result(self._log.compute_key(trial), result)
+            self.replay_count += 1
 
     def start_trials(self, trials: Sequence[Trial]) -> None:
         """Queue `trials` in the executor, for a later `run_trials` to collect."""

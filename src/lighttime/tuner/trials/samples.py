@@ -37,6 +37,14 @@ class SampleModel:
     error_models: list[tuple[list[int], ErrorModel]] = field(default_factory=list)
     measured_outages: list[Outages] = field(default_factory=list)
     target: Target = "lighttime"  # the software whose link timing the trials have
+    # Like `contacts`, from the start of the scenario itself. Samples have its faults instead.
+    pilot_contacts: ContactTable | None = None
+
+    @property
+    def derivation_plan(self) -> Plan:
+        """The plan from which candidate timers and limits are derived."""
+        plan = self.corrected_plan
+        return replace(plan, contacts=self.pilot_contacts or plan.contacts)
 
     @property
     def corrected_plan(self) -> Plan:
