@@ -56,3 +56,29 @@ A verdict takes at least 132 trials. On 32 cores that is at least 40 s for Halcy
   start took 259 s and its corrections 118 s, and a budget of 10 minutes ended inside the repetition.
 - **The tuner did not shrink.** Periods and the division of time were about 300 lines; `--tolerate`, named
   passes, deferral, sizing and the process driver are about 850.
+
+## An independent check
+
+Twelve scenarios of 2 to 6 nodes were tuned: chains, two relays, two stations, a star, a one-way link, full
+stores, an overload, error models and scripted faults. Each number of each report was compared with audited
+runs of the scenario file, edited as the sentence describes. Ten also had budgets of 4 and 12 s on one core,
+and were then resumed. Before any fix, 229 of 235 comparisons agreed, and all ten resumed results equalled
+the uninterrupted ones. Afterwards 212 of 212 agreed, on eleven of the scenarios.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| The pilot run's measurements applied to the whole plan, on top of the scripted faults that caused them | A low rate for the first 8 h: 0 of 16 samples on time, where `run` of the same seeds gives 15 | They only guide the derivation of timers and limits |
+| An unfinished search went on to diagnose and size | "Not found: no settings tried deliver everything" after 4 s; 100 of 100 after 12 s | The time goes back to the search, unless delivery is proved impossible |
+| Validation passed from 30 samples on | Status 0 at 67 of 67, "verified" at 85 of 85 and `sized.toml` at 19 of 19, each of which the other samples could reverse | It passes only after its last sample |
+| The stress check ended at its first failure, and did not check what it kept | Reading | The remaining cures are verified alone, and their cost under stress is reported |
+| With five replays of budget, a slow start left no result, and a search that could not finish took half of the rest | Reading; now a test on a simulated clock | The corrections run first, the start gets half of the remaining time, and such a search waits until after validation |
+
+Two wrong guesses: the key `orb*` does not raise the smaller store of a node `orb`, because a class includes
+every name that its pattern matches; and no result depended on resuming.
+
+The stress check now includes outages of the busiest relay, pooled with the single losses. As a condition of
+their own, one outage could keep a timer storm, whose retransmissions happen to reach a restarted node
+sooner. So a result can still miss more than its start under one particular crash.
+
+`compare` keeps its own criteria. It also ranks runs of different scenarios and failed audits, from their
+summaries, whereas the tuner's comparison pairs the classes of one scenario and needs each ledger read again.
