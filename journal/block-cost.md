@@ -62,6 +62,14 @@ A `vec` keeps its reference to a popped item until the slot is reused. Frames an
 therefore freed late, and retained up to the peak queue size. The heap now overwrites the slot, and
 events form a linked list.
 
+All of this, with fixed-width store records, on a new seed; three runs by the same method:
+
+| Plan | Before | After |
+|---|---|---|
+| Halcyon week | 10.9, 10.2, 8.3 | 8.1, 7.6, 5.9 |
+| `multihomed`, 120 nodes, 3 h | 7.2, 9.1, 8.4 | 5.5, 7.2, 6.3 |
+| `constellation`, 120 nodes, 3 h | 11.5, 9.9, 12.8 | 8.3, 7.4, 9.5 |
+
 ## Events per block
 
 The guess was that stale timers cause many wake-ups. In 3 h of `multihomed` with 40 nodes, 12,917

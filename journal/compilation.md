@@ -51,3 +51,6 @@ Both use the same objects, lists and dictionaries of libpython, so mypyc stays.
   against 13.20 s, and 120 processes spent 11.68 s against 11.69 s in compiled code.
 - Debian's Python 3.11 ran the same modules in 5.41 s, against 5.84 s for a shared build without
   profile-guided optimization.
+- `-O3` with link-time optimization and `-fno-semantic-interposition` gained 3% to 6% on Halcyon and
+  0% to 3% on 120 nodes. The build took 345 CPU seconds instead of 236, so it is not used. mypyc
+  already hides its symbols.
