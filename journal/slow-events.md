@@ -57,6 +57,10 @@ Critical path with these builds included:
 | 1 hour; 1/100 | 304 | 119 | 170 | 20 |
 | 90 minutes; 1/16 | 280 | 119 | 143 | 21 |
 
+At first only fallback routes had small tables, which is the "after" of the first two tables and of the
+runs on node processes. Custody deadlines search far ahead too. With small tables for those, the
+critical path is 750 µs on `mars-relay` (tables 59) and 511 µs on `constellation` (tables 11).
+
 ## Set-up
 
 Choosing fragment sizes took 28 s on `solar-system` and 7 s on `constellation`, mostly for tables.

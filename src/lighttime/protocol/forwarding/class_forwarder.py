@@ -67,6 +67,7 @@ class ClassForwarder(Forwarder):
     ) -> None:
         super().__init__(custodian, delivery, routing, router)
         self._balanced = router
+        router.clock = self.context
         self.outages = router.outages
         self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
         self._budgets = sorted(routing.plan.storage_budgets)
@@ -154,6 +155,7 @@ class ClassForwarder(Forwarder):
             queue.request_plan(self.context.now, QUEUED_RETRY)
         router.outages = self.outages
         self._balanced = router
+        router.clock = self.context
         self._deferral_end = 0
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from lighttime.protocol.context import Context
 from lighttime.protocol.routing.graph import MIN_HOP_COST
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import OutageTable
@@ -21,6 +22,7 @@ class BalancedRouter(Router):
         plan, settings, tables, node, neighbors = context
         self.node = node
         self.neighbors = neighbors
+        self.clock: Context | None = None  # set by the forwarder
         self.plan_end: int = plan.end
         self.losses = plan.contacts.loss
         self.segment_size: int = settings.ltp.segment_size
@@ -40,4 +42,5 @@ class BalancedRouter(Router):
         self.outages = OutageTable()
 
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
-        return self.search.find_first_hop(source, destination, time, self.hop_costs[1])
+        lookahead = 0 if self.clock is None else time - self.clock.now
+        return self.search.find_first_hop(source, destination, time, self.hop_costs[1], lookahead)

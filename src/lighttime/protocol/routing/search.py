@@ -99,10 +99,17 @@ class RouteSearch:
             workspace = np.empty((8 * len(workspace), WORKSPACE_WIDTH), dtype=np.int64)
 
     def find_first_hop(
-        self, source: int, destination: int, time: int, hop_cost: int = MIN_HOP_COST
+        self,
+        source: int,
+        destination: int,
+        time: int,
+        hop_cost: int = MIN_HOP_COST,
+        lookahead: int = 0,
     ) -> tuple[int, int]:
         """Return (arrival, first hop) of the best route for zero bytes, or (NEVER, -1)."""
-        arrival, windows = self.find_route(source, destination, time, hop_cost=hop_cost)
+        arrival, windows = self.find_route(
+            source, destination, time, hop_cost=hop_cost, lookahead=lookahead
+        )
         return arrival, self.get_receiver(windows[0]) if windows else -1
 
     def get_receiver(self, window: int) -> int:
