@@ -1,8 +1,10 @@
 """The life of a node process, from fork to exit."""
 
 import ctypes
+import fcntl
 import logging
 import os
+import resource
 import signal
 import time
 from contextlib import suppress
@@ -39,7 +41,7 @@ from lighttime.emulator.recomputation import (
     replay_frame_log,
     resume_checkpoint,
 )
-from lighttime.emulator.sync import scheduler, wakeup
+from lighttime.emulator.sync import dispatch, scheduler, wakeup
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.emulator.tcpcl.service import TcpclService
 from lighttime.emulator.unpaced_loop import UnpacedLoop
@@ -53,6 +55,8 @@ from lighttime.transport.event_loop import EventLoop
 
 # glibc's M_TRIM_THRESHOLD and M_MMAP_THRESHOLD, with values above the size of a block.
 _MALLOC_OPTIONS: Final = {-1: 16 << 20, -3: 8 << 20}
+_BASE_DESCRIPTOR_COUNT: Final = 64
+_DESCRIPTORS_PER_NEIGHBOR: Final = 4  # two sockets, and a pipe for payloads
 _THREAD_POLL_SECONDS: Final = 0.001
 # A count instead of a deadline, which would expire while the process is paused.
 _MAX_THREAD_POLL_COUNT: Final = 10_000
@@ -64,6 +68,7 @@ def warm_up() -> None:
     """Prepare, in the parent of the node processes, all that they can share."""
     factory.warm_up()
     wakeup.warm_up()
+    dispatch.warm_up()
     scheduler.warm_up()
     record_index.warm_up()
     get_pad()
@@ -80,6 +85,18 @@ def _disable_wakeup_preemption() -> None:
     """Let a sender finish waking its peers before they take its core (journal/scale-out.md)."""
     with suppress(OSError):  # some sandboxes refuse a change of scheduling policy
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
+def _reserve_descriptors(context: NodeContext) -> None:
+    """Size the descriptor table for all neighbors, before the process has a second thread.
+
+    Afterwards, Linux blocks for about 25 ms whenever the table grows, and all nodes would wait.
+    """
+    neighbor_count = len(context.run_config.plan.get_neighbors(context.node))
+    count = _BASE_DESCRIPTOR_COUNT + _DESCRIPTORS_PER_NEIGHBOR * neighbor_count
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    # It stays open, so that a fork gets a table of the same size.
+    fcntl.fcntl(0, fcntl.F_DUPFD_CLOEXEC, min(count, limit - 1))
 
 
 def retain_freed_memory() -> None:
@@ -230,6 +247,7 @@ def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -
 def run_node(context: NodeContext) -> None:
     set_node_thresholds(len(context.run_config.plan.nodes))
     context.status[STATUS_PID] = os.getpid()
+    _reserve_descriptors(context)
     if context.run_config.speed is None:
         _disable_wakeup_preemption()
     if context.run_config.payload_mode == "real":

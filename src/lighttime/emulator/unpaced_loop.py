@@ -53,6 +53,7 @@ class UnpacedLoop:
         self._commit_deadline = 0
         self._writeback_deadline = 0
         self._status_deadline = 0
+        self._wake_deadline = 0  # later, so that a grant usually comes first
         self._is_halted = False
         self._is_checkpoint_due = False
         self._is_sync_requested = False
@@ -91,7 +92,7 @@ class UnpacedLoop:
             elif (sync.node.has_crashed or event_time > self._end_time) and self._is_done():
                 return
             else:
-                now = sync.wait_for_grant(now, self._status_deadline - now)
+                now = sync.wait_for_grant(now, self._wake_deadline - now)
 
     def close(self) -> None:
         node = self._sync.node
@@ -192,6 +193,7 @@ class UnpacedLoop:
         is_urgent = self._is_sync_requested or self._sync.node.has_crashed
         period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
         self._status_deadline = now + period - now % period
+        self._wake_deadline = self._status_deadline + period // 2
         self._status.write_status(self._end_time + (self._pacing_time < NEVER))
 
     def _is_done(self) -> bool:

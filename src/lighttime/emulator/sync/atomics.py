@@ -10,6 +10,12 @@ _ORDERING: Final = "seq_cst"
 _WORD: Final = types.int64
 
 
+def declare_function(name: str, argument_count: int) -> Callable[..., int]:
+    """Return the C library's function `name`, whose arguments and result are words."""
+    signature = types.int64(*[types.int64] * argument_count)
+    return cast("Callable[..., int]", types.ExternalFunction(name, signature))
+
+
 def _build_pointer(context: Any, builder: Any, address: Any) -> Any:
     return builder.inttoptr(address, context.get_value_type(_WORD).as_pointer())
 

@@ -1,8 +1,6 @@
 """The process that schedules the nodes of one host, and connects them to the other hosts."""
 
-import os
 import time
-from pathlib import Path
 from typing import Final, NoReturn
 
 import numpy as np
@@ -18,6 +16,7 @@ from lighttime.emulator.sync.scheduler import (
     create_schedule,
     run_scheduler,
 )
+from lighttime.emulator.sync.slot_control import SlotControl, count_runnable_tasks
 from lighttime.emulator.sync.table import (
     CAN_SPIN,
     GENERATION,
@@ -29,7 +28,6 @@ from lighttime.emulator.sync.table import (
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.transport.event_loop import EventLoop
 
-_MIN_SPIN_CORE_COUNT: Final = 4
 # All in wall nanoseconds.
 _STATUS_PERIOD: Final = 20 * MILLISECOND
 _SPIN_TIME: Final = 200_000
@@ -53,8 +51,8 @@ class Coordinator:
         )
         # Nodes resend their lost frames once per generation, so the socket must exist by now.
         table.header[GENERATION] += 1
-        has_many_cores = len(os.sched_getaffinity(0)) >= _MIN_SPIN_CORE_COUNT
-        self._may_spin = has_many_cores and context.run_config.speed is None
+        is_paced = context.run_config.speed is not None
+        self._slots = SlotControl(table, len(self._schedule.nodes), is_paced)
         self._activity_time = 0
 
     def schedule_nodes(self) -> NoReturn:
@@ -68,7 +66,8 @@ class Coordinator:
             if time.monotonic_ns() >= status_time:
                 status_time = time.monotonic_ns() + _STATUS_PERIOD
                 self._publish_progress()
-                self._table.header[CAN_SPIN] = self._may_spin and self._has_idle_cores()
+                busy_count = int(self._schedule.counters[BUSY_COUNT])
+                self._slots.update_slots(count_runnable_tasks(), busy_count)
                 if self._status[STATUS_STOP]:
                     self._stop_nodes()
 
@@ -93,12 +92,6 @@ class Coordinator:
         is_busy = bool(counters[BUSY_COUNT])
         has_sent = exchange.send_output(is_busy, self._graph.bounds)
         self._sleeper.poll_loop(0 if is_busy or has_sent else _STATUS_PERIOD)
-
-    def _has_idle_cores(self) -> bool:
-        """Without them, a process that polls takes the core of the one that it waits for."""
-        runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
-        other_count = runnable_count - int(self._schedule.counters[BUSY_COUNT])
-        return other_count < (os.cpu_count() or 1) * 3 // 4
 
     def _publish_progress(self) -> None:
         schedule = self._schedule

@@ -1,5 +1,6 @@
 """A process's end of the `SyncTable`."""
 
+from lighttime.emulator.sync.dispatch import wait_for_dispatch
 from lighttime.emulator.sync.table import (
     GENERATION,
     GRANT_SAFE_TIME,
@@ -81,6 +82,7 @@ class NodeClock(Sleeper):
         self._report_state: memoryview = table.report_states[node:].data
         self._report_state_address: int = table.report_states[node:].ctypes.data
         self._coordinator_address = self.get_row_address(table.coordinator)
+        self._slots_address: int = table.slots.ctypes.data
         self._taken_grant_number = -1
         self._is_report_due = True
         self._reported_bound = -1
@@ -94,6 +96,12 @@ class NodeClock(Sleeper):
             self.wait_for_wake(0, SECOND)
         self.wait_for_wake(0, 0)
         self._taken_grant_number = self.grant_number
+
+    def wait_for_dispatch(self, spin_time: int, timeout: int) -> None:
+        """As `wait_for_wake`, but pass this node's core to the next granted node."""
+        self.grant_number = wait_for_dispatch(
+            self._slots_address, self._address, self.wake_descriptor, spin_time, timeout
+        )
 
     def take_generation(self) -> bool:
         """Return whether a generation has begun; the next report acknowledges it."""

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.emulator.sync.atomics import exchange_word, load_word, store_word
+from lighttime.emulator.sync.dispatch import enqueue_node, fill_slots
 from lighttime.emulator.sync.lookahead import ContactGraph, compute_safe_times, create_graph
 from lighttime.emulator.sync.table import (
     GENERATION,
@@ -146,7 +147,7 @@ def _grant_safe_times(schedule: Schedule, graph: ContactGraph, wake_descriptor: 
                 rows[node, HAS_INPUT] = 1
             store_word(row + WORD_SIZE * GRANT_SAFE_TIME, safe_time)
             store_word(row + WORD_SIZE * GRANT_NUMBER, rows[node, GRANT_NUMBER] + 1)
-            wake_process(row, wake_descriptor)
+            enqueue_node(int(np.int64(rows.ctypes.data)) + rows.nbytes, row, wake_descriptor)
         elif event_times[node] < safe_time and schedule.wake_times[node] <= safe_time:
             busy_count += 1
     schedule.counters[BUSY_COUNT] = busy_count
@@ -171,6 +172,7 @@ def run_scheduler(
                 _grant_safe_times(schedule, graph, wake_descriptor)
             else:
                 counters[BUSY_COUNT] = 0
+        fill_slots(row + _ROW_SIZE, wake_descriptor)
         timeout = deadline - read_monotonic_time(row)
         if timeout <= 0:
             return
@@ -179,7 +181,7 @@ def run_scheduler(
 
 def warm_up() -> None:
     """Load the kernels, so that a forked coordinator starts at once."""
-    words = np.zeros(ROW_WIDTH, np.int64)
+    words = np.zeros(2 * ROW_WIDTH, np.int64)[:ROW_WIDTH]
     empty = words[:0]
     graph = create_graph(np.zeros((0, 0), np.int64), 0)
     schedule = Schedule(words, words.reshape(1, -1), empty, empty, empty, words, *[empty] * 6)

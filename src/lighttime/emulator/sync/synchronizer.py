@@ -133,7 +133,7 @@ class Synchronizer:
         if self.is_blocked():
             self.wait_for_input(timeout)
         else:
-            self.clock.wait_for_wake(self._spin_time, timeout)
+            self.clock.wait_for_dispatch(self._spin_time, timeout)
         end = monotonic_ns()
         self._spin_time = (
             _SPIN_TIME if end - now < _SPIN_TIME and self.clock.header[CAN_SPIN] else 0

@@ -25,6 +25,7 @@ HAS_INPUT: Final = 1  # 1 if the node must read its sockets
 GRANT_NUMBER: Final = 2  # there is at most one grant that no report has acknowledged
 GRANT_SAFE_TIME: Final = 3
 SYNC_REQUEST: Final = 4  # 1 if a neighbor waits until this node has synced its store
+LAST_SLOT: Final = 5  # the number of the slot that the node owns or last owned, or 0
 # The report, which belongs to the coordinator unless `report_states` has REPORT_EMPTY.
 REPORT_BOUND: Final = 8  # the node emits no unreported frame earlier, unless a frame causes it
 REPORT_WAKE_TIME: Final = 9  # the node requests a grant once its safe time would exceed this
@@ -33,6 +34,8 @@ REPORT_GENERATION: Final = 11  # or JOINING
 REPORT_POST_COUNT: Final = 12
 REPORT_POSTS: Final = 13  # (receiver, active time) of completely written messages
 MAX_POST_COUNT: Final = 113
+PID: Final = 240
+IS_BOUND: Final = 241  # 1 if a waker has restricted the process to one core
 SOCKET_ADDRESS: Final = 248  # the `sockaddr_un` of the process's wake-up socket
 SOCKET_ADDRESS_SIZE: Final = 110
 ROW_WIDTH: Final = 264  # an odd number of cache lines, which spreads the rows over the cache sets
@@ -53,6 +56,21 @@ SLOWEST_NODE: Final = 8
 _HEADER_WIDTH: Final = 16
 _ARRAY_COUNT: Final = 11
 
+# Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
+MAX_SLOT_COUNT: Final = 256
+CORE_MASK_WIDTH: Final = 16
+QUEUE_CAPACITY: Final = 128
+SLOT_OWNER: Final = 0
+SLOT_HEAD: Final = 8
+SLOT_TAIL: Final = 9
+SLOT_CORE: Final = 16  # a `cpu_set_t`
+SLOT_QUEUE: Final = 40
+SLOT_WIDTH: Final = SLOT_QUEUE + QUEUE_CAPACITY
+# Columns of its row 0.
+SLOT_COUNT: Final = 1
+OPEN_SLOT_COUNT: Final = 2  # only the slots up to this number may be owned
+ALL_CORES: Final = SLOT_CORE
+
 
 class SyncTable:
     """Maps the table in `directory`. A new table is filled with zeros."""
@@ -63,11 +81,14 @@ class SyncTable:
         stride = node_count + -node_count % 8
         rows_start = _HEADER_WIDTH + _ARRAY_COUNT * stride
         descriptor = os.open(directory / "times", os.O_RDWR | os.O_CREAT, 0o600)
-        os.posix_fallocate(descriptor, 0, WORD_SIZE * (rows_start + ROW_WIDTH * (node_count + 1)))
+        slots_start = rows_start + ROW_WIDTH * (node_count + 1)
+        word_count = slots_start + SLOT_WIDTH * (MAX_SLOT_COUNT + 1)
+        os.posix_fallocate(descriptor, 0, WORD_SIZE * word_count)
         words = np.frombuffer(mmap.mmap(descriptor, 0), np.int64)
         os.close(descriptor)
         self.header = words[:_HEADER_WIDTH]
-        self.rows = words[rows_start:].reshape(-1, ROW_WIDTH)
+        self.rows = words[rows_start:slots_start].reshape(-1, ROW_WIDTH)
+        self.slots = words[slots_start:].reshape(-1, SLOT_WIDTH)
         arrays = words[_HEADER_WIDTH:rows_start].reshape(-1, stride)[:, :node_count]
         self.report_states = arrays[0]
         # Other nodes rely on no incarnation of the node emitting a new frame before this time.

@@ -7,15 +7,14 @@ wake-up, so every sleep has a timeout.
 import platform
 import socket
 import time
-from collections.abc import Callable
 from functools import partial
-from typing import Final, cast
+from typing import Final
 
 import numpy as np
-from numba import types
 
 from lighttime.emulator.sync.atomics import (
     compare_exchange_word,
+    declare_function,
     exchange_word,
     load_word,
     store_word,
@@ -35,8 +34,8 @@ from lighttime.protocol.numba_kernels import compile_kernel
 
 # Values of a row's WAIT_STATE.
 _AWAKE: Final = 0
-_NOTIFIED: Final = 1
-_IN_FUTEX: Final = 2
+NOTIFIED: Final = 1
+IN_FUTEX: Final = 2
 _IN_POLL: Final = 3
 
 _TIMESPEC_OFFSET: Final = 6 * WORD_SIZE  # two words of a row that only its process uses
@@ -46,15 +45,9 @@ _FUTEX_WAKE: Final = 1
 _CLOCK_MONOTONIC: Final = time.CLOCK_MONOTONIC
 _MSG_DONTWAIT: Final = int(socket.MSG_DONTWAIT)
 
-
-def _declare_function(name: str, argument_count: int) -> Callable[..., int]:
-    signature = types.int64(*[types.int64] * argument_count)
-    return cast("Callable[..., int]", types.ExternalFunction(name, signature))
-
-
-_syscall: Final = _declare_function("syscall", 5)
-_sendto: Final = _declare_function("sendto", 6)
-_clock_gettime: Final = _declare_function("clock_gettime", 2)
+_syscall: Final = declare_function("syscall", 5)
+_sendto: Final = declare_function("sendto", 6)
+_clock_gettime: Final = declare_function("clock_gettime", 2)
 
 
 @compile_kernel
@@ -67,8 +60,8 @@ def read_monotonic_time(row: int) -> int:
 @compile_kernel
 def wake_process(row: int, wake_descriptor: int) -> None:
     """End the current or next wait of the process of `row`."""
-    state = exchange_word(row, _NOTIFIED)
-    if state == _IN_FUTEX:
+    state = exchange_word(row, NOTIFIED)
+    if state == IN_FUTEX:
         _syscall(_SYS_FUTEX, row, _FUTEX_WAKE, 1, 0)
     elif state == _IN_POLL:
         address = row + WORD_SIZE * SOCKET_ADDRESS
@@ -78,15 +71,15 @@ def wake_process(row: int, wake_descriptor: int) -> None:
 @partial(compile_kernel, nogil=True)  # the store's thread runs meanwhile
 def wait_for_wake(row: int, spin_time: int, timeout: int) -> int:
     """Poll for `spin_time` and sleep for `timeout` nanoseconds. Return the grant number."""
-    if spin_time and load_word(row) != _NOTIFIED:
+    if spin_time and load_word(row) != NOTIFIED:
         deadline = read_monotonic_time(row) + spin_time
-        while load_word(row) != _NOTIFIED and read_monotonic_time(row) < deadline:
+        while load_word(row) != NOTIFIED and read_monotonic_time(row) < deadline:
             pass  # `sched_yield` would give a whole time slice to any other busy process
-    if timeout and compare_exchange_word(row, _AWAKE, _IN_FUTEX) == _AWAKE:
+    if timeout and compare_exchange_word(row, _AWAKE, IN_FUTEX) == _AWAKE:
         timespec = row + _TIMESPEC_OFFSET
         store_word(timespec, timeout // SECOND)
         store_word(timespec + WORD_SIZE, timeout % SECOND)
-        _syscall(_SYS_FUTEX, row, _FUTEX_WAIT, _IN_FUTEX, timespec)
+        _syscall(_SYS_FUTEX, row, _FUTEX_WAIT, IN_FUTEX, timespec)
     exchange_word(row, _AWAKE)
     return load_word(row + WORD_SIZE * GRANT_NUMBER)
 
