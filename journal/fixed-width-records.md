@@ -53,7 +53,8 @@ We expected a leak. In a 30-node `multihomed` run, the reachable objects of thre
 between hour 6 and day 3. The malloc arena of the store's writer thread grew from 0.47 to 2.0 MB per node, nearly
 all of it free: starting a segment decoded the whole old one and joined its ledger rows, and glibc keeps that peak.
 Segments grow with the ledger, up to 8 MiB, so the peak grew with plan time. Chunks of at most 64 KiB left 1.6 MB.
-Frames are now also decoded one at a time, which was not measured on that run.
+A store by itself, with 4,000 commits of 12 kB, went from 1.9 to 0.5 MB. Decoding one frame at a time gained nothing
+there (0.55 MB), and was dropped. What keeps the other 1.1 MB in a node is unknown.
 
 ## The writer thread
 

@@ -78,7 +78,7 @@ def test_mutated_log_never_yields_altered_frames():
 
 def test_mutated_ledger_archive_never_yields_altered_chunks(tmp_path):
     generator = random.Random(4)
-    (chunk,) = encode_chunks(parse_segment(create_log(generator, 1, 5)[1]).frames)
+    (chunk,) = encode_chunks(parse_segment(create_log(generator, 1, 5)[1]))
     with (tmp_path / "ledger").open("w+b", buffering=0) as file:
         for _ in range(1000):
             file.seek(0)

@@ -1,7 +1,7 @@
 """The ledger rows of retired log segments, as checksummed zstd chunks."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
@@ -11,7 +11,7 @@ from xxhash import xxh3_64_digest
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import read_range
 from lighttime.store.layout import ARCHIVE_NAME, CURRENT_NAME, read_active_segment
-from lighttime.store.log_format import Frame
+from lighttime.store.log_format import Frame, Segment
 
 _CHUNK_HEADER: Final = struct.Struct("<Q8s")  # size and checksum of the compressed rows
 _COMPRESSION_LEVEL: Final = 1
@@ -27,8 +27,8 @@ def compress_large_rows(frame: Frame) -> None:
         frame.has_compressed_rows = True
 
 
-def encode_chunks(frames: Iterable[Frame]) -> Iterator[bytes]:
-    for part, is_compressed in _group_rows(frames):
+def encode_chunks(segment: Segment) -> Iterator[bytes]:
+    for part, is_compressed in _group_rows(segment):
         data = part if is_compressed else zstandard.compress(part, _COMPRESSION_LEVEL)
         yield _CHUNK_HEADER.pack(len(data), xxh3_64_digest(data)) + data
 
@@ -58,14 +58,14 @@ def read_ledger_chunks(directory: Path) -> Iterator[bytes]:
                     yield rows
     except CorruptStoreError as error:
         raise CorruptStoreError(f"cannot read the ledger in {directory}: {error}") from None
-    for part, is_compressed in _group_rows(segment.frames):
+    for part, is_compressed in _group_rows(segment):
         yield zstandard.decompress(part) if is_compressed else part
 
 
-def _group_rows(frames: Iterable[Frame]) -> Iterator[tuple[bytes, bool]]:
-    """Yield the rows of `frames` in non-empty parts, and whether each is compressed."""
+def _group_rows(segment: Segment) -> Iterator[tuple[bytes, bool]]:
+    """Yield the rows of `segment` in non-empty parts, and whether each is compressed."""
     rows = bytearray()
-    for frame in frames:
+    for frame in segment.frames:
         is_full = len(rows) + len(frame.ledger_rows) > MAX_JOINED_SIZE
         if rows and (is_full or frame.has_compressed_rows):
             yield bytes(rows), False

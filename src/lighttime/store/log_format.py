@@ -6,7 +6,7 @@ write if no valid frame follows it, and corruption otherwise.
 
 import mmap
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Final, NamedTuple
 
@@ -103,18 +103,6 @@ def parse_segment(data: LogData) -> Segment:
         frames.append(frame)
         size = offset = end
     return Segment(header, frames, size)
-
-
-def iterate_frames(data: LogData, header: SegmentHeader) -> Iterator[Frame]:
-    """Decode the frames that fill `data` one at a time, which bounds the memory in use."""
-    offset, sequence = SECTOR_SIZE, header.first_sequence
-    while offset < len(data):
-        parsed = _parse_frame(data, offset)
-        if parsed is None or parsed[0].sequence != sequence:
-            raise CorruptStoreError(f"log frame {sequence} at offset {offset} is invalid")
-        frame, offset = parsed
-        sequence += 1
-        yield frame
 
 
 def find_active_segment(

@@ -145,8 +145,7 @@ class Replica:
     def _start_segment(self, snapshot: Frame) -> bool:
         """Archive the ledger rows and write `snapshot` to the spare log, if there is space."""
         archive_size = self._header.archive_size
-        log = read_prefix(self._log.fd, self._log_size)
-        for chunk in encode_chunks(log_format.iterate_frames(log, self._header)):
+        for chunk in encode_chunks(self.read_segment()):
             if not self._archive.reserve_space(archive_size + len(chunk)):
                 return False
             write_range(self._archive.fd, archive_size, chunk)
