@@ -76,9 +76,10 @@ the uninterrupted ones. Afterwards 212 of 212 agreed, on eleven of the scenarios
 Two wrong guesses: the key `orb*` does not raise the smaller store of a node `orb`, because a class includes
 every name that its pattern matches; and no result depended on resuming.
 
-The stress check now includes outages of the busiest relay, pooled with the single losses. As a condition of
-their own, one outage could keep a timer storm, whose retransmissions happen to reach a restarted node
-sooner. So a result can still miss more than its start under one particular crash.
+**Failed:** adding five outages of the busiest relay to the stress check, for the two results that were
+worse under a random crash. On a three-node chain it rejected `plan` timers, and kept 2 min timers that
+waste 83% of the airtime. It was removed, so a result that ends a storm can still miss more than its start
+under a temporary crash.
 
 `compare` keeps its own criteria. It also ranks runs of different scenarios and failed audits, from their
 summaries, whereas the tuner's comparison pairs the classes of one scenario and needs each ledger read again.

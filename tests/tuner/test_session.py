@@ -213,9 +213,6 @@ def test_every_stress_at_which_changes_miss_more_is_described():
 
 def test_only_cures_survive_a_cost_under_stress_and_they_state_it(tune, monkeypatch):
     def describe_costs(search, changes, stresses):
-        assert any(
-            "relay down for" in item.stress.description for item in stresses["a single loss"]
-        )
         return f"{len(changes)} misses"
 
     monkeypatch.setattr(SettingsSearch, "describe_stress_costs", describe_costs)

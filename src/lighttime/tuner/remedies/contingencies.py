@@ -159,19 +159,17 @@ class SingleLosses:
         loads = (Change(f"{load:g} times the traffic", load=load) for load in STRESS_LOADS)
         return self._create_samples(loads)
 
-    def _list_relay_outages(self, settings: Settings) -> list[Sample]:
-        plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
-        return self._create_samples(_list_outages(plan, outcome) if outcome else [])
-
     def list_stresses(self, settings: Settings) -> dict[str, list[Sample]]:
         """Return, by description, the conditions under which a change must be no worse."""
         return {
             f"{STRESS_LOADS[0]:g} times the traffic": self._list_loads()[:1],
-            "a single loss": self._list_reported(settings) + self._list_relay_outages(settings),
+            "a single loss": self._list_reported(settings),
         }
 
     def list_increasing_stresses(self, settings: Settings) -> list[list[Sample]]:
-        return list(filter(None, [self._list_relay_outages(settings), self._list_loads()]))
+        plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
+        outages = self._create_samples(_list_outages(plan, outcome) if outcome else [])
+        return list(filter(None, [outages, self._list_loads()]))
 
     def replay_tolerated(self, settings: Settings) -> tuple[Outcomes, str]:
         """Return the outcome of each loss of `tolerated_kinds`, and the verdict."""
