@@ -183,6 +183,7 @@ def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
         ],
         storage={"b": 100_000},
     )
+    del run_config.routing_tables["reservations"]  # they would prevent the eviction
     run = RecordedRun(run_config, drive_simulation=abandon_evictions)
     summary = audit_ledgers(run_config, run.ledgers)
     assert not summary.violations

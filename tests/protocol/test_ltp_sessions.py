@@ -9,7 +9,9 @@ from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_c
 
 def run_hop(contacts, *, settings=(), faults=(), **flow):
     flows = [make_flow("a", "b", **flow)]
-    return RecordedRun(make_run_config(contacts, flows, settings=settings, faults=faults))
+    run_config = make_run_config(contacts, flows, settings=settings, faults=faults)
+    run_config.routing_tables.pop("reservations", None)  # they could avoid the hop under test
+    return RecordedRun(run_config)
 
 
 def sum_data(run, use):

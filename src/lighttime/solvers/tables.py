@@ -8,6 +8,7 @@ from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
 from lighttime.protocol.routing.graph import build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.quotas import build_quota_tables
+from lighttime.solvers.reservations import build_reservation_table
 from lighttime.solvers.route_samples import (
     choose_hop_costs,
     choose_targets,
@@ -30,6 +31,8 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":
         tables |= build_quota_tables(plan, settings, search)
+        if "quotas" not in tables:
+            tables |= build_reservation_table(plan, settings, tables, search)
     return tables
 
 

@@ -135,6 +135,8 @@ class ClassForwarder(Forwarder):
     def handle_outage(self, outage: Outage) -> None:
         now = self.context.now
         if self.outages.add_outage(now, outage):
+            if self._balanced.reservations:
+                self._submit_bound_ranges()
             for queue in self._queues.values():
                 if queue.depends_on(outage.sender, outage.receiver):
                     reason = QUEUED_NEIGHBOR_SILENT if outage.until > now else QUEUED_RETRY
@@ -159,7 +161,35 @@ class ClassForwarder(Forwarder):
         self._deferral_end = 0
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
+        context = self.context
+        if self._balanced.reservations and not self.outages.has_remote(context.now, context.node):
+            ranges = self._bind_reserved(ranges, reason)
         self._add_ranges(ranges, reason, False)
+
+    def _bind_reserved(self, ranges: list[BundleRange], reason: int) -> list[BundleRange]:
+        """Queue or hold the bundles that can follow their reservations, and return the others."""
+        now, node = self.context.now, self.context.node
+        others: list[BundleRange] = []
+        pending = ranges[::-1]
+        while pending:
+            bundle = pending.pop()
+            key = bundle.holding.stream, bundle.first, bundle.depth
+            if bundle.count > 1:
+                pending.append(bundle.split(1))
+            reservation = self._balanced.reservations.get(key)
+            if (
+                reservation is None
+                or reservation.valid_until <= now
+                or self.outages.get_resume_time(node, reservation.next_hop)
+                > max(now, reservation.due_time)
+            ):
+                others.append(bundle)
+            elif now < reservation.release_time:
+                bundle.move_to(self._get_lapse(reservation.release_time).held)
+                record_queueing(bundle, -1, 0, HELD_DEFERRED)
+            else:
+                self.bind_range(bundle, reservation, reason)
+        return others
 
     def _add_ranges(self, ranges: list[BundleRange], reason: int, is_returning: bool) -> None:
         """Queue `ranges`, plan their classes where necessary, and record their next hops."""

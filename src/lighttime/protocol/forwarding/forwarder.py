@@ -150,6 +150,10 @@ class Forwarder:
     def apply_plan_update(self, routing: RouterContext, router: Router) -> None:
         """Route all waiting bundles on the new plan."""
         self.router = router
+        self._submit_bound_ranges()
+
+    def _submit_bound_ranges(self) -> None:
+        """Add every range that is held, or bound to a next hop, to the work list."""
         ranges: list[BundleRange] = []
         for lapse in self._lapses.values():
             ranges += lapse.held.list_ranges()
@@ -235,7 +239,7 @@ class Forwarder:
 
     def _can_store(self, peer: int, holding: Holding) -> bool:
         """Return whether `peer` would admit a bundle of `holding` when empty."""
-        capacity: int = self.context.plan.nodes[peer].storage_bytes
+        capacity: int = self.context.plan.nodes[peer].bundle_capacity
         if holding.destination != peer or 2 * holding.total_length < capacity:
             return holding.charge <= capacity
         return self._custodian.compute_required_charge(holding, peer) <= capacity

@@ -8,6 +8,7 @@ from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import OutageTable
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.quotas import QuotaTable
+from lighttime.protocol.routing.reservations import load_reservations
 from lighttime.protocol.routing.route import WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
@@ -35,6 +36,7 @@ class BalancedRouter(Router):
         )
         self.policies = PolicyRestrictions(plan, self.search)
         self.quotas = QuotaTable(tables.get("quotas"), node)
+        self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads()
         # For bulk and normal bundles, for expedited ones, and for those without slack.
         hop_costs = tables["hop_costs"].tolist() if "hop_costs" in tables else _NO_HOP_COSTS

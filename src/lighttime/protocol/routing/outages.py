@@ -24,6 +24,10 @@ class OutageTable:
     def is_empty(self) -> bool:
         return not self._outages
 
+    def has_remote(self, now: int, node: int) -> bool:
+        """Return whether an outage of a sender other than `node` lasts beyond `now`."""
+        return any(item.sender != node and item.until > now for item in self._outages.values())
+
     def get_resume_time(self, sender: int, receiver: int) -> int:
         outage = self._outages.get((sender, receiver))
         return 0 if outage is None else outage.until

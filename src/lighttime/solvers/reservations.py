@@ -1,0 +1,167 @@
+"""Reserves a path for each submission of a sparse forecast (journal/reservations.md)."""
+
+from bisect import bisect_right, insort
+from collections import Counter, defaultdict
+from dataclasses import replace
+from itertools import pairwise
+from typing import Final
+
+import numpy as np
+
+from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED
+from lighttime.plan.fragments import choose_fragment_size, compute_charge
+from lighttime.plan.model import IntArray, Plan
+from lighttime.plan.settings import Settings
+from lighttime.protocol.routing.search import RouteSearch
+from lighttime.solvers.resources import Margins, Resources, Submission, Transfer
+from lighttime.solvers.route_samples import limit_fragment_sizes
+
+# A round's time follows submissions times links, and the number of windows.
+_MAX_ROUND_SIZE: Final = 200_000
+_MAX_WINDOW_COUNT: Final = 40_000
+_MAX_SUBMISSION_COUNT: Final = 2000
+_MAX_ROUND_COUNT: Final = 8
+_MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as overloaded
+# (storage share, failure probability) without a hop cost, for a submission that fits no other way.
+_FALLBACK_MARGINS: Final = ((0.5, 1e-5), (0.7, 1e-5), (0.7, 1e-2), (0.9, 1e-2))
+
+_Paths = dict[Submission, list[Transfer]]
+
+
+def build_reservation_table(
+    plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
+) -> dict[str, IntArray]:
+    """Return "reservations" if the cheapest routes conflict and other paths fit all submissions.
+
+    Its fields are node, stream, sequence number, earlier hops, next hop, release time, start of
+    the airtime, end of the contact, and arrival at the destination.
+    """
+    if search.windows.shape[1] > _MAX_WINDOW_COUNT or plan.policies:
+        return {}
+    count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    if (
+        not 0 < count <= _MAX_SUBMISSION_COUNT
+        or count * len(plan.link_source) > _MAX_ROUND_SIZE
+        or any(flow.submissions or flow.green_size for flow in plan.flows)
+    ):
+        return {}
+    plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
+    planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
+    submissions = list(planner.cheapest_routes)
+    failure_counts: Counter[Submission] = Counter()
+    # Round 0 tries the cheapest routes. After round 1, submissions that did not fit go first.
+    for round_index in range(_MAX_ROUND_COUNT):
+        submissions.sort(
+            key=lambda item: (
+                item.priority != EXPEDITED,
+                -failure_counts[item],
+                -item.priority,
+                item.deadline,
+            )
+        )
+        resources = Resources(plan, settings, search.windows)
+        paths = planner.reserve_paths(resources, submissions, round_index > 0)
+        failures = [submission for submission in submissions if submission not in paths]
+        if not failures:
+            return {"reservations": _tabulate_paths(resources, paths)} if round_index else {}
+        if round_index:
+            if len(failures) > _MAX_FAILURE_COUNT:
+                break
+            failure_counts.update(failures)
+    return {}
+
+
+def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:
+    submissions = []
+    for stream, flow in enumerate(plan.flows):
+        nodes = flow.source.node, flow.destination.node
+        fragment_size = choose_fragment_size(plan, settings.max_bundle_size, *nodes, flow.size)
+        size = flow.size + BUNDLE_HEADER_SIZE * max(1, -(-flow.size // fragment_size))
+        charge = compute_charge(flow.size, fragment_size)
+        for sequence in range(flow.count_submissions(plan.end)):
+            time = flow.get_time(sequence)
+            deadline = min(plan.end, time + flow.lifetime)
+            submissions.append(
+                Submission(stream, sequence, *nodes, flow.priority, time, deadline, size, charge)
+            )
+    return submissions
+
+
+class _Planner:
+    def __init__(
+        self, plan: Plan, settings: Settings, search: RouteSearch, hop_costs: list[int]
+    ) -> None:
+        self._hop_costs = hop_costs
+        # The next hop by node, for each submission that has a timely route.
+        self.cheapest_routes: dict[Submission, dict[int, int]] = {}
+        for item in _list_submissions(plan, settings):
+            hop_cost = hop_costs[item.priority == EXPEDITED]
+            _, windows = search.find_route(
+                item.source, item.destination, item.time, hop_cost=hop_cost, deadline=item.deadline
+            )
+            if windows:
+                nodes = [item.source, *map(search.get_receiver, windows)]
+                self.cheapest_routes[item] = dict(pairwise(nodes))
+
+    def reserve_paths(
+        self, resources: Resources, submissions: list[Submission], may_detour: bool
+    ) -> _Paths:
+        """Return the paths of those of `submissions` that fit, reserved in their order."""
+        stores = resources.stores
+        # A refusal is final, so earlier paths must leave space for each submission at its source.
+        for item in submissions:
+            stores[item.source].add_charge(item.time, item.time + 1, item.charge)
+        paths: _Paths = {}
+        for count, item in enumerate(submissions, 1):
+            stores[item.source].add_charge(item.time, item.time + 1, -item.charge)
+            path = self._find_path(resources, item, may_detour)
+            if path:
+                paths[item] = path
+                time = item.time
+                for transfer in path:
+                    resources.reserve_airtime(transfer)
+                    stores[transfer.sender].add_charge(time, transfer.signal_time, item.charge)
+                    time = transfer.start
+                stores[item.destination].add_charge(time, path[-1].arrival, item.charge)
+            elif not may_detour or count - len(paths) > _MAX_FAILURE_COUNT:
+                break
+        return paths
+
+    def _find_path(
+        self, resources: Resources, submission: Submission, may_detour: bool
+    ) -> list[Transfer]:
+        margins = Margins(self._hop_costs[submission.priority == EXPEDITED], *_FALLBACK_MARGINS[0])
+        if not may_detour:
+            return resources.find_path(submission, margins, self.cheapest_routes[submission])
+        path = resources.find_path(submission, margins, None)
+        for fallback in _FALLBACK_MARGINS:
+            path = path or resources.find_path(submission, Margins(0, *fallback), None)
+        return path
+
+
+def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:
+    """Release each transfer once its receiver has space, and it would preempt no reserved airtime.
+
+    Expedited submissions never wait.
+    """
+    preemptible_ends: dict[tuple[int, int, int], list[int]] = defaultdict(lambda: [0])
+    for item, path in paths.items():
+        for transfer in path:
+            ends = preemptible_ends[transfer.sender, transfer.receiver, item.priority + 1]
+            insort(ends, transfer.end)
+    rows = []
+    for item, path in paths.items():
+        time = item.time
+        for depth, transfer in enumerate(path):
+            store = resources.stores[transfer.receiver]
+            intervals = store.list_free_intervals(item.charge, _FALLBACK_MARGINS[0][0])
+            starts = [start for start, end in intervals if start < transfer.start <= end]
+            time = max(time, min(starts, default=transfer.start))
+            ends = preemptible_ends[transfer.sender, transfer.receiver, item.priority]
+            time = max(time, ends[bisect_right(ends, transfer.start) - 1])
+            store.add_charge(time, transfer.start, item.charge)
+            release_time = 0 if item.priority == EXPEDITED else time
+            key = transfer.sender, item.stream, item.sequence, depth
+            times = release_time, transfer.start, transfer.contact_end, path[-1].arrival
+            rows.append((*key, transfer.receiver, *times))
+    return np.array(sorted(rows), dtype=np.int64).T.copy()
