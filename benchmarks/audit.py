@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
-from lighttime.analysis.audit.run_directory import audit_run, export_stores
+from lighttime.analysis.audit.run_directory import StoreExporter, audit_run
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.plan.constants import MINUTE
@@ -114,7 +114,7 @@ def time_run_directory(run_config, ledgers, copy_count, directory):
         write_store(store_directory, shift_ledger(run_config.plan, ledgers[original], copy))
     for _ in range(3):
         start = time.perf_counter()
-        export_stores(stores, directory)
+        StoreExporter(stores, directory).export_stores()
         export_end = time.perf_counter()
         summary = audit_run(directory)
         assert summary.has_passed, summary.violations

@@ -57,12 +57,12 @@ def test_worker_processes_export_and_audit_stores(tmp_path, monkeypatch):
     directories = {
         node: write_store(tmp_path / f"store {node}", rows) for node, rows in enumerate(editor.rows)
     }
-    run_audit.export_stores(directories, tmp_path)
+    run_audit.StoreExporter(directories, tmp_path).export_stores()
     summary = run_audit.audit_run(tmp_path)
     assert summary == editor.audit_ledgers() == run_audit.summarize_run(tmp_path)
     audit_cases.assert_violation(summary, "custody.unconfirmed")
     with pytest.raises(StoreError, match="absent"):
-        run_audit.export_stores({0: tmp_path / "absent"}, tmp_path)
+        run_audit.StoreExporter({0: tmp_path / "absent"}, tmp_path).export_stores()
 
 
 @pytest.mark.parametrize("is_evidence_complete", [True, False])
@@ -71,7 +71,7 @@ def test_each_host_audits_its_own_ledgers(tmp_path, monkeypatch, is_evidence_com
     for node, rows in enumerate(editor.rows):
         host = tmp_path / f"host{node}"
         save_run_config(editor.run_config, host / "input")
-        run_audit.export_stores({node: write_store(host / "store", rows)}, host)
+        run_audit.StoreExporter({node: write_store(host / "store", rows)}, host).export_stores()
         shutil.copytree(host, tmp_path / "run", dirs_exist_ok=True)
     if is_evidence_complete:
         monkeypatch.setattr(run_audit, "summarize_run", pytest.fail)

@@ -1,7 +1,7 @@
 """Writes nodes' raw records as Parquet, one file per node."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Final
@@ -37,30 +37,39 @@ def _wrap_columns(columns: IntArray) -> Any:
     return pa.Table.from_arrays(arrays, schema=_SCHEMA)
 
 
+def write_batches(chunks: Iterable[bytes], path: Path) -> Iterator[int]:
+    """Write a ledger file. Before each batch, yield how many records it takes from `chunks`."""
+    with (
+        path.open("wb") as file,
+        pq.ParquetWriter(
+            file,
+            _SCHEMA,
+            compression="zstd",
+            use_dictionary=False,
+            column_encoding="DELTA_BINARY_PACKED",
+            store_schema=False,
+        ) as writer,
+    ):
+        first_row = 0
+        yield BATCH_ROW_COUNT
+        for columns in map(sort_by_kind, batch_rows(map(view_rows, chunks), BATCH_ROW_COUNT)):
+            columns[ROW_COLUMN] += first_row
+            first_row += BATCH_ROW_COUNT
+            writer.write_table(_wrap_columns(columns), _ROW_GROUP_SIZE)
+            del columns  # a suspended export holds no batch
+            yield BATCH_ROW_COUNT
+        writer.add_key_value_metadata(
+            {VERSION_KEY: FORMAT_VERSION, CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
+        )
+    write_checksum(path)
+
+
 def export_ledger(chunks: Iterable[bytes], ledger_directory: Path, node: int) -> None:
     """Write the file of `node` atomically. Each chunk consists of whole records."""
     path = get_ledger_path(ledger_directory, node)
     # A repeated export overwrites the temporary file that a killed export left.
     with replace_file(path, temporary_path=path.with_suffix(".partial")) as temporary_path:
-        with (
-            temporary_path.open("wb") as file,
-            pq.ParquetWriter(
-                file,
-                _SCHEMA,
-                compression="zstd",
-                use_dictionary=False,
-                column_encoding="DELTA_BINARY_PACKED",
-                store_schema=False,
-            ) as writer,
-        ):
-            for index, rows in enumerate(batch_rows(map(view_rows, chunks), BATCH_ROW_COUNT)):
-                columns = sort_by_kind(rows)
-                columns[ROW_COLUMN] += index * BATCH_ROW_COUNT
-                writer.write_table(_wrap_columns(columns), _ROW_GROUP_SIZE)
-            writer.add_key_value_metadata(
-                {VERSION_KEY: FORMAT_VERSION, CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
-            )
-        write_checksum(temporary_path)
+        list(write_batches(chunks, temporary_path))
 
 
 def export_ledgers(ledgers: Mapping[int, Iterable[bytes]], ledger_directory: Path) -> None:

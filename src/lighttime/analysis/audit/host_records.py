@@ -27,7 +27,8 @@ class HostRecords:
         self._batches = [_NO_ROWS]
 
     def add_rows(self, rows: IntArray) -> None:
-        self._batches.append(rows)
+        if len(rows):
+            self._batches.append(rows)
 
     def check_records(self, result: StageResult) -> None:
         """Add to `result` the losses that only a failure of their sender can explain."""

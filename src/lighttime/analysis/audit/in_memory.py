@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from lighttime.analysis.audit.evidence import Evidence, merge_evidence
+from lighttime.analysis.audit.evidence import Evidence, StageResult, merge_evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.stages import audit_bundles, audit_bursts, audit_nodes
 from lighttime.analysis.audit.streams import FlowTable
@@ -16,13 +16,16 @@ def audit_ledgers(run_config: RunConfig, ledgers: Sequence[bytes]) -> Summary:
     """Audit the raw records of each node. The summary's `wall_time_s` is 0."""
     flows = FlowTable(run_config.plan)
     parts: list[Evidence] = []
-    result = audit_nodes(
+    result = StageResult()
+    steps = audit_nodes(
         run_config,
         flows,
         range(len(run_config.plan.nodes)),
         lambda node: map(view_rows, ledgers[node : node + 1]),
         parts.append,
+        result,
     )
+    list(steps)
     tables = merge_evidence(parts)
     parts.clear()
     findings = Findings(run_config.plan)

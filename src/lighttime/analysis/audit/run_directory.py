@@ -5,8 +5,9 @@ import shutil
 import tempfile
 import time
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final, get_args
 
@@ -16,14 +17,15 @@ from zstandard import ZstdError
 from lighttime.analysis.audit import tasks
 from lighttime.analysis.audit.evidence import PARTITION_COUNT, StageResult
 from lighttime.analysis.audit.evidence_file import TableGroup
-from lighttime.analysis.audit.task_pool import TaskPool
+from lighttime.analysis.audit.ledger_tail import read_archive_size
+from lighttime.analysis.audit.store_follower import StoreFollower
+from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT, TaskPool
 from lighttime.analysis.audit.verdict import build_summary
 from lighttime.analysis.summary import Summary, write_summary
 from lighttime.ledger.export import get_ledger_path
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
 from lighttime.scenario.run_config_files import load_run_config
-from lighttime.store.layout import ARCHIVE_NAME, CURRENT_NAME
 
 # Compressed bytes of ledgers per task, unless it is a single node. A record takes about 15 bytes.
 TASK_SIZE: Final = 8_000_000
@@ -33,6 +35,7 @@ TASK_ROW_COUNT: Final = 150_000
 MIN_SIZE_FOR_PROCESSES: Final = 10_000_000
 # An estimate of the compressed size of the records that a store has not archived.
 _UNARCHIVED_SIZE: Final = 150_000
+_CORES_PER_FOLLOWER: Final = 4
 
 
 def _get_evidence_directory(run_directory: Path) -> Path:
@@ -63,34 +66,66 @@ def _group_nodes(sizes: dict[int, int]) -> list[list[int]]:
     return [sorted(group) for group in groups]
 
 
-def export_stores(store_directories: Mapping[int, Path], run_directory: Path) -> None:
-    """Export the ledgers of one host's closed stores, and run the audit's local stage on them.
+class StoreExporter:
+    """Exports the ledgers of one host's stores, and runs the audit's local stage on them."""
 
-    An unreadable store raises `StoreError`.
-    """
-    ledger_directory = run_directory / "ledger"
-    evidence_directory = _get_evidence_directory(run_directory)
-    shutil.rmtree(evidence_directory, ignore_errors=True)
-    evidence_directory.mkdir(parents=True)
-    sizes = {
-        node: _measure_file(directory / CURRENT_NAME / ARCHIVE_NAME) + _UNARCHIVED_SIZE
-        for node, directory in store_directories.items()
-    }
-    directories = os.fsencode(run_directory), os.fsencode(evidence_directory)
-    pending: list[tasks.Task] = []
-    for nodes in _group_nodes(sizes):
-        stores = {node: os.fsencode(store_directories[node]) for node in nodes}
-        pending.append(tasks.AuditNodes(*directories, nodes, stores))
-        for node, store in stores.items():
-            pending.append(tasks.ExportStore(store, os.fsencode(ledger_directory), node))
-    with _create_pool(sum(sizes.values())) as pool:
-        pool.run_tasks(pending)
-    sync_path(ledger_directory)
+    def __init__(self, store_directories: Mapping[int, Path], run_directory: Path) -> None:
+        self.store_directories = store_directories
+        self._run_directory = run_directory
+        self._followers: list[StoreFollower] = []
+
+    def follow_stores(self) -> None:
+        """Begin in the background, while the nodes run. Only `export_stores` writes results."""
+        core_count = min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)))
+        count = -(-core_count // _CORES_PER_FOLLOWER)
+        items = list(self.store_directories.items())
+        self._followers = [
+            StoreFollower(dict(items[index::count]), lambda node: self._list_tasks([node]))
+            for index in range(min(count, len(items)))
+        ]
+
+    def export_stores(self) -> None:
+        """Write the results for the closed stores. An unreadable store raises `StoreError`."""
+        evidence_directory = _get_evidence_directory(self._run_directory)
+        shutil.rmtree(evidence_directory, ignore_errors=True)
+        evidence_directory.mkdir(parents=True)
+        for follower in self._followers:
+            follower.request_stop()
+        sizes = {
+            node: read_archive_size(directory) + _UNARCHIVED_SIZE
+            for node, directory in self.store_directories.items()
+            if not any(node in follower.archive_sizes for follower in self._followers)
+        }
+        with (
+            closing(self),
+            _create_pool(sum(sizes.values())) as pool,
+            ThreadPoolExecutor(MAX_WORKER_COUNT) as executor,
+        ):
+            unfinished = executor.map(StoreFollower.finish_tasks, self._followers)
+            pool.run_tasks(chain.from_iterable(map(self._list_tasks, _group_nodes(sizes))))
+            pool.run_tasks(chain.from_iterable(unfinished))
+        shutil.rmtree(self._run_directory / tasks.STAGING_DIRECTORY_NAME, ignore_errors=True)
+        sync_path(self._run_directory / "ledger")
+
+    def close(self) -> None:
+        while self._followers:
+            self._followers.pop().close()
+
+    def _list_tasks(self, nodes: list[int]) -> list[tasks.StoreTask]:
+        run_directory = os.fsencode(self._run_directory)
+        evidence_directory = os.fsencode(_get_evidence_directory(self._run_directory))
+        stores = {node: os.fsencode(self.store_directories[node]) for node in nodes}
+        return [
+            tasks.AuditNodes(run_directory, evidence_directory, nodes, stores),
+            *(tasks.ExportStore(run_directory, store, node) for node, store in stores.items()),
+        ]
 
 
-def _join_evidence(pool: TaskPool, run_directory: Path, evidence_directory: Path) -> Summary:
+def _join_evidence(
+    pool: TaskPool, run_directory: Path, evidence_directory: Path, local_stage: tasks.StageOutput
+) -> Summary:
     """Run the cross-node stages on the files of the local stage."""
-    stages = [tasks.open_stage(evidence_directory, tasks.LOCAL_STAGE)]
+    stages = [local_stage]
     directories = os.fsencode(run_directory), os.fsencode(evidence_directory)
     for group in get_args(TableGroup):
         row_counts = np.sum([file.get_row_counts(group) for file in stages[0].files], axis=0)
@@ -122,20 +157,22 @@ def summarize_run(run_directory: Path) -> Summary:
     ):
         directories = os.fsencode(run_directory), os.fsencode(name)
         pool.run_tasks(tasks.AuditNodes(*directories, nodes) for nodes in _group_nodes(sizes))
-        return _join_evidence(pool, run_directory, Path(name))
+        local_stage = tasks.open_stage(Path(name), tasks.LOCAL_STAGE)
+        return _join_evidence(pool, run_directory, Path(name), local_stage)
 
 
 def _complete_audit(run_directory: Path) -> Summary | None:
     """Audit the results of `export_stores`; return None unless they cover each node once."""
     directory = _get_evidence_directory(run_directory)
     try:
-        files = tasks.open_stage(directory, tasks.LOCAL_STAGE).files
+        local_stage = tasks.open_stage(directory, tasks.LOCAL_STAGE)
     except (OSError, ValueError, ZstdError):  # a power loss can truncate these unsynced files
         return None
-    if sorted(node for file in files for node in file.result.digests) != _list_nodes(run_directory):
+    nodes = sorted(node for file in local_stage.files for node in file.result.digests)
+    if nodes != _list_nodes(run_directory):
         return None
     with _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool:
-        return _join_evidence(pool, run_directory, directory)
+        return _join_evidence(pool, run_directory, directory, local_stage)
 
 
 def audit_run(

@@ -1,6 +1,6 @@
 """The audit's stages: checks within a node, then joins by submission, then joins by burst."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -49,10 +49,14 @@ def audit_nodes(
     nodes: Sequence[int],
     read_rows: RowReader,
     add_evidence: Callable[[Evidence], None],
-) -> StageResult:
-    """Run the checks that need only the ledgers of `nodes`."""
+    result: StageResult,
+) -> Iterator[int]:
+    """Run the checks that need only the ledgers of `nodes`, and fill `result`.
+
+    Before each section, yield the least number of records that it takes from `read_rows`.
+    """
     findings = Findings(run_config.plan)
-    result = StageResult(findings.tally)
+    result.tally = findings.tally
 
     def check_sections(sections: list[Section], carried: Evidence) -> Evidence:
         shard = Shard(run_config, flows, sections, findings, carried)
@@ -63,6 +67,7 @@ def audit_nodes(
     for node in nodes:
         host_records = HostRecords(node, len(run_config.plan.nodes), findings)
         reader = SectionReader(node, read_rows, host_records, findings)
+        yield SECTION_ROW_COUNT
         section = reader.read_section(SECTION_ROW_COUNT)
         if section.is_last:
             row_count = sum(len(item.rows) for item in (*whole_ledgers, section))
@@ -74,14 +79,16 @@ def audit_nodes(
             carry = check_sections([section], {})
             while not section.is_last:
                 row_count = SECTION_GROWTH_FACTOR * sum(map(len, carry.values()))
-                section = reader.read_section(max(SECTION_ROW_COUNT, row_count))
+                row_count = max(SECTION_ROW_COUNT, row_count)
+                del section  # a suspended audit holds no records
+                yield row_count
+                section = reader.read_section(row_count)
                 carry = check_sections([section], carry)
         result.digests[node] = reader.digest.hexdigest()
         result.record_count += reader.row_count
         host_records.check_records(result)
     if whole_ledgers:
         check_sections(whole_ledgers, {})
-    return result
 
 
 def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> Evidence:

@@ -4,6 +4,7 @@
 the caller's main script again.
 """
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -19,7 +20,44 @@ from lighttime.analysis.audit.tasks import Task, TaskFailure, TaskRunner
 from lighttime.store.errors import StoreError
 
 MAX_WORKER_COUNT: Final = 32
-_WORKER_ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+_WORKER_ENVIRONMENT: Final = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+
+
+class Worker:
+    """A process that starts with its first task. One thread at a time may run tasks."""
+
+    def __init__(self) -> None:
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def run_task(self, task: Task) -> None:
+        process = self._process = self._process or subprocess.Popen(
+            [sys.executable, "-P", "-m", tasks.__name__],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            process_group=0,
+            env=os.environ | _WORKER_ENVIRONMENT,
+        )
+        assert process.stdin is not None and process.stdout is not None
+        process.stdin.write(msgspec.json.encode(task) + b"\n")
+        process.stdin.flush()
+        reply = process.stdout.readline()
+        if not reply:
+            raise ChildProcessError(f"an audit worker exited with status {process.wait()}")
+        if failure := msgspec.json.decode(reply, type=TaskFailure | None):
+            raise (StoreError if failure.is_store_error else OSError)(failure.message)
+
+    def kill(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+
+    def close(self) -> None:
+        if self._process is not None:
+            with contextlib.suppress(BrokenPipeError), self._process:
+                self.kill()
 
 
 class TaskPool:
@@ -29,7 +67,7 @@ class TaskPool:
         core_count = len(os.sched_getaffinity(0))
         self._executor = ThreadPoolExecutor(min(worker_count, MAX_WORKER_COUNT, core_count))
         self._run_task = self._run_in_worker if uses_processes else TaskRunner().run_task
-        self._workers: dict[int, subprocess.Popen[bytes]] = {}  # by thread identifier
+        self._workers: dict[int, Worker] = {}  # by thread identifier
 
     def run_tasks(self, pending: Iterable[Task]) -> None:
         list(self._executor.map(self._run_task, pending))
@@ -40,23 +78,7 @@ class TaskPool:
         for worker in self._workers.values():
             worker.kill()
         for worker in self._workers.values():
-            worker.communicate()
+            worker.close()
 
     def _run_in_worker(self, task: Task) -> None:
-        worker = self._workers.get(threading.get_ident())
-        if worker is None:
-            worker = self._workers[threading.get_ident()] = subprocess.Popen(
-                [sys.executable, "-P", "-m", tasks.__name__],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                process_group=0,
-                env=os.environ | _WORKER_ENVIRONMENT,
-            )
-        assert worker.stdin is not None and worker.stdout is not None
-        worker.stdin.write(msgspec.json.encode(task) + b"\n")
-        worker.stdin.flush()
-        reply = worker.stdout.readline()
-        if not reply:
-            raise ChildProcessError(f"an audit worker exited with status {worker.wait()}")
-        if failure := msgspec.json.decode(reply, type=TaskFailure | None):
-            raise (StoreError if failure.is_store_error else OSError)(failure.message)
+        self._workers.setdefault(threading.get_ident(), Worker()).run_task(task)

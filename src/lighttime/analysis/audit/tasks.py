@@ -6,9 +6,9 @@ As a program, this module runs the task on each line of its input and answers wi
 import os
 import signal
 import sys
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from functools import cache
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -22,13 +22,16 @@ from lighttime.analysis.audit.evidence_file import (
     read_partitions,
 )
 from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.ledger_tail import LedgerTail
 from lighttime.analysis.audit.stages import audit_bundles, audit_bursts, audit_nodes
 from lighttime.analysis.audit.streams import FlowTable
 from lighttime.ledger.columns import split_host_rows, view_rows
-from lighttime.ledger.export import export_ledger
+from lighttime.ledger.export import get_ledger_path, write_batches
 from lighttime.ledger.row_reader import read_rows
 from lighttime.ledger.schema import END
 from lighttime.plan.file_system import replace_file
+from lighttime.plan.garbage_collection import reduce_garbage_collection
+from lighttime.plan.memory import release_free_memory
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
@@ -36,12 +39,13 @@ from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.ledger_archive import read_ledger_chunks
 
 LOCAL_STAGE: Final = "nodes"  # the file suffix of `AuditNodes`; `AuditPartitions` uses its group
+STAGING_DIRECTORY_NAME: Final = "staging"  # has the incomplete output of tasks that read stores
 
 
 # Paths are `os.fsencode` values, because they need not be UTF-8.
 class ExportStore(msgspec.Struct, tag=True):
+    run_directory: bytes
     store_directory: bytes
-    ledger_directory: bytes
     node: int
 
 
@@ -60,7 +64,18 @@ class AuditPartitions(msgspec.Struct, tag=True):
     end: int
 
 
-Task = ExportStore | AuditNodes | AuditPartitions
+StoreTask = ExportStore | AuditNodes
+
+
+class AdvanceTask(msgspec.Struct, tag=True):
+    """Do the part of `task` for which its one live store has the records, and suspend it."""
+
+    task: StoreTask
+
+
+Task = StoreTask | AuditPartitions | AdvanceTask
+ChunkReader = Callable[[Path], Iterator[bytes]]  # yields the ledger in a store directory
+Steps = Generator[int, None, None]  # yields the number of records that the next step reads
 
 
 class TaskFailure(msgspec.Struct):
@@ -78,10 +93,10 @@ def open_stage(evidence_directory: Path, stage: str) -> StageOutput:
     return StageOutput(files, merge_evidence([file.read_shared() for file in files] or [{}]))
 
 
-def _read_closed_ledger(store_directory: Path) -> Iterator[bytes]:
+def _read_closed_ledger(store_directory: Path, read_chunks: ChunkReader) -> Iterator[bytes]:
     """An old copy of a closed store, or one with a truncated log, is valid but lacks END."""
     has_ended = False
-    for chunk in read_ledger_chunks(store_directory):
+    for chunk in read_chunks(store_directory):
         if len(rows := split_host_rows(view_rows(chunk))[0]):
             has_ended = rows[-1, 1] == END
         yield chunk
@@ -89,9 +104,19 @@ def _read_closed_ledger(store_directory: Path) -> Iterator[bytes]:
         raise CorruptStoreError(f"the ledger in {store_directory} has no END record")
 
 
+def _choose_staging_path(run_directory: Path) -> Path:
+    (run_directory / STAGING_DIRECTORY_NAME).mkdir(exist_ok=True)
+    return run_directory / STAGING_DIRECTORY_NAME / os.urandom(8).hex()
+
+
 @contextmanager
-def _create_output(path: Path, run_config: RunConfig) -> Iterator[EvidenceWriter]:
-    with replace_file(path, sync=False) as temporary_path, temporary_path.open("wb") as file:
+def _create_output(
+    path: Path, run_config: RunConfig, staging_path: Path | None = None
+) -> Iterator[EvidenceWriter]:
+    with (
+        replace_file(path, sync=False, temporary_path=staging_path) as temporary_path,
+        temporary_path.open("wb") as file,
+    ):
         yield EvidenceWriter(file, run_config.plan.end)
 
 
@@ -104,34 +129,96 @@ def _load_input(run_directory: Path) -> tuple[RunConfig, FlowTable]:
     return run_config, FlowTable(run_config.plan)
 
 
+def _export_store(task: ExportStore, read_chunks: ChunkReader) -> Steps:
+    run_directory = _decode_path(task.run_directory)
+    path = get_ledger_path(run_directory / "ledger", task.node)
+    chunks = _read_closed_ledger(_decode_path(task.store_directory), read_chunks)
+    with replace_file(path, temporary_path=_choose_staging_path(run_directory)) as staging_path:
+        yield from write_batches(chunks, staging_path)
+
+
+class _SuspendedTask:
+    """A task that began on a live store. After any error, it must run again on the closed one."""
+
+    def __init__(self, store_directory: Path, create_steps: Callable[[ChunkReader], Steps]) -> None:
+        self._tail = LedgerTail(store_directory)
+        self._steps = create_steps(lambda _: self._tail.read_chunks())
+        self._required_row_count = 0
+        self._has_failed = False
+
+    def run_available_steps(self) -> None:
+        try:
+            while (
+                not self._has_failed
+                and self._tail.count_available_rows() >= self._required_row_count
+            ):
+                self._required_row_count = next(self._steps)
+                release_free_memory()
+        except (StoreError, OSError):
+            self._has_failed = True
+
+    def run_remaining_steps(self) -> bool:
+        """Return whether the task has written its result."""
+        self._tail.is_store_closed = True
+        with suppress(StoreError, OSError), closing(self._tail), closing(self._steps):
+            if not self._has_failed:
+                list(self._steps)
+                return True
+        return False
+
+
 class TaskRunner:
     """Runs tasks, and caches the files that they have in common."""
 
     def __init__(self) -> None:
         self._load_input = cache(_load_input)
         self._open_stage = cache(open_stage)
+        self._suspended_tasks: dict[str, _SuspendedTask] = {}  # by `repr` of the task
 
     def run_task(self, task: Task) -> None:
-        if isinstance(task, ExportStore):
-            chunks = _read_closed_ledger(_decode_path(task.store_directory))
-            export_ledger(chunks, _decode_path(task.ledger_directory), task.node)
-        elif isinstance(task, AuditNodes):
-            self._audit_nodes(task)
-        else:
+        if isinstance(task, AuditPartitions):
             self._audit_partitions(task)
+        elif isinstance(task, AdvanceTask):
+            with suppress(OSError):  # the store is being replaced
+                self._advance_task(task.task)
+        else:
+            suspended = self._suspended_tasks.pop(repr(task), None)
+            if suspended is None or not suspended.run_remaining_steps():
+                list(self._create_steps(task, read_ledger_chunks))
 
-    def _audit_nodes(self, task: AuditNodes) -> None:
+    def _advance_task(self, task: StoreTask) -> None:
+        if repr(task) not in self._suspended_tasks:
+            if isinstance(task, ExportStore):
+                directory = task.store_directory
+            else:
+                (directory,) = task.store_directories.values()
+            self._suspended_tasks[repr(task)] = _SuspendedTask(
+                _decode_path(directory), partial(self._create_steps, task)
+            )
+        self._suspended_tasks[repr(task)].run_available_steps()
+
+    def _create_steps(self, task: StoreTask, read_chunks: ChunkReader) -> Steps:
+        if isinstance(task, ExportStore):
+            return _export_store(task, read_chunks)
+        return self._audit_nodes(task, read_chunks)
+
+    def _audit_nodes(self, task: AuditNodes, read_chunks: ChunkReader) -> Steps:
         run_directory = _decode_path(task.run_directory)
         run_config, flows = self._load_input(run_directory)
 
         def read_node(node: int) -> Iterable[IntArray]:
             if directory := task.store_directories.get(node):
-                return map(view_rows, read_ledger_chunks(_decode_path(directory)))
+                return map(view_rows, read_chunks(_decode_path(directory)))
             return read_rows(run_directory / "ledger", node)
 
         path = _decode_path(task.evidence_directory) / f"{task.nodes[0]:05d}.{LOCAL_STAGE}"
-        with _create_output(path, run_config) as writer:
-            writer.finish(audit_nodes(run_config, flows, task.nodes, read_node, writer.add_shard))
+        staging_path = _choose_staging_path(run_directory) if task.store_directories else None
+        result = StageResult()
+        with _create_output(path, run_config, staging_path) as writer:
+            yield from audit_nodes(
+                run_config, flows, task.nodes, read_node, writer.add_shard, result
+            )
+            writer.finish(result)
 
     def _audit_partitions(self, task: AuditPartitions) -> None:
         run_config, flows = self._load_input(_decode_path(task.run_directory))
@@ -151,6 +238,7 @@ class TaskRunner:
 
 def main() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # exit silently if the parent has been killed
+    reduce_garbage_collection()
     runner = TaskRunner()
     for line in sys.stdin.buffer:
         failure = None

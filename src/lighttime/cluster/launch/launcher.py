@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.launch import provisioning
@@ -22,6 +23,7 @@ from lighttime.cluster.launch.preflight import ResourceModel
 from lighttime.cluster.launch.run_recovery import describe_run, fetch_run
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.manifest import (
@@ -202,6 +204,8 @@ class Launcher:
             deployment = Deployment.open(self.run_directory, manifest, self.spare_supervisor)
             if is_deployable:
                 provisioning.deploy_run(self.run_directory, manifest, deployment)
+                if isinstance(host := deployment.hosts[0], LocalHost) and not manifest.layout.speed:
+                    host.follow_stores()
             return deployment
 
     def _simulate_run(self) -> None:
@@ -213,8 +217,6 @@ class Launcher:
 
     def _audit_run(self) -> bool:
         """Return True if this call audited the run, and found that the stores are not needed."""
-        from lighttime.analysis.audit.run_directory import audit_run  # imports Polars
-
         with hold_file_lock(get_lock_path(self.run_directory, "audit")):
             manifest = read_manifest(self.run_directory)
             if manifest.is_audited:

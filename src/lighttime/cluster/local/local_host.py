@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -36,6 +37,10 @@ from lighttime.emulator.context import (
     STATUS_WALL_ORIGIN,
 )
 from lighttime.plan.file_system import sync_path, sync_tree
+from lighttime.store.errors import StoreError
+
+if TYPE_CHECKING:
+    from lighttime.analysis.audit.run_directory import StoreExporter
 
 
 class LocalHost:
@@ -53,6 +58,7 @@ class LocalHost:
         self._key = key
         self._spare_supervisor = spare_supervisor
         self._supervisor: subprocess.Popen[bytes] | None = None
+        self._exporter: StoreExporter | None = None
 
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         state = self.state
@@ -203,13 +209,27 @@ class LocalHost:
             )
             write_record(self.state.active_path, True)
 
-    def collect_results(self, run_directory: Path) -> None:
-        from lighttime.cluster.local.results import export_results  # imports Polars
+    def follow_stores(self) -> None:
+        """Begin the work of `collect_results` while the nodes run."""
+        from lighttime.cluster.local.results import create_exporter  # imports PyArrow
 
-        export_results(self)
+        self._exporter = create_exporter(self.state)
+        self._exporter.follow_stores()
+
+    def collect_results(self, run_directory: Path) -> None:
+        """If a store is not the intact, closed one, restart the nodes and raise `RunError`."""
+        from lighttime.cluster.local.results import create_exporter, export_results
+
+        try:
+            export_results(self.state, self._exporter or create_exporter(self.state))
+        except StoreError as error:
+            self.reopen_nodes()
+            raise RunError(str(error)) from error
 
     def close(self) -> None:
         discard_unused_supervisor(self._spare_supervisor)
+        if self._exporter is not None:
+            self._exporter.close()
 
     def _check_supervisor_exit(self, supervisor: subprocess.Popen[bytes]) -> None:
         """Fail the run if `supervisor` exited with an error, rather than being killed."""

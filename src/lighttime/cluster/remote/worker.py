@@ -16,9 +16,8 @@ def run_trial(directory: Path) -> None:
 
 def export_run(directory: Path) -> None:
     from lighttime.cluster.local.local_host import LocalHost
-    from lighttime.cluster.local.results import export_results
 
-    export_results(LocalHost(directory, directory.name))
+    LocalHost(directory, directory.name).collect_results(directory)
 
 
 def _exit_with_daemon() -> None:
