@@ -24,6 +24,7 @@ from typing import Final, NoReturn
 import msgspec
 
 from lighttime.cluster.local.host_state import STATUS_ERROR_COUNT, HostState, StatusTable
+from lighttime.cluster.local.parallel_fork import fork_processes
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     hold_file_lock,
@@ -148,9 +149,8 @@ class Supervisor:
                 self._reap_children()
                 if state.restart_path.exists():
                     return False
-                for child in self._children:
-                    if not child.is_forked and not child.has_closed:
-                        self._restart_if_dead(child)
+                absent = [c for c in self._children if not c.is_forked and not c.has_closed]
+                self._fork_children(list(filter(self._prepare_restart, absent)))
                 if self._has_run_reached(PHASE_CLOSED):
                     break
                 if time.monotonic() >= snapshot_time:
@@ -216,7 +216,8 @@ class Supervisor:
                     elif result.si_code == os.CLD_EXITED and result.si_status:
                         self._count_error(child, f"exit status {result.si_status}")
 
-    def _restart_if_dead(self, child: Child) -> None:
+    def _prepare_restart(self, child: Child) -> bool:
+        """Return whether `child` must be forked."""
         pid = child.row[STATUS_PID]
         if child.lock.get_holder() is None:
             child.has_closed = child.row[STATUS_PHASE] == PHASE_CLOSED
@@ -226,7 +227,7 @@ class Supervisor:
                 if pid and child is self._coordinator and self._relays_paced_frames():
                     # The frames that it lost change the result, so the nodes must record a restart.
                     kill_holders([node.lock for node in self._nodes])
-                self._fork_child(child)
+                return True
         elif (
             not is_process_alive(pid)
             and not is_process_alive(child.row[STATUS_CHECKPOINT_PID])
@@ -234,19 +235,21 @@ class Supervisor:
         ):
             # The main process died without naming a successor, and left others of its group.
             child.lock.signal_holder(signal.SIGKILL)
+        return False
 
     def _relays_paced_frames(self) -> bool:
         return self._layout.speed is not None and len(self._nodes) < len(self._layout.node_names)
 
-    def _fork_child(self, child: Child) -> None:
-        child.row[STATUS_PHASE] = PHASE_STARTING
-        child.row[STATUS_CHECKPOINT_PID] = 0
-        child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
-        pid = os.fork()
-        if not pid:
-            self._run_child(child)
-        child.is_forked = True
-        self._children_by_pid[pid] = child
+    def _fork_children(self, children: list[Child]) -> None:
+        for child in children:
+            child.row[STATUS_PHASE] = PHASE_STARTING
+            child.row[STATUS_CHECKPOINT_PID] = 0
+            child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
+        pids = fork_processes([partial(self._run_child, child) for child in children])
+        for child, pid in zip(children, pids, strict=True):
+            if pid:
+                child.is_forked = True
+                self._children_by_pid[pid] = child
 
     def _run_child(self, child: Child) -> NoReturn:
         """Errors are recorded here, since a successor of the supervisor gets no exit status."""
@@ -254,6 +257,7 @@ class Supervisor:
             os.setsid()
             if child.lock.acquire():
                 child.row[STATUS_PID] = os.getpid()
+                child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
                 # Closed only now, so that the process is never without a lock that reveals it.
                 self._state.supervisor_lock.close()
                 _redirect_output(child.log_path)
