@@ -57,9 +57,12 @@ class SectionReader:
                     self._remainder = rows[min_row_count + index :]
                     parts.append(rows[: min_row_count + index + 1])
                     return Section(self._node, np.concatenate(parts), first_row, is_last=False)
+            next_rows = next(self._chunks, None)
+            if next_rows is not None and len(kinds) and kinds[-1] == schema.COMMIT:
+                rows, next_rows = rows[:-1], np.concatenate([rows[-1:], next_rows])
             parts.append(rows)
             min_row_count = max(0, min_row_count - len(rows))
-            rows = next(self._chunks, None)
+            rows = next_rows
         return Section(self._node, np.concatenate(parts), first_row)
 
     def _read_chunks(self, read_rows: RowReader) -> Iterator[IntArray]:
