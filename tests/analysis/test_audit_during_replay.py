@@ -6,7 +6,6 @@ from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
-from tests.support.cluster import wait_until
 
 from lighttime.analysis.audit import stages, store_follower, tasks
 from lighttime.analysis.audit.in_memory import audit_ledgers
@@ -21,6 +20,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import StoreError
+from tests.support.cluster import wait_until
 
 
 @pytest.fixture(scope="module")
