@@ -155,3 +155,17 @@ a node had not yet received a plan update, or a later link ran faster than plann
 plans with updates. It now searches once per revision that the node knew during the wait, in the time
 that this revision and the transmitters have in common, and fails none of them. The node's plan alone
 would find more routes, but also ones through announced outages, which a router may rightly avoid.
+
+## Auditing during the replay
+
+A ledger is a serial task: 1.1 µs per record to audit, and 0.35 µs to export. Two hours of a
+1,000-node `multihomed` plan extrapolate to 26 million records a week at the busiest node, or 29 s on
+any number of cores. One worker per four cores now begins the tasks of up to 16 large stores during
+the replay. At the end it compares the chunks that it read with the closed store, and starts again
+after any difference or error. On a `products` week with 5 shared cores (one run each), export and
+local stage after the replay fell from 5.0 to 2.3 s; the workers' CPU time rose from 24 to 31 s.
+The effect on a 1,000-node replay was not measured.
+
+The first version fell back needlessly, because a section could not end at a chunk's last record.
+`SCHED_IDLE` was not tried: each node has its own session, hence its own scheduler autogroup, and a
+policy ranks tasks only within a group.

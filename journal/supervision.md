@@ -52,3 +52,9 @@ Nine nodes run slower on three machines than on one.
   its kernels for several seconds before it takes the lock, so a healthy start printed a false alarm.
 - A non-empty node log was reported as an error. Nodes also log that they wait for a mirror, which
   is normal when hosts start at different speeds. The warning now follows the exception count.
+
+## Forking on several cores
+
+Forking 1,000 nodes took 12 s of the supervisor's system time, in series. Intermediate parents, one
+per core, now fork a share each and exit, and the supervisor adopts their children. On 5 cores, 400
+forks of a warm supervisor took 0.88 and 0.85 s, against 2.26 and 1.84 s.
