@@ -52,3 +52,10 @@ evidence about its earlier receptions is lost with it.
 | 4 fast-forwarded runs with kills, on 1 and 2 hosts | All pass, with 1 to 63 regenerations each |
 | 6 stopped runs, and 4 undisturbed ones on 2 or 3 hosts | No regeneration |
 | Fault simulation | 0 of 600 seeds failed |
+
+## A correct run that failed its audit
+
+Seed 9420 of `verification.exact_recovery` had the right digest, but 290 unexplained regenerations. The senders
+had recorded a reconnection to the receivers, and the receivers nothing. That fits a sending host that lost its
+stores, with their restart records, after the receivers had closed. A reconnection now counts whichever end of
+the hop has recorded it, and the same ledgers pass.

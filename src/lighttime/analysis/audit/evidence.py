@@ -39,6 +39,7 @@ class StageResult(msgspec.Struct):
     repair_counts: dict[int, int] = {}  # by node
     record_count: int = 0
     restarted_nodes: list[int] = []
+    reconnections: list[tuple[int, int]] = []  # (node, peer)
     transit_losses: list[TransitLoss] = []
 
     def merge_result(self, other: "StageResult") -> None:
@@ -47,6 +48,7 @@ class StageResult(msgspec.Struct):
         self.repair_counts |= other.repair_counts
         self.record_count += other.record_count
         self.restarted_nodes += other.restarted_nodes
+        self.reconnections += other.reconnections
         self.transit_losses += other.transit_losses
 
 

@@ -53,6 +53,7 @@ class HostRecords:
             result.restarted_nodes.append(self._node)
             return
         reconnected_peers = failures.peer[failures.cause == schema.FAILED_CONNECTION]
+        result.reconnections += [(self._node, peer) for peer in reconnected_peers.tolist()]
         lost = regenerated[is_in_transit & ~np.isin(regenerated.peer, reconnected_peers)]
         peers, indexes, counts = np.unique(lost.peer, return_index=True, return_counts=True)
         for values in np.column_stack([peers, lost.time.take(indexes), counts]).tolist():
@@ -71,9 +72,17 @@ class HostRecords:
 
 
 def check_transit_losses(result: StageResult, findings: Findings) -> None:
-    """Reject the losses of the merged `result` whose sender has recorded no restart."""
+    """Reject the losses of the merged `result` that no failure record of their sender explains.
+
+    A sender whose host lost all state after the receiver had closed records only the reconnection.
+    """
     restarted_nodes = set(result.restarted_nodes)
-    losses = [loss for loss in result.transit_losses if loss.peer not in restarted_nodes]
+    reconnections = set(result.reconnections)
+    losses = [
+        loss
+        for loss in result.transit_losses
+        if loss.peer not in restarted_nodes and (loss.peer, loss.node) not in reconnections
+    ]
     if losses:
         table = Table(**dict(zip(TransitLoss._fields, np.array(losses).T, strict=True)))
         rows = np.arange(len(table)).repeat(table.record_count)
