@@ -18,10 +18,12 @@ Rejected designs are in `experiments/`.
 | [client-api](client-api.md) | Client API |
 | [compilation](compilation.md) | Compiling the core |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
+| [dispatch](dispatch.md) | Dispatch of nodes to cores |
 | [exact-recovery](exact-recovery.md) | Exact recovery |
 | [fault-simulation](fault-simulation.md) | Fault simulation |
 | [feasible-witness](feasible-witness.md) | A witness for wide feasible plans |
 | [first-release-figures](first-release-figures.md) | Figures of the first release |
+| [fixed-width-records](fixed-width-records.md) | Fixed-width store records |
 | [flight-software-exports](flight-software-exports.md) | Exports to ION and HDTN |
 | [fork-deadlock](fork-deadlock.md) | A deadlock after a scripted crash |
 | [handovers](handovers.md) | Partial custody and selective resending |
@@ -30,9 +32,9 @@ Rejected designs are in `experiments/`.
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
-| [Tuner on whole runs](tuner-whole-runs.md) | Every trial replays the whole scenario. |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
+| [ltp-events](ltp-events.md) | LTP returns events |
 | [mirroring](mirroring.md) | Mirroring |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
@@ -44,11 +46,14 @@ Rejected designs are in `experiments/`.
 | [regeneration-evidence](regeneration-evidence.md) | Evidence that payloads moved |
 | [released-bytes](released-bytes.md) | Released bytes across a kill |
 | [reports](reports.md) | Reports and failure diagnosis |
+| [reservations](reservations.md) | Reserved paths for sparse forecasts |
 | [route-search](route-search.md) | Route search and cache |
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
+| [slow-events](slow-events.md) | The slowest routing events |
+| [speed-targets](speed-targets.md) | Speed targets, misses and earlier figures |
 | [status](status.md) | Detecting a stall from one sample |
 | [storage-classes](storage-classes.md) | Storage classes |
 | [storage-deadlock](storage-deadlock.md) | Storage deadlocks |
@@ -62,6 +67,7 @@ Rejected designs are in `experiments/`.
 | [transport](transport.md) | Transport |
 | [tuner-requirements](tuner-requirements.md) | A tuner that keeps requirements |
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
+| [tuner-whole-runs](tuner-whole-runs.md) | The tuner on whole runs |
 | [tuner](tuner.md) | The tuner's search |
 | [wide-workloads](wide-workloads.md) | Wide workloads and paced delays |
 | [zero-copy](zero-copy.md) | The payload path |

@@ -20,3 +20,14 @@ Seeds 30, 54, 294, 296, 308 and 339 still fail. In 54, 294 and 339 a store refus
 limits a share of each store, and does not call the admission rule. 296 gets no reservations.
 
 The margins and the number of rounds are first guesses. None has been switched off by itself.
+
+## New seeds
+
+| Plans of 1,000 that deliver everything | Small | Wide | Only `sabr` or `cgr` |
+|---|---|---|---|
+| Late binding alone, from seed 50,000 | 991 | 815 | 41 |
+| With reservations, from seed 60,000 | 1,000 | 983 | 1 |
+
+The congested comparison stayed at 97.2%. **The gain does not carry over to large plans.** Above 2,000 submissions
+nothing is reserved, so the first row describes the router that a week of the workload suite gets. One day of a
+plan can thus deliver more than the same day within a week.
