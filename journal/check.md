@@ -72,3 +72,9 @@ These runs were not used for the fit. All but the last have real payloads.
 | Halcyon's contacts for a year, sparse traffic | 620 | 672 | 43 | 164 |
 
 The last row missed the contact tables of the input; that term was added afterwards.
+
+## Memory per neighbor
+
+A 1,000-node `constellation` week peaked at 36 GB, twice the estimate. It has 399,000 pairs of a node and a
+neighbor, and `multihomed` 5,000. The estimate attributes the whole difference to them, at 45 kB each. That is a
+fit to one run, not a measurement of a neighbor's state.

@@ -39,6 +39,7 @@ _EXPORT_SHARE: Final = 0.75  # of that, added by the export while stores and fra
 _CONTACT_DISK: Final = 220  # in the run's input
 _BASE_MEMORY: Final = 190_000_000
 _NODE_MEMORY: Final = 10_000_000
+_NEIGHBOR_MEMORY: Final = 45_000  # per node and neighbor
 # Checkpoints, retained frames and protocol state, per byte of ledgers and frame logs.
 _MEMORY_PER_RECORD_BYTE: Final = 0.4
 _MAX_NODE_MEMORY_GROWTH: Final = 8_000_000
@@ -150,7 +151,8 @@ class ResourceModel:
             MAX_WORKER_COUNT,
         )
         growth = min(int(_MEMORY_PER_RECORD_BYTE * record_bytes), _MAX_NODE_MEMORY_GROWTH * count)
-        # The audit starts when the nodes have ended.
+        growth += _NEIGHBOR_MEMORY * int(self._neighbor_counts[list(nodes)].sum())
+        # Most audit workers start when the nodes have ended.
         memory = max(_NODE_MEMORY * count + growth, _AUDIT_WORKER_MEMORY * worker_count)
         disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
             self._plan.contacts.start
