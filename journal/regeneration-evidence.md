@@ -30,7 +30,7 @@ A failure record must survive the failures that follow it. Each new process ther
 and a host that has lost all its state learns of earlier connections from the other host's hello.
 
 What remains: a defect that drops attached bytes between two nodes passes on that hop if one of them
-also restarts in the same run. And a replay verifies nothing, so if a node's store is lost, the
+also restarts, or their hosts reconnect, in the same run. And a replay verifies nothing, so if a node's store is lost, the
 evidence about its earlier receptions is lost with it.
 
 ## Faults that the check would have exposed
