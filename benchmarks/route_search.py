@@ -79,7 +79,7 @@ def create_queue(context: Context, request: RouteRequest) -> RangeQueue:
     endpoints = (request.source, 1, request.destination, 1, request.source, 1)
     timing = (request.priority, context.now, 0, request.expiry - context.now)
     header = Header(request.stream, *endpoints, *timing, request.size, 0, request.size)
-    holding = Holding(context, header, b"", request.size, lambda _: None)
+    holding = Holding(context, header, b"", request.size)
     bundles = BundleRange(holding, 0, request.count, request.depth, request.previous_hop)
     holding.insert_range(bundles)
     queue = RangeQueue(0, -1)

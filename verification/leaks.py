@@ -23,7 +23,7 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
         if not session.is_delivered
     }
     stored_size = sum(bundle_range.count * bundle_range.holding.charge for bundle_range in ranges)
-    for backlog_slice in agent.custodian.backlog.slices if agent.custodian.backlog else []:
+    for backlog_slice in agent.list_slices():
         stored_size += backlog_slice.stored_size if backlog_slice.ranges else 0
         ranges += backlog_slice.ranges
     reserved_size = sum(
@@ -43,8 +43,8 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     extents = set(node.committer._retired_extents + index.retired_extents)
     locations = index.list_locations()
     implicit_references = {}
-    for backlog_slice in agent.custodian.backlog.slices if agent.custodian.backlog else []:
-        for location in agent.custodian.backlog._index.decode_locations(backlog_slice.rows):
+    for backlog_slice in agent.list_slices():
+        for location in backlog_slice._backlog._index.decode_locations(backlog_slice.rows):
             locations.append(location)
             implicit_references[location.extent_position] = 1
     pins = [(location, location.count) for location in locations]

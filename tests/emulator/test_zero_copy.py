@@ -26,7 +26,7 @@ def pair():
 def test_extent_is_retired_only_after_its_last_file_range_is_released(pair):
     node = pair[0].node
     (_, frame, first_segment), (_, _, parts) = node.outbox
-    (run,) = node.agent.neighbors[1].list_outbound_ranges()
+    (run,) = node.agent.neighbors[1]._eviction.list_ranges()
     header = run.holding.header
     data = b"".join(os.pread(part.fd, part.size, part.position) for part in parts)
     assert bytes(first_segment) + data == b"".join(generate_payloads(header, run.first, 1))

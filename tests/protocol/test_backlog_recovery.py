@@ -48,7 +48,7 @@ def replay_backlog(headers, downstream, crashes=(("relay", 900, 10),), **options
         for time in range(50, 10_000, 100):
             simulation.run_until(time * SECOND)
             _, relay, sink, *_ = simulation.nodes
-            had_backlog |= relay.agent.custodian.backlog is not None
+            had_backlog |= bool(relay.agent.list_slices())
             if relay.has_started:
                 assert list(find_accounting_errors(relay)) == []
             for _ in headers:
@@ -128,11 +128,11 @@ def test_unexpanded_bundles_are_in_snapshots_and_final_records():
         end=16_000,
         faults=[make_fault("relay", "sink", announced=True)],
     )
-    custodian = run.simulation.nodes[1].agent.custodian
-    assert custodian.backlog
-    assert custodian.budget.headroom > max(header.length for header in make_headers())
-    journal = run.simulation.nodes[1].agent.journal
-    custodian.write_snapshot()
+    agent = run.simulation.nodes[1].agent
+    assert agent.list_slices()
+    assert agent.custodian.budget.headroom > max(header.length for header in make_headers())
+    journal = agent.journal
+    agent.write_snapshot()
     journal.add_commit_point()
     index = RecordIndex(journal.take_commit(0, 0))
     assert sorted(index.sequences) == list(range(BUNDLE_COUNT))
@@ -154,7 +154,7 @@ def receive_at_crashing_sink(headers):
             sink = simulation.nodes[2]
             sink.advance_clock(time * SECOND)
             delivery = sink.agent.delivery
-            if sink.agent.custodian.backlog:
+            if sink.agent.list_slices():
                 backlog_times.append(time)
             for service in (1, 2):
                 for _ in range(generator.randrange(15)):

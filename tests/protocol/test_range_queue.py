@@ -24,7 +24,7 @@ def create_ranges(random, context):
     for stream in range(12):
         timing = (1, random.randrange(50), random.choice([1, 2, 7]), 1000)
         header = Header(stream, 0, 1, 1, 1, 0, 1, *timing, 2000, 0, 1000)
-        holding = Holding(context, header, b"", random.randint(1, 9), None)
+        holding = Holding(context, header, b"", random.randint(1, 9))
         first = 0
         while first < BUNDLE_COUNT:
             count = min(random.randint(1, 5), BUNDLE_COUNT - first)

@@ -102,8 +102,7 @@ class Committer:
             self._journal.committed_values[UNWRITTEN_PAYLOADS] = ()
         if self.needs_snapshot:
             self._journal.begin_snapshot()
-            agent.custodian.write_snapshot()
-            agent.delivery.write_snapshot()
+            agent.write_snapshot()
             self._index.write_snapshot()
             self.needs_snapshot = False
             self._is_snapshot = True

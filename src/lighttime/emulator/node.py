@@ -217,7 +217,7 @@ class EmulatedNode(ChannelOutput):
             self.payloads.finish_moving()
             self._journal.set_value("closed", (1,))
             self.committer.add_commit_point(self.agent)
-            self.agent.custodian.record_held()
+            self.agent.record_held()
             self._ledger.record_end(self.now, self._get_peak_storage())
             self.committer.write_commit(self.now, True)
         self.committer.store.close()

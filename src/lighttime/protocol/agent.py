@@ -12,13 +12,14 @@ from lighttime.ledger.schema import (
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.context import Context
-from lighttime.protocol.custody.backlog import Backlog
+from lighttime.protocol.custody.backlog import Backlog, BacklogSlice
 from lighttime.protocol.custody.backlog_table import BacklogTable
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import (
     BundleRange,
     Holding,
+    HoldingDue,
     RangeList,
     get_recovery_rank,
 )
@@ -65,7 +66,7 @@ class Agent:
         self.journal = journal
         self.commit_now = commit_now
         self._checked_size = 0  # storage use at the end of the previous event
-        self.custodian: Custodian = Custodian(context, journal, self.expire_bundles)
+        self.custodian: Custodian = Custodian(context, journal)
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.admission = Admission(self.custodian, journal)
         self._create_radios = create_radios
@@ -77,9 +78,7 @@ class Agent:
             if isinstance(router, BalancedRouter)
             else BundleForwarder(self.custodian, self.delivery, routing, router)
         )
-        self.expiry: Expiry = Expiry(
-            self.custodian, self.admission, self.delivery, self.forwarder, self.dispatch_range
-        )
+        self.expiry: Expiry = Expiry(self.custodian, self.admission, self.delivery, self.forwarder)
         division = StorageDivision(context, self.custodian.budget, routing_tables)
         self._services = NodeServices(
             self.custodian, journal, self.delivery, self.forwarder, division, commit_now
@@ -91,11 +90,11 @@ class Agent:
         self, table: BacklogTable, restore_location: Callable[[Location], None]
     ) -> None:
         ranges = [self.custodian.recover_range(hold) for hold in table.other_holds]
-        placeholders = (
-            Backlog(self.custodian, self.forwarder, table, restore_location).recover_ranges()
-            if len(table.rows)
-            else []
-        )
+        placeholders: list[BundleRange] = []
+        if len(table.rows):
+            by_deadline = self.forwarder.router.orders_by_deadline
+            self._services.backlog = Backlog(self.custodian, table, by_deadline, restore_location)
+            placeholders = self._services.backlog.recover_ranges()
         due_ranges: list[BundleRange] = []
         for bundle_range in sort_for_routing(ranges):
             origin = bundle_range.holding.header.origin
@@ -133,13 +132,10 @@ class Agent:
         self._handle_events()
         return redundant_size
 
-    def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
-        self._services.dispatch_range(bundle_range, reason)
-
     def dispatch_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         """Deliver or route stored ranges; `reason` is a QUEUED_* value."""
         for bundle_range in ranges:
-            self.dispatch_range(bundle_range, reason)
+            self.forwarder.dispatch_range(bundle_range, reason)
         self.forwarder.drain_work()
 
     def apply_plan_update(self, routing_tables: dict[str, IntArray]) -> None:
@@ -152,8 +148,20 @@ class Agent:
         for neighbor in list(self.neighbors.values()):
             neighbor.apply_plan_update()
 
-    def expire_bundles(self, holding: Holding) -> None:
-        self.expiry.expire_bundles(holding)
+    def list_slices(self) -> list[BacklogSlice]:
+        """Return the slices of recovered bundles that are not yet expanded."""
+        backlog = self._services.backlog
+        return [] if backlog is None else [found for found in backlog.slices if found.ranges]
+
+    def write_snapshot(self) -> None:
+        """Journal all stored and delivered bundles again."""
+        self.custodian.write_snapshot()
+        if self._services.backlog is not None:
+            self._services.backlog.write_snapshot(self.journal.writer)
+        self.delivery.write_snapshot()
+
+    def record_held(self) -> None:
+        self.custodian.record_held(list(self.list_slices()))
 
     def finish_event(self, is_passive: bool = False) -> None:
         """Start the transmissions that the current event has made possible.
@@ -185,6 +193,9 @@ class Agent:
                 advertiser.check_credit()
             self._services.advertisers.clear()
         self._checked_size = used
+        backlog = self._services.backlog
+        if backlog is not None and not backlog.remaining_count:
+            self._services.backlog = None
 
     def stop_transmitters(self) -> None:
         for neighbor in list(self.neighbors.values()):
@@ -195,12 +206,21 @@ class Agent:
         """Handle the pending events in order, and those that their handlers emit."""
         context = self.context
         while (event := context.take_event()) is not None:
-            if not isinstance(event, SignalReceived):
+            if isinstance(event, HoldingDue):
+                self._handle_due_holding(event.holding)
+            elif not isinstance(event, SignalReceived):
                 self._get_neighbor(event.peer).handle_event(event)
             elif event.signal.destination == context.node:
                 self._get_neighbor(event.signal.source).receive_signal(event.signal)
             else:
                 self._services.signal_relay.relay_signal(event.signal)
+
+    def _handle_due_holding(self, holding: Holding) -> None:
+        if isinstance(holding, BacklogSlice):
+            for bundle_range in holding.take_late_ranges():
+                self.forwarder.submit_range(bundle_range, QUEUED_RECOVERED)
+        else:
+            self.expiry.expire_bundles(holding)
 
     def _get_neighbor(self, peer: int) -> Neighbor:
         """Return the state for `peer`, which is created on first use."""

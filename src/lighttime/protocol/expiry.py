@@ -1,6 +1,5 @@
 """Replaces expired bundles, and those damaged beyond repair, with reports."""
 
-from collections.abc import Callable
 from functools import partial
 
 from lighttime.ledger.schema import (
@@ -29,19 +28,13 @@ from lighttime.protocol.timers import CallbackTimer
 
 class Expiry:
     def __init__(
-        self,
-        custodian: Custodian,
-        admission: Admission,
-        delivery: Delivery,
-        forwarder: Forwarder,
-        dispatch_range: Callable[[BundleRange, int], None],
+        self, custodian: Custodian, admission: Admission, delivery: Delivery, forwarder: Forwarder
     ) -> None:
         self._context = custodian.context
         self._custodian = custodian
         self._admission = admission
         self._delivery = delivery
         self._forwarder = forwarder
-        self._dispatch_range = dispatch_range
         self._start_time = self._context.now
         # By stream: when a copy that had been forwarded last expired here.
         self._forwarded_expiries: dict[int, int] = {}
@@ -63,7 +56,7 @@ class Expiry:
         if holding.ranges:
             self._custodian.schedule_expiry(holding.ranges[0])
         for report in reports:
-            self._dispatch_range(report, QUEUED_NEW)
+            self._forwarder.dispatch_range(report, QUEUED_NEW)
 
     def discard_corrupt(self, bundle_range: BundleRange) -> BundleRange:
         """Replace a bundle of an irreparable submission with a report that is not dispatched."""
@@ -80,7 +73,7 @@ class Expiry:
     def _discard_exported(self, header: Header, sequence: int) -> None:
         holding = self._custodian.get_holding(header)
         for bundle_range in holding.select_ranges(sequence, sequence + 1):
-            self._dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
+            self._forwarder.dispatch_range(self.discard_corrupt(bundle_range), QUEUED_NEW)
 
     def _may_have_left(self, bundle_range: BundleRange) -> bool:
         holding = bundle_range.holding

@@ -8,7 +8,6 @@ from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import BackPressure
 from lighttime.protocol.custody.eviction import EvictionPeer
-from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.reception import BlockReception, record_expedited_refusal
 from lighttime.protocol.custody.signal_relay import SignalExport, SignalRouted
 from lighttime.protocol.custody.signaling import SignalAggregator, SignalDue
@@ -76,7 +75,7 @@ class Neighbor:
         ]
         self._interruptions = InterruptionMonitor(span, self.transfers, forwarder)
         self._eviction = EvictionPeer(
-            span, self.signals, self._advertiser, self.back_pressure, self.list_outbound_ranges
+            span, self.signals, self._advertiser, self.back_pressure, self.transfers, forwarder
         )
         services.evictor.peers.append(self._eviction)
         services.signal_relay.spans[peer] = span
@@ -124,14 +123,6 @@ class Neighbor:
         self.span.request_service()
         if self.hop.queues:
             self._interruptions.watch_contact()
-
-    def list_outbound_ranges(self) -> list[BundleRange]:
-        """Return the held, deferred, queued and unconfirmed ranges."""
-        ranges = self.back_pressure.list_refused() + self.hop.list_ranges()
-        ranges += self._services.forwarder.list_held_ranges(self.peer)
-        for transfer in self.transfers.transfers:
-            ranges += transfer.ranges.list_ranges()
-        return ranges
 
     def apply_plan_update(self) -> None:
         self.span.apply_plan_update()

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from lighttime.protocol.custody.advertiser import Advertiser
+from lighttime.protocol.custody.backlog import Backlog
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.eviction import Evictor
-from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.signaling import SignalRelay
 from lighttime.protocol.delivery import Delivery
@@ -33,10 +33,4 @@ class NodeServices:
         self.signal_relay = SignalRelay(self.context, forwarder.router, custodian.encoder)
         self.evictor = Evictor(custodian, delivery, forwarder)
         self.advertisers: dict[int, Advertiser] = {}  # of the neighbors that keep within credit
-
-    def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
-        """Deliver or route a stored range; `reason` is a QUEUED_* value."""
-        if bundle_range.holding.destination == self.context.node:
-            self.delivery.receive_range(bundle_range)
-        else:
-            self.forwarder.submit_range(bundle_range, reason)
+        self.backlog: Backlog | None = None  # after a restart, until all its slices are expanded

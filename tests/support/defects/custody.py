@@ -11,6 +11,7 @@ from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import Holding
 from lighttime.protocol.delivery import Delivery
+from lighttime.protocol.expiry import Expiry
 from lighttime.protocol.forwarding.class_forwarder import ClassForwarder
 from tests.support import audit_cases
 from tests.support.audit_cases import RELAY
@@ -92,11 +93,11 @@ def disable_expiry(patcher):
 
 @register_defect(audit_cases.make_expiry_run_config, "custody.unreported", "delivery.lost")
 def expire_without_report(patcher):
-    def release_expired(agent, holding):
-        for run in holding.select_ranges(0, holding.find_first_alive(agent.context.now)):
-            agent.custodian.release_range(run, schema.RELEASED_EXPIRED)
+    def release_expired(expiry, holding):
+        for run in holding.select_ranges(0, holding.find_first_alive(expiry._context.now)):
+            expiry._custodian.release_range(run, schema.RELEASED_EXPIRED)
 
-    patcher.replace_attribute(Agent, "expire_bundles", release_expired)
+    patcher.replace_attribute(Expiry, "expire_bundles", release_expired)
 
 
 @register_defect(audit_cases.make_relay_run_config, "custody.unheld_copy")

@@ -12,15 +12,15 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.ledger.schema import QUEUED_RECOVERED, ROW_WIDTH
+from lighttime.ledger.schema import ROW_WIDTH
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.model import IntArray
-from lighttime.protocol.bp.header import copy_header
+from lighttime.protocol.bp.block import Entry
+from lighttime.protocol.bp.header import copy_header, unpack_header
 from lighttime.protocol.custody.backlog_table import BacklogTable
-from lighttime.protocol.custody.custodian import Custodian, LazyBundles
+from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, get_recovery_rank
 from lighttime.protocol.custody.records import Hold, Location, RecordWriter
-from lighttime.protocol.forwarding.forwarder import Forwarder
 
 # The ledger columns in which the bundles of a slice differ: first, offset and length.
 _BUNDLE_COLUMNS: Final = [3, 5, 6]
@@ -42,7 +42,7 @@ class BacklogSlice(Holding):
         header = copy_header(smallest.header)
         header.origin, header.lifetime = 0, latest_expiry
         encoded_size = custodian.encoder.measure_bundle(header, ())
-        super().__init__(custodian.context, header, b"", encoded_size, custodian.on_expiry)
+        super().__init__(custodian.context, header, b"", encoded_size)
         self.traffic_class = custodian.get_holding(smallest.header).traffic_class
         if self.storage_class >= 0:
             self.storage_class = self.traffic_class
@@ -52,7 +52,7 @@ class BacklogSlice(Holding):
         )
         self._first_origin = int(table.headers["origin"].take(rows).min())
         self._max_charge = int(lengths.max()) + BUNDLE_STORAGE_OVERHEAD
-        self._expanded_ranges: list[BundleRange] = []  # whose routes `fire` has yet to check
+        self._expanded_ranges: list[BundleRange] = []  # for `take_late_ranges`
         self.rows = rows
         self._depth: int = smallest.depth
         self.link_mask = table.link_masks.item(rows[0])
@@ -82,18 +82,16 @@ class BacklogSlice(Holding):
         if self.first_expiry - self.expiry_spread < arrival < NEVER:
             self._context.advance_timer(self, self._context.now)
 
-    def fire(self) -> None:
-        """Expand the slice, and reroute the bundles that expire before their projected arrival."""
+    def take_late_ranges(self) -> list[BundleRange]:
+        """Expand the slice, and return the bundles that expire before their projected arrival."""
         ranges = self._replace_placeholders() if self.ranges else self._expanded_ranges
-        late_ranges = [
+        self._expanded_ranges = []
+        return [
             bundle_range
             for bundle_range in ranges
             if bundle_range.decision is not None
             and bundle_range.get_expiry() < bundle_range.decision.arrival < NEVER
         ]
-        self._expanded_ranges = []
-        for bundle_range in late_ranges:
-            self._backlog.forwarder.submit_range(bundle_range, QUEUED_RECOVERED)
 
     def record(
         self,
@@ -129,8 +127,8 @@ class BacklogSlice(Holding):
         return expanded
 
 
-class Backlog(LazyBundles):
-    """The slices of a non-empty `table`. It is the custodian's `backlog` until all are expanded.
+class Backlog:
+    """The slices of a non-empty `table`.
 
     `restore_location` is called for each expanded bundle that has a payload.
     """
@@ -138,16 +136,15 @@ class Backlog(LazyBundles):
     def __init__(
         self,
         custodian: Custodian,
-        forwarder: Forwarder,
         table: BacklogTable,
+        orders_by_deadline: bool,
         restore_location: Callable[[Location], None],
     ) -> None:
         self.custodian = custodian
-        self.forwarder = forwarder
         self._index = table.index
         self._restore_location = restore_location
-        self._remaining_count = len(table.rows)
-        partition = table.partition_rows(forwarder.router.orders_by_deadline)
+        self.remaining_count = len(table.rows)  # bundles in unexpanded slices
+        partition = table.partition_rows(orders_by_deadline)
         self.slices = [BacklogSlice(self, table, rows) for rows in partition]
         slice_indexes = np.empty_like(table.index.sequences)
         for index, rows in enumerate(partition):
@@ -160,13 +157,15 @@ class Backlog(LazyBundles):
 
     def recover_ranges(self) -> list[BundleRange]:
         """Take the bundles into custody, and return the slices' ranges, most urgent first."""
-        self.custodian.backlog = self
         ranges = [backlog_slice.recover_range() for backlog_slice in self.slices]
         ranges.sort(key=lambda bundle_range: (-bundle_range.holding.priority, bundle_range.rank))
         return ranges
 
-    def expand_bundles(self, stream: int, first: int, end: int) -> None:
-        """Expand the slices that have sequence numbers `first:end` of `stream`."""
+    def expand_entry(self, entry: Entry) -> None:
+        """Expand the slices that have bundles of a received `entry`."""
+        stream: int = unpack_header(entry.packed_header).stream
+        first: int = entry.first
+        end: int = first + entry.count
         limit = bisect_left(self._streams, stream + 1)
         index = bisect_left(self._sequences, first, bisect_left(self._streams, stream), limit)
         while index < limit and self._sequences[index] < end:
@@ -175,16 +174,11 @@ class Backlog(LazyBundles):
                 backlog_slice.expand_ranges()
             index += 1
 
-    def list_placeholders(self) -> list[Holding]:
-        return list(self.slices)
-
     def take_holds(self, rows: IntArray) -> list[Hold]:
         """Restore the locations of a slice's `rows`, and return their `Hold` records."""
         for location in self._index.decode_locations(rows):
             self._restore_location(location)
-        self._remaining_count -= len(rows)
-        if not self._remaining_count:
-            self.custodian.backlog = None
+        self.remaining_count -= len(rows)
         return self._index.decode_holds(rows)
 
     def write_snapshot(self, writer: RecordWriter) -> None:

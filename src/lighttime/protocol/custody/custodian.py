@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from typing import Final
 
 from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STATE_NO_ROUTE, STORE, STREAM_KIND_SHIFT
@@ -15,7 +14,7 @@ from lighttime.protocol.context import Context
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.holdings import NO_GAPS, BundleRange, Holding
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.custody.records import Hold, RecordWriter
+from lighttime.protocol.custody.records import Hold
 from lighttime.protocol.link_policy import LinkPolicy
 from lighttime.protocol.timers import round_up
 
@@ -24,33 +23,15 @@ MAX_EXPIRY_PERIOD: Final = MINUTE
 MIN_EXPIRY_PERIOD: Final = SECOND
 
 
-class LazyBundles:
-    """Recovered bundles that have no holding yet."""
-
-    def expand_bundles(self, stream: int, first: int, end: int) -> None:
-        """Create the holdings for sequence numbers `first:end` of `stream`."""
-        raise NotImplementedError
-
-    def list_placeholders(self) -> list[Holding]:
-        raise NotImplementedError
-
-    def write_snapshot(self, writer: RecordWriter) -> None:
-        raise NotImplementedError
-
-
 class Custodian:
     """Keeps the holdings, the storage budget, the journal and the ledger consistent."""
 
-    def __init__(
-        self, context: Context, journal: Journal, on_expiry: Callable[[Holding], None]
-    ) -> None:
+    def __init__(self, context: Context, journal: Journal) -> None:
         self.context = context
         self._journal = journal
-        self.on_expiry = on_expiry
         self._link_policy = LinkPolicy(context.plan, context.node)
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
-        self.backlog: LazyBundles | None = None
         node = context.plan.nodes[context.node]
         is_relay = node.transit and len(context.plan.get_neighbors(context.node)) > 1
         self.budget = StorageBudget(node.bundle_capacity, 0, is_relay)
@@ -85,11 +66,8 @@ class Custodian:
         return holding
 
     def get_entry_holding(self, entry: Entry) -> Holding:
-        """Return the registered holding of a received `entry`, with all its stored copies."""
+        """Return the registered holding of a received `entry`."""
         packed_header: bytes = entry.packed_header
-        if self.backlog is not None:
-            stream = unpack_header(packed_header).stream
-            self.backlog.expand_bundles(stream, entry.first, entry.first + entry.count)
         holding = self.holdings.get(packed_header)
         if holding is None:
             header = unpack_header(packed_header)
@@ -195,11 +173,9 @@ class Custodian:
         for holding in self.holdings.values():
             for bundle_range in holding.ranges:
                 self._record_hold(bundle_range)
-        if self.backlog is not None:
-            self.backlog.write_snapshot(self._journal.writer)
 
-    def record_held(self) -> None:
-        slices = [] if self.backlog is None else self.backlog.list_placeholders()
+    def record_held(self, slices: list[Holding]) -> None:
+        """Record the state of all ranges, including those of the backlog's `slices`."""
         for holding in [*self.holdings.values(), *slices]:
             for bundle_range in holding.ranges:
                 peer = -1 if bundle_range.owner is None else bundle_range.owner.peer
@@ -211,7 +187,7 @@ class Custodian:
         self._journal.record_hold(header, stored.first, stored.count, stored.depth, stored.gaps)
 
     def _create_holding(self, header: Header, packed_header: bytes, encoded_size: int) -> Holding:
-        holding = Holding(self.context, header, packed_header, encoded_size, self.on_expiry)
+        holding = Holding(self.context, header, packed_header, encoded_size)
         holding.link_mask = self._link_policy.get_link_mask(header)
         return holding
 

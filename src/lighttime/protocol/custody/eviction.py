@@ -6,7 +6,6 @@ for the submission with the highest precedence. A neighbor without space passes 
 evicts other bundles to the nodes that grant it (journal/storage-classes.md).
 """
 
-from collections.abc import Callable
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -30,6 +29,7 @@ from lighttime.protocol.custody.storage_status import (
     Stall,
     StorageStatus,
 )
+from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.forwarder import Forwarder
@@ -62,7 +62,7 @@ def _is_leaving(bundle_range: BundleRange) -> bool:
 
 
 class EvictionPeer:
-    """One neighbor. `list_ranges` returns the ranges that wait for it or are in transfer to it."""
+    """One neighbor."""
 
     def __init__(
         self,
@@ -70,17 +70,28 @@ class EvictionPeer:
         signals: SignalAggregator,
         advertiser: Advertiser,
         back_pressure: BackPressure,
-        list_ranges: Callable[[], list[BundleRange]],
+        transfers: TransferTable,
+        forwarder: Forwarder,
     ) -> None:
         self.span = span
         self.signals = signals
         self.advertiser = advertiser
         self.back_pressure = back_pressure
-        self.list_ranges = list_ranges
+        self._transfers = transfers
+        self._forwarder = forwarder
         self.received: Stall | None = None  # in its latest signal
         self.requests: list[CreditRequest] = []
         self.sent: Stall | None = None  # in the latest signal to it
         self.current: Stall | None = None  # for the next signal
+
+    def list_ranges(self) -> list[BundleRange]:
+        """Return the refused, queued, held and unconfirmed ranges for the peer."""
+        forwarder, peer = self._forwarder, self.span.peer
+        ranges = self.back_pressure.list_refused() + forwarder.get_hop(peer).list_ranges()
+        ranges += forwarder.list_held_ranges(peer)
+        for transfer in self._transfers.transfers:
+            ranges += transfer.ranges.list_ranges()
+        return ranges
 
     def is_granted(self) -> bool:
         return self.sent is not None and self.sent.grant is not None
@@ -118,7 +129,6 @@ class Evictor(Timer):
     def __init__(self, custodian: Custodian, delivery: Delivery, forwarder: Forwarder) -> None:
         super().__init__()
         self._context = custodian.context
-        self._custodian = custodian
         self._budget = custodian.budget
         self._delivery = delivery
         self._forwarder = forwarder
@@ -213,11 +223,11 @@ class Evictor(Timer):
         ):
             return []
         link_types = peer.find_link_types()
-        if self._custodian.backlog is not None:
-            for bundle_range in peer.list_ranges():
-                if bundle_range.owner is not None:  # else its slice is already expanded
-                    bundle_range.holding.expand_ranges()
-        return [found for found in peer.list_ranges() if found.holding.link_mask & link_types]
+        ranges = peer.list_ranges()
+        # A placeholder has no owner once its slice is expanded.
+        if sum(found.owner is not None and found.holding.expand_ranges() for found in ranges):
+            ranges = peer.list_ranges()
+        return [found for found in ranges if found.holding.link_mask & link_types]
 
     def _measure_distances(self, blocked: list[BundleRange]) -> dict[EvictionPeer, int]:
         """Return for each peer the hops to a node whose progress would let its bundles in."""

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from typing import Final
 
 from mypy_extensions import i64
@@ -12,6 +11,7 @@ from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NE
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
+from lighttime.protocol.ltp.events import Event
 from lighttime.protocol.routing.interface import Decision
 from lighttime.protocol.timers import Timer
 
@@ -182,23 +182,25 @@ class BundleRange:
         return self.expiry
 
 
+class HoldingDue(Event):
+    """The timer of `holding` has fired."""
+
+    def __init__(self, holding: Holding) -> None:
+        super().__init__(-1)
+        self.holding = holding
+
+
 class Holding(Timer):
-    """All stored bundles that share `header`. Its timer calls `on_expiry`."""
+    """All stored bundles that share `header`. Its timer fires after the first expiry."""
 
     def __init__(
-        self,
-        context: Context,
-        header: Header,
-        packed_header: bytes,
-        encoded_size: int,
-        on_expiry: Callable[[Holding], None],
+        self, context: Context, header: Header, packed_header: bytes, encoded_size: int
     ) -> None:
         super().__init__()
         self._context = context
         self.header = header
         self.packed_header = packed_header
         self.encoded_size = encoded_size
-        self._on_expiry = on_expiry
         self.stream: int = header.stream
         self.source: int = header.source
         self.destination: int = header.destination
@@ -227,7 +229,7 @@ class Holding(Timer):
         self.is_registered = False  # in `Custodian.holdings`
 
     def fire(self) -> None:
-        self._on_expiry(self)
+        self._context.emit_event(HoldingDue(self))
 
     def expand_ranges(self) -> bool:
         """If the ranges are placeholders, replace them with their bundles and return True."""

@@ -95,7 +95,7 @@ class BlockReception:
         return expiry
 
     def _add_parts(self, indexes: list[int]) -> None:
-        custodian = self._services.custodian
+        custodian, backlog = self._services.custodian, self._services.backlog
         custody_id: int = self._block.custody_id
         bound = position = 0
         for entry_index, entry in enumerate(self._block.entries):
@@ -107,6 +107,8 @@ class BlockReception:
                 offset -= position
                 first = max(position, indexes[bound]) + offset
                 end = min(position + count, indexes[bound + 1]) + offset
+                if backlog is not None:
+                    backlog.expand_entry(entry)
                 holding = custodian.get_entry_holding(entry)
                 self._parts.append(
                     BlockPart(holding, entry, entry_index, first, end, custody_id - offset)

@@ -84,6 +84,13 @@ class Forwarder:
         self._due_lapses: list[Lapse] = []
         self._queue_count = 0
 
+    def dispatch_range(self, bundle_range: BundleRange, reason: int) -> None:
+        """Deliver a stored range if this node is its destination, and otherwise submit it."""
+        if bundle_range.holding.destination == self.context.node:
+            self._delivery.receive_range(bundle_range)
+        else:
+            self.submit_range(bundle_range, reason)
+
     def submit_range(self, bundle_range: BundleRange, reason: int) -> None:
         """Add a range to the work list, to be routed; `reason` is a QUEUED_* value."""
         pending = self._pending.get(reason)
