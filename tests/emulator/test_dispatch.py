@@ -21,7 +21,7 @@ from lighttime.emulator.sync.table import (
     SyncTable,
 )
 from lighttime.emulator.sync.wakeup import IN_FUTEX
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import SECOND, UNLIMITED
 
 TIMEOUT_SECONDS = 60
 
@@ -70,7 +70,7 @@ def test_queued_node_is_woken_when_all_slots_close(single_slot):
 def table(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(32)))
     monkeypatch.setattr(os, "sched_setaffinity", lambda *_: None)
-    monkeypatch.setattr(slot_control, "_has_cpu_quota", lambda: False)
+    monkeypatch.setattr(slot_control, "get_cgroup_limit", lambda _: UNLIMITED)
     return SyncTable(tmp_path, 2)
 
 

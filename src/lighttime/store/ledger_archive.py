@@ -1,7 +1,7 @@
 """The ledger rows of retired log segments, as checksummed zstd chunks."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Final
 
@@ -48,18 +48,31 @@ def read_compressed_chunks(fd: int, archive_size: int) -> Iterator[bytearray]:
         offset = start + size
 
 
+def measure_chunk(data: bytearray) -> tuple[int, int]:
+    """Return the archived size and the decompressed size of the chunk with zstd `data`."""
+    return _CHUNK_HEADER.size + len(data), zstandard.frame_content_size(data)
+
+
+def decompress_chunks(chunks: Iterable[bytearray]) -> Iterator[bytes]:
+    return map(zstandard.decompress, chunks)
+
+
+def read_segment_rows(segment: Segment) -> Iterator[bytes]:
+    """Yield the ledger rows of `segment`, in non-empty chunks of whole commits."""
+    for part, is_compressed in _group_rows(segment):
+        yield zstandard.decompress(part) if is_compressed else part
+
+
 def read_ledger_chunks(directory: Path) -> Iterator[bytes]:
     """Yield all ledger rows of the closed store in `directory`, in chunks of whole commits."""
     try:
         _, segment = read_active_segment(directory / CURRENT_NAME)
         with (directory / CURRENT_NAME / ARCHIVE_NAME).open("rb") as archive:
-            for data in read_compressed_chunks(archive.fileno(), segment.header.archive_size):
-                if rows := zstandard.decompress(data):
-                    yield rows
+            chunks = read_compressed_chunks(archive.fileno(), segment.header.archive_size)
+            yield from filter(None, decompress_chunks(chunks))
     except CorruptStoreError as error:
         raise CorruptStoreError(f"cannot read the ledger in {directory}: {error}") from None
-    for part, is_compressed in _group_rows(segment):
-        yield zstandard.decompress(part) if is_compressed else part
+    yield from read_segment_rows(segment)
 
 
 def _group_rows(segment: Segment) -> Iterator[tuple[bytes, bool]]:

@@ -6,16 +6,19 @@ from itertools import islice
 from pathlib import Path
 from typing import Final
 
-import zstandard
 from xxhash import xxh3_128
 
 from lighttime.ledger.schema import ROW_BYTES
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.layout import ARCHIVE_NAME, CURRENT_NAME, LOG_NAMES, read_active_segment
-from lighttime.store.ledger_archive import read_compressed_chunks
+from lighttime.store.ledger_archive import (
+    decompress_chunks,
+    measure_chunk,
+    read_compressed_chunks,
+    read_segment_rows,
+)
 from lighttime.store.log_format import SECTOR_SIZE, parse_segment_header
 
-_CHUNK_HEADER_SIZE: Final = 16
 _MAX_ARCHIVE_SIZE: Final = 1 << 40
 # A section extends to the next COMMIT record, and its reader also needs the record after that.
 _LOOKAHEAD_CHUNK_COUNT: Final = 2
@@ -48,9 +51,9 @@ class LedgerTail:
         """Return how many more rows a consumer of `read_chunks` may request."""
         archive_size = read_archive_size(self._directory)
         while self._scanned_size < archive_size:
-            data = next(self._scanner)
-            self._scanned_size += _CHUNK_HEADER_SIZE + len(data)
-            self._row_counts.append(zstandard.frame_content_size(data) // ROW_BYTES)
+            chunk_size, rows_size = measure_chunk(next(self._scanner))
+            self._scanned_size += chunk_size
+            self._row_counts.append(rows_size // ROW_BYTES)
         return sum(list(self._row_counts)[:-_LOOKAHEAD_CHUNK_COUNT])
 
     def read_chunks(self) -> Iterator[bytes]:
@@ -64,7 +67,7 @@ class LedgerTail:
             data = next(chunks)
             chunk_count += 1
             digest.update(data)
-            yield zstandard.decompress(data)
+            yield from decompress_chunks([data])
         yield from self._read_remainder(chunk_count, digest.digest())
 
     def close(self) -> None:
@@ -80,10 +83,5 @@ class LedgerTail:
                 digest.update(data)
             if digest.digest() != expected_digest:
                 raise StoreError(f"the first {chunk_count} chunks in {self._directory} changed")
-            yield from map(zstandard.decompress, chunks)
-        yield b"".join(
-            zstandard.decompress(frame.ledger_rows)
-            if frame.has_compressed_rows
-            else frame.ledger_rows
-            for frame in segment.frames
-        )
+            yield from decompress_chunks(chunks)
+        yield from read_segment_rows(segment)

@@ -1,6 +1,5 @@
 """What a machine can give to a run."""
 
-import contextlib
 import os
 import re
 import resource
@@ -12,6 +11,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.plan.cgroup import get_cgroup_limit
 from lighttime.plan.constants import UNLIMITED
 
 _REPEAT_COUNT: Final = 60
@@ -39,16 +39,6 @@ def _get_hard_limit(limit: int) -> int:
     return UNLIMITED if hard_limit == resource.RLIM_INFINITY else hard_limit
 
 
-def _get_cgroup_limit(file_name: str) -> int:
-    """Return the least value of `file_name` in this process's cgroup (v2) and its ancestors."""
-    limit = UNLIMITED
-    if match := re.search(r"^0::/(.*)$", Path("/proc/self/cgroup").read_text(), re.MULTILINE):
-        for cgroup in (Path(match[1]), *Path(match[1]).parents):
-            with contextlib.suppress(OSError, ValueError):  # no such controller, or "max"
-                limit = min(limit, int(Path("/sys/fs/cgroup", cgroup, file_name).read_text()))
-    return limit
-
-
 def measure_core_speed() -> float:
     """Return the speed of interpreted code, relative to the reference core of the load forecast."""
     keys = Random(0).sample(range(_BENCHMARK_SIZE), _BENCHMARK_SIZE)
@@ -67,7 +57,7 @@ def describe_machine(directory: Path) -> Machine:
     return Machine(
         core_count=len(os.sched_getaffinity(0)),
         descriptor_limit=_get_hard_limit(resource.RLIMIT_NOFILE),
-        task_limit=min(process_limit, _get_cgroup_limit("pids.max")),
-        memory_bytes=min(1024 * sum(map(int, memory)), _get_cgroup_limit("memory.max")),
+        task_limit=min(process_limit, get_cgroup_limit("pids.max")),
+        memory_bytes=min(1024 * sum(map(int, memory)), get_cgroup_limit("memory.max")),
         disk_bytes=shutil.disk_usage(existing).free,
     )

@@ -2,7 +2,6 @@
 
 import os
 from collections import deque
-from contextlib import suppress
 from pathlib import Path
 from statistics import median_low
 from typing import Final
@@ -22,6 +21,8 @@ from lighttime.emulator.sync.table import (
     WORD_SIZE,
     SyncTable,
 )
+from lighttime.plan.cgroup import get_cgroup_limit
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import IntArray
 
 _MIN_CORE_COUNT: Final = 4
@@ -37,12 +38,6 @@ def build_core_mask(cores: list[int]) -> IntArray:
     return np.packbits(bits, bitorder="little").view(np.int64)
 
 
-def _has_cpu_quota() -> bool:
-    with suppress(OSError):
-        return not Path("/sys/fs/cgroup/cpu.max").read_text().startswith("max")
-    return False
-
-
 def count_runnable_tasks() -> int:
     return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
 
@@ -53,7 +48,8 @@ class SlotControl:
     def __init__(self, table: SyncTable, node_count: int, is_paced: bool) -> None:
         self._table = table
         cores = self._cores = sorted(os.sched_getaffinity(0), reverse=True)
-        self._may_spin = len(cores) >= _MIN_CORE_COUNT and not is_paced and not _has_cpu_quota()
+        has_quota = get_cgroup_limit("cpu.max") < UNLIMITED
+        self._may_spin = len(cores) >= _MIN_CORE_COUNT and not is_paced and not has_quota
         self._other_counts: deque[int] = deque(maxlen=_LOAD_SAMPLE_COUNT)
         self._reopen_delay = 0
         self._generation = 0
