@@ -1,4 +1,7 @@
-"""Tunes scenarios, and compares each result with its start in audited replays on other seeds."""
+"""Tunes scenarios, and compares each result with its start in audited replays on other seeds.
+
+python -m benchmarks.tuning [--poor] SCENARIO...
+"""
 
 import argparse
 import random
@@ -7,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
 
+from benchmarks.tuning_scenarios import generate_scenario
 from lighttime import TuningOptions, load_scenario, tune_scenario
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.summary import Summary
@@ -56,7 +60,7 @@ def compute_slowdown(before: list[Summary], after: list[Summary]) -> float:
     return max(ratios, default=1)
 
 
-def list_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Change]:
+def draw_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Change]:
     """Return a higher load, and silent losses of a random pass and of a random node for a time."""
     plan = scenario.plan
     row = generator.randrange(len(plan.contacts.start))
@@ -70,7 +74,7 @@ def list_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Cha
 
 
 def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
-    scenario = load_scenario(path)
+    scenario = generate_scenario(int(path.name)) if str(path).isdigit() else load_scenario(path)
     assignments = []
     if arguments.poor:
         choices = random.Random(f"{arguments.seed} {path.name}").sample(POOR_ASSIGNMENTS, 2)
@@ -91,7 +95,7 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
         verdict = "WORSE"
     elif new_count and not count_misses(replay_seeds(scenario, Settings(), seeds)):
         verdict = "NOT CURED"
-    stresses = list_stresses(scenario, random.Random(f"{arguments.seed} {path.name}"))
+    stresses = draw_stresses(scenario, random.Random(f"{arguments.seed} {path.name}"))
     for name, stress in stresses.items() if result.changes else ():
         stressed = change_scenario(scenario, stress)
         old, new = (
@@ -102,14 +106,13 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
     return (
         f"{verdict}: {path.name} {assignments}: misses {old_count} -> {new_count}, "
         f"p99 x{slowdown:.2f}, exit {result.get_exit_status()}, {result.wall_time_s:.0f} s, "
-        f""
         f"{[item.change.assignments[0] for item in result.changes]}"
     )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", type=Path, help="scenario directories")
+    parser.add_argument("scenarios", nargs="+", type=Path, help="directories, or generator seeds")
     parser.add_argument("--poor", action="store_true", help="start from two poor settings")
     parser.add_argument("--budget", type=float, default=600, help="seconds per scenario")
     parser.add_argument("--jobs", type=int)
