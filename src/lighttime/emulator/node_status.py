@@ -6,6 +6,7 @@ from lighttime.emulator.context import (
     PHASE_CONNECTING,
     STATUS_DELIVERED_BYTES,
     STATUS_DELIVERED_COUNT,
+    STATUS_MISS_COUNT,
     STATUS_PHASE,
     STATUS_PLAN_TIME,
     STATUS_PROGRESS_TIME,
@@ -40,4 +41,5 @@ class StatusWriter:
         row[STATUS_DELIVERED_COUNT] = node.agent.delivery.delivered_count
         row[STATUS_DELIVERED_BYTES] = node.agent.delivery.delivered_size
         row[STATUS_STORED_BYTES] = node.agent.custodian.budget.used
+        row[STATUS_MISS_COUNT] = node.context.ledger.miss_count
         row[STATUS_PHASE] = self.phase

@@ -10,10 +10,12 @@ from lighttime.ledger.schema import (
     CRASH,
     DELIVER,
     END,
+    EXPIRE,
     FAILURE,
     FEEDBACK,
     RECEIVE,
     REFUSE,
+    REFUSED_STORAGE,
     REGENERATE,
     REPAIR,
     REPORT,
@@ -36,6 +38,7 @@ class LedgerWriter:
 
     def __init__(self) -> None:
         self.row_count = 0
+        self.miss_count = 0  # records of a refusal for storage, or of an unforwarded copy's expiry
         self._buffer = BytesWriter()  # compiled code writes to it without boxing integers
 
     def append(
@@ -68,6 +71,8 @@ class LedgerWriter:
         write_i64_le(buffer, f8)
         write_i64_le(buffer, f9)
         self.row_count += 1
+        if (kind == EXPIRE and f9) or (kind == REFUSE and f8 == REFUSED_STORAGE):
+            self.miss_count += 1
 
     def append_rows(self, packed_rows: bytes) -> None:
         self._buffer.write(packed_rows)

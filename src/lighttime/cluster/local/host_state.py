@@ -45,6 +45,7 @@ class NodeStatus(msgspec.Struct, array_like=True):
     max_lag: int = 0
     error_count: int = 0  # exceptions after which the node was restarted
     is_paused: bool = False
+    miss_count: int = 0
 
 
 class StatusTable:
@@ -71,6 +72,7 @@ class StatusTable:
             lag=row[context.STATUS_LAG],
             max_lag=row[context.STATUS_MAX_LAG],
             error_count=row[STATUS_ERROR_COUNT],
+            miss_count=row[context.STATUS_MISS_COUNT],
         )
 
 
