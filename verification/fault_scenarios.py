@@ -193,3 +193,29 @@ def generate_case(seed: int) -> FaultCase:
     deaths = [(time, random.randrange(len(names))) for time in _draw_failure_times(random)]
     scenario = replace(scenario, plan=replace(plan, policies=policies))
     return FaultCase(scenario, has_recovery_phase, deaths, parameters)
+
+
+def _draw_listed_flow(random: Random, names: list[str]) -> dict:
+    sizes = random.choice([[1, 23, 24, 130], [0, 40, 255, 256, 480], [90, 120] * 9 + [5000]])
+    lifetimes = random.choice([[10**6], [10**6], [30], [300] * 20 + [3000]])
+    period = random.choice([5, 300, 3000])
+    times = sorted(random.uniform(0, period) for _ in range(random.choice([20, 150, 500])))
+    return make_flow(
+        *random.sample(names, 2),
+        submissions=[(time, random.choice(sizes), random.choice(lifetimes)) for time in times],
+        priority=random.randrange(2),
+        report_to=random.choice([None, *names]),
+    )
+
+
+def generate_listed_case(seed: int) -> FaultCase:
+    """Add listed flows to the case of `seed`, with a router and stores that let them share."""
+    case = generate_case(seed)
+    random, parameters = Random(seed), case.parameters
+    flows = [_draw_listed_flow(random, parameters["nodes"]) for _ in range(random.randint(1, 3))]
+    parameters = parameters | {
+        "flows": parameters["flows"][:2] + flows,
+        "storage": {name: max(100_000, size) for name, size in parameters["storage"].items()},
+        "settings": [*parameters["settings"], "routing.algorithm=balanced"],
+    }
+    return replace(case, scenario=make_scenario(**parameters), parameters=parameters)

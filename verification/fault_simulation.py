@@ -29,7 +29,12 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 from tests.support.scenarios import to_nanoseconds
 from verification.congested_scenarios import generate_congested_case
-from verification.fault_scenarios import FAULT_PHASE_END, FaultCase, generate_case
+from verification.fault_scenarios import (
+    FAULT_PHASE_END,
+    FaultCase,
+    generate_case,
+    generate_listed_case,
+)
 from verification.leaks import find_accounting_errors, find_residual_state
 from verification.simulated_clients import drive_clients
 
@@ -169,10 +174,18 @@ def raise_timeout(*_: object) -> None:
 
 
 def check_seed(
-    seed: int, *, is_congested: bool = False, has_clients: bool = False, is_verbose: bool = False
+    seed: int,
+    *,
+    is_congested: bool = False,
+    has_clients: bool = False,
+    is_listed: bool = False,
+    is_verbose: bool = False,
 ) -> SeedResult:
     """Run the scenario of `seed`. An exception or a timeout is returned as a failure."""
-    case = generate_congested_case(seed) if is_congested or has_clients else generate_case(seed)
+    if is_congested or has_clients:
+        case = generate_congested_case(seed)
+    else:
+        case = generate_listed_case(seed) if is_listed else generate_case(seed)
     case = replace(case, has_clients=has_clients)
     min_backlog_count = 1 if has_clients else backlog_table.MIN_BACKLOG_COUNT
     if is_verbose:
@@ -199,8 +212,14 @@ def main() -> int:
     parser.add_argument(
         "--clients", action="store_true", help="like --congested, with clients and lazy recovery"
     )
+    parser.add_argument("--listed", action="store_true", help="add flows of distinct submissions")
     options = parser.parse_args()
-    run_seed = partial(check_seed, is_congested=options.congested, has_clients=options.clients)
+    run_seed = partial(
+        check_seed,
+        is_congested=options.congested,
+        has_clients=options.clients,
+        is_listed=options.listed,
+    )
     if options.seed is not None:
         result = run_seed(options.seed, is_verbose=True)
         print(*result.failures or ["passed"], sep="\n")

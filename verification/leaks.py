@@ -22,7 +22,7 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
         for number, session in span.imports.sessions.items()
         if not session.is_delivered
     }
-    stored_size = sum(bundle_range.count * bundle_range.holding.charge for bundle_range in ranges)
+    stored_size = sum(bundle_range.get_charge() for bundle_range in ranges)
     for backlog_slice in agent.list_slices():
         stored_size += backlog_slice.stored_size if backlog_slice.ranges else 0
         ranges += backlog_slice.ranges
@@ -40,8 +40,8 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
         yield "pinned payloads without an export session"
 
     references = Counter()
+    locations = index.list_locations()  # applies the deferred removals, which retire extents
     extents = set(node.committer._retired_extents + index.retired_extents)
-    locations = index.list_locations()
     implicit_references = {}
     for backlog_slice in agent.list_slices():
         for location in backlog_slice._backlog._index.decode_locations(backlog_slice.rows):

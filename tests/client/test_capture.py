@@ -244,3 +244,15 @@ def test_restarted_writer_removes_a_partial_record(tmp_path, lost_size):
     path.write_bytes(path.read_bytes()[:-lost_size])
     CaptureFile(path, 0, 1).append_segments([(2, b"third")])
     assert [data for _, data in read_segments(tmp_path)] == [b"first", b"third"]
+
+
+def test_listed_submissions_that_share_a_header_have_their_own_size_time_and_payload(tmp_path):
+    rows = [(1, 23), (2, 24), (3, 1500), (5, 255), (8, 256)]
+    flows = [make_flow("a", "b", submissions=rows)]
+    capture_run(make_run_config(both_ways("a", "b", 10, 100), flows), tmp_path, ["a->b"])
+    bundles = [Bundle.parse(data) for data in reassemble_bundles(tmp_path)][: len(rows)]
+    payloads = [bundle.payload_block.data for bundle in bundles]
+    assert [len(payload) for payload in payloads] == [size for _, size in rows]
+    assert b"".join(payloads) in get_pad() * 2
+    times = [bundle.primary_block.creation_time.time.timestamp() for bundle in bundles]
+    assert [round(time - times[0]) + 1 for time in times] == [time for time, _ in rows]

@@ -10,6 +10,11 @@ def test_random_fault_scenario_passes(seed):
     assert check_seed(seed).failures == []
 
 
+@pytest.mark.parametrize("seed", [1, 7, 9, 13])
+def test_random_fault_scenario_with_listed_flows_passes(seed):
+    assert check_seed(seed, is_listed=True).failures == []
+
+
 def test_leaked_extents_are_detected(monkeypatch):
     monkeypatch.setattr(MemoryStore, "free_extent", lambda *_: None)
     assert check_seed(1).failures[0].startswith("accounting error in allocated extents")

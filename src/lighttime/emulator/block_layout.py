@@ -5,7 +5,14 @@ from bisect import bisect_right
 from lighttime.ledger.schema import CLIENT_STREAM
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.encoder import get_trailer_size
-from lighttime.protocol.bp.header import Header, get_stream_kind, unpack_header
+from lighttime.protocol.bp.header import (
+    Header,
+    count_within,
+    get_stream_kind,
+    measure_bundles,
+    measure_payloads,
+    unpack_header,
+)
 from lighttime.protocol.ranges import add_range
 
 
@@ -21,20 +28,21 @@ class BlockLayout:
         self.payload_starts: list[int] = []
         self.has_client_payload = False
         self._block_starts: list[int] = []
-        self._bundle_layouts: list[tuple[int, int, int]] = []  # encoded, header and real size
+        self._entries = block.entries
+        self._generates_payloads = generates_payloads
         block_start = payload_start = 0
         for entry in block.entries:
             header = unpack_header(entry.packed_header)
             is_client = is_client_bundle(header)
-            length = header.length if generates_payloads or is_client else 0
-            header_size = entry.encoded_size - header.length - get_trailer_size(header)
             self.has_client_payload = self.has_client_payload or is_client
             self.headers.append(header)
             self.payload_starts.append(payload_start)
             self._block_starts.append(block_start)
-            self._bundle_layouts.append((entry.encoded_size, header_size, length))
-            block_start += entry.count * entry.encoded_size
-            payload_start += entry.count * length
+            block_start += measure_bundles(
+                header.table, entry.encoded_size, entry.first, entry.count
+            )
+            if generates_payloads or is_client:
+                payload_start += measure_payloads(header, entry.first, entry.count)
         self.payload_size = payload_start
 
     def map_ranges(self, block_ranges: list[int]) -> list[int]:
@@ -49,7 +57,16 @@ class BlockLayout:
 
     def _map_offset(self, block_offset: int) -> int:
         index = bisect_right(self._block_starts, block_offset) - 1
-        encoded_size, header_size, length = self._bundle_layouts[index]
+        entry, header = self._entries[index], self.headers[index]
+        if not self._generates_payloads and not is_client_bundle(header):
+            return self.payload_starts[index]
         offset = block_offset - self._block_starts[index]
-        within_payload = min(length, max(0, offset % encoded_size - header_size))
-        return self.payload_starts[index] + offset // encoded_size * length + within_payload
+        # These bundles end with the one that has `offset`.
+        count = count_within(header.table, entry.encoded_size, entry.first, offset) + 1
+        count = min(count, entry.count)
+        end = measure_bundles(header.table, entry.encoded_size, entry.first, count)
+        length = measure_payloads(header, entry.first + count - 1, 1)
+        later_size = min(length, max(0, end - get_trailer_size(header) - offset))
+        return (
+            self.payload_starts[index] + measure_payloads(header, entry.first, count) - later_size
+        )

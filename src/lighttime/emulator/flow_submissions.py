@@ -1,17 +1,38 @@
 """The headers and storage charges of a flow's submissions, by sequence number."""
 
+from typing import Final
+
 import numpy as np
 from mypy_extensions import i64
 
 from lighttime.emulator.int_column import IntColumn
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
+from lighttime.plan.cursor import compute_volume
 from lighttime.plan.fragments import MIN_STORED_BUNDLES
-from lighttime.plan.model import Flow, SubmissionList
+from lighttime.plan.model import Flow, Plan, SubmissionList
 from lighttime.protocol.admission import Admission, measure_charge
+from lighttime.protocol.bp.bundle_table import TableBuilder
+from lighttime.protocol.bp.encoder import measure_string_growth
 from lighttime.protocol.bp.header import Header, fragment_header
 
 # The fragments that the submissions `first:first + count` share, `first` and `count`.
 SubmissionGroup = tuple[list[Header], int, int]
+
+# A table ends at each multiple of this sequence number. Every block entry repeats its table.
+_MAX_TABLE_LENGTH: Final = 64
+# Decisions treat each bundle of a table as the largest. So that this costs little, none takes more
+# than 1/n of any store, or this airtime in any contact.
+_MIN_STORED_COUNT: Final = 256
+_MAX_AIRTIME: Final = 2 * SECOND
+_MAX_SHARING_SIZE: Final = 1_000_000
+
+
+def find_sharing_limit(plan: Plan) -> int:
+    """Return the payload size up to which listed submissions may share a header."""
+    rates = plan.contacts.rate
+    volume = compute_volume(_MAX_AIRTIME, int(rates.min()) if len(rates) else 0)
+    storage_size: int = plan.storage_budgets[-1] // _MIN_STORED_COUNT - BUNDLE_STORAGE_OVERHEAD
+    return min(volume, storage_size, _MAX_SHARING_SIZE)
 
 
 class FlowSubmissions:
@@ -41,7 +62,12 @@ class FlowSubmissions:
         raise NotImplementedError
 
     def list_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        """Return groups of equal submissions."""
         raise NotImplementedError
+
+    def list_shared_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        """Return as few groups as possible, whose headers may have tables."""
+        return self.list_groups(first, count)
 
     def _build_header(self, origin: int, interval: int, lifetime: int, size: int) -> Header:
         return Header(
@@ -91,10 +117,20 @@ class PeriodicSubmissions(FlowSubmissions):
 
 
 class ListedSubmissions(FlowSubmissions):
-    """Each submission has its own headers. `capacity` is that of the smaller endpoint."""
+    """Each submission has its own time and size.
+
+    `capacity` is that of the smaller endpoint. Submissions of at most `sharing_limit` bytes may
+    share a header.
+    """
 
     def __init__(
-        self, stream: int, flow: Flow, rows: SubmissionList, admission: Admission, capacity: int
+        self,
+        stream: int,
+        flow: Flow,
+        rows: SubmissionList,
+        admission: Admission,
+        capacity: int,
+        sharing_limit: int,
     ) -> None:
         super().__init__(stream, flow)
         sizes = rows.sizes
@@ -105,6 +141,7 @@ class ListedSubmissions(FlowSubmissions):
         choices = np.array([admission.choose_fragment_size(header) for header in headers])
         fragment_sizes = choices.take(distinct.searchsorted(sizes))
         charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
+        self._sharing_limit = 0 if flow.green_size or flow.priority == EXPEDITED else sharing_limit
         self._times = IntColumn(rows.times)
         self._sizes = IntColumn(sizes)
         self._lifetimes = IntColumn(flow.get_lifetimes(np.arange(len(sizes))))
@@ -132,3 +169,42 @@ class ListedSubmissions(FlowSubmissions):
             fragments = fragment_header(header, self._fragment_sizes.get_value(sequence))
             groups.append((fragments, sequence, 1))
         return groups
+
+    def list_shared_groups(self, first: int, count: int) -> list[SubmissionGroup]:
+        groups: list[SubmissionGroup] = []
+        end = first + count
+        while first < end:
+            count = self._count_sharing(first, end)
+            if count > 1:
+                groups.append(([self._build_shared_header(first, first + count)], first, count))
+            else:
+                count = 1
+                groups += self.list_groups(first, 1)
+            first += count
+        return groups
+
+    def _count_sharing(self, first: int, end: int) -> int:
+        """Return how many leading submissions of `first:end` can share a header."""
+        lifetime = self._lifetimes.get_value(first)
+        end = min(end, first - first % _MAX_TABLE_LENGTH + _MAX_TABLE_LENGTH)
+        for sequence in range(first, end):
+            max_size = min(self._sharing_limit, self._fragment_sizes.get_value(sequence))
+            is_small = 0 < self._sizes.get_value(sequence) <= max_size
+            if not is_small or self._lifetimes.get_value(sequence) != lifetime:
+                return sequence - first
+        return end - first
+
+    def _build_shared_header(self, first: int, end: int) -> Header:
+        max_size = 0
+        for sequence in range(first, end):
+            max_size = max(max_size, self._sizes.get_value(sequence))
+        max_growth = measure_string_growth(max_size)
+        builder = TableBuilder(first)
+        for sequence in range(first, end):
+            size: int = self._sizes.get_value(sequence)
+            encoded_deficit = max_growth - measure_string_growth(size)
+            builder.add_bundle(self.get_time(sequence), max_size - size, encoded_deficit)
+        lifetime = self._lifetimes.get_value(first)
+        header = self._build_header(self.get_time(first), 0, lifetime, max_size)
+        header.table = builder.build_table()
+        return header

@@ -7,9 +7,10 @@ import numpy as np
 
 from lighttime.emulator.int_column import IntColumn
 from lighttime.plan.model import Flow, SubmissionList
-from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.header import Header, measure_payloads
 
-# Each 2**n submissions have their own list of locations, which keeps those lists short.
+# Each 2**n submissions have their own list of locations, which keeps those lists short. No
+# `BundleTable` crosses a multiple of that.
 _PAGE_BITS: Final = 12
 
 
@@ -43,7 +44,8 @@ class ByteAddressing:
             page = self._last_page = self._get_page(stream, number)
         if page is None:
             return header, first, count
-        return page.header, page.starts.get_value(first - (number << _PAGE_BITS)), count * length
+        start = page.starts.get_value(first - (number << _PAGE_BITS))
+        return page.header, start, measure_payloads(header, first, count)
 
     def _get_page(self, stream: int, number: int) -> _Page | None:
         key = number * self._flow_count + stream

@@ -22,7 +22,7 @@ from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
 from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT, LOST_UNSENT
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
-from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.header import Header, measure_payloads
 from lighttime.protocol.bp.payload_port import PayloadPort
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.custody.records import Hold, Location
@@ -461,8 +461,9 @@ class Payloads(PayloadPort):
         header = spool.layout.headers[entry_index]
         if not self._has_real_payload(header):
             return header, -1
-        index: int = first - block.entries[entry_index].first
-        return header, spool.layout.payload_starts[entry_index] + index * header.length
+        entry_first = block.entries[entry_index].first
+        offset = measure_payloads(header, entry_first, first - entry_first)
+        return header, spool.layout.payload_starts[entry_index] + offset
 
     def _unpin_closed_exports(self) -> None:
         if not self._closed_outbound:
@@ -490,7 +491,7 @@ class Payloads(PayloadPort):
         length: int = header.length
         while first < end:
             count = min(end - first, max(1, MAX_SOURCE_EXTENT_SIZE // length))
-            size = count * length
+            size = measure_payloads(header, first, count)
             if data is None:
                 extent = self._source_extent
                 start = extent.allocate_range(header.stream, size)

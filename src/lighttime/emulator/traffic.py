@@ -16,6 +16,7 @@ from lighttime.emulator.flow_submissions import (
     FlowSubmissions,
     ListedSubmissions,
     PeriodicSubmissions,
+    find_sharing_limit,
 )
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
@@ -71,7 +72,10 @@ def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions
     capacity = min(
         nodes[flow.source.node].bundle_capacity, nodes[flow.destination.node].bundle_capacity
     )
-    return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity)
+    # The other routers' interface has one size per range.
+    is_balanced = agent.context.settings.routing.algorithm == "balanced"
+    limit = find_sharing_limit(agent.context.plan) if is_balanced else 0
+    return ListedSubmissions(index, flow, flow.submissions, agent.admission, capacity, limit)
 
 
 def _needs_submission_order(agent: Agent, flow: Flow) -> bool:
@@ -202,7 +206,7 @@ class FlowSource(Timer):
         charge = self._submissions.measure_charge(first, count)
         agent.custodian.budget.add_usage(SOURCE_CLASS, -charge)
         ranges: list[BundleRange] = []
-        for fragments, sequence, group_count in self._submissions.list_groups(first, count):
+        for fragments, sequence, group_count in self._submissions.list_shared_groups(first, count):
             self._traffic.payloads.create_bundles(fragments, sequence, group_count, None)
             ranges += agent.admission.accept_submissions(fragments, sequence, group_count)
         self._traffic.add_ranges(ranges, self._outlook)

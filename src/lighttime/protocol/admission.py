@@ -1,7 +1,12 @@
 """Admission of submissions at their source: the one path for flows and clients."""
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED
-from lighttime.protocol.bp.header import Header, fragment_header
+from lighttime.protocol.bp.header import (
+    Header,
+    fragment_header,
+    get_creation_time,
+    measure_payloads,
+)
 from lighttime.protocol.custody.classes import SOURCE_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange
@@ -11,12 +16,6 @@ from lighttime.protocol.custody.journal import Journal
 def measure_charge(fragments: list[Header]) -> int:
     """Return the storage that all `fragments` of one submission take."""
     return fragments[0].total_length + len(fragments) * BUNDLE_STORAGE_OVERHEAD
-
-
-def _get_creation_time(header: Header, sequence: int) -> int:
-    origin: int = header.origin
-    interval: int = header.interval
-    return origin + sequence * interval
 
 
 class Admission:
@@ -55,19 +54,11 @@ class Admission:
     ) -> list[BundleRange]:
         """Store admissible submissions whose payloads exist. The caller dispatches the ranges."""
         header = fragments[0]
-        self._context.ledger.record_acceptance(
-            self._context.now,
-            header.stream,
-            first,
-            count,
-            header.total_length,
-            header.destination,
-            header.priority,
-            _get_creation_time(header, first),
-            header.interval,
-            header.lifetime,
-            header.report_to,
-        )
+        if header.table is None:
+            self._record_acceptance(header, first, count, header.total_length)
+        else:
+            for sequence in range(first, first + count):
+                self._record_acceptance(header, sequence, 1, measure_payloads(header, sequence, 1))
         return [self.create_range(fragment, first, count) for fragment in fragments]
 
     def refuse_submissions(self, header: Header, first: int, count: int, reason: int) -> None:
@@ -79,7 +70,7 @@ class Admission:
             header.total_length,
             header.destination,
             header.priority,
-            _get_creation_time(header, first),
+            get_creation_time(header, first),
             header.interval,
             reason,
         )
@@ -92,3 +83,18 @@ class Admission:
         self._custodian.store_range(bundle_range, 0)
         self._journal.request_sync()
         return bundle_range
+
+    def _record_acceptance(self, header: Header, first: int, count: int, size: int) -> None:
+        self._context.ledger.record_acceptance(
+            self._context.now,
+            header.stream,
+            first,
+            count,
+            size,
+            header.destination,
+            header.priority,
+            get_creation_time(header, first),
+            header.interval,
+            header.lifetime,
+            header.report_to,
+        )

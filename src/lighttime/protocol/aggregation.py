@@ -156,14 +156,15 @@ class Aggregator:
             is_alone = is_duplicate_check or holding.green_length > 0
             # The other fragments of a submission precede the next submission.
             count = 1 if is_alone or holding.is_fragment else bundle_range.count
-            count = min(count, min(remaining_size // size, remaining_charge // holding.charge))
+            count = min(count, bundle_range.count_within(remaining_size))
+            count = min(count, remaining_charge // holding.charge)
             if selected:
                 is_resend = selected[0].attempt > 0
                 if count <= 0 or is_alone or (bundle_range.attempt > 0) != is_resend:
                     break
             elif min(size, segment_size) + MAX_HEADER_SIZE > contact_volume:
                 break
-            count = max(1, min(count, (assignment.size + size // 2) // size))
+            count = max(1, min(count, bundle_range.count_within(assignment.size + size // 2)))
             count = min(count, self._count_sendable(bundle_range))
             if not count:
                 self._back_pressure.block_assignment(assignment, bundle_range)
@@ -174,9 +175,10 @@ class Aggregator:
                 bundle_range.split(count)
             assignment.take_range(now, bundle_range)
             selected.append(bundle_range)
-            credit.add_in_flight(holding.traffic_class, count * holding.charge)
-            remaining_size -= count * size
-            remaining_charge -= count * holding.charge
+            charge = bundle_range.get_charge()
+            credit.add_in_flight(holding.traffic_class, charge)
+            remaining_size -= bundle_range.get_size()
+            remaining_charge -= charge
             if is_alone:
                 break
         return selected

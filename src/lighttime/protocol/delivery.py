@@ -12,7 +12,7 @@ from lighttime.ledger.schema import (
     STATE_HANDED_OVER,
 )
 from lighttime.plan.constants import EXPEDITED
-from lighttime.protocol.bp.header import Header, get_stream_kind
+from lighttime.protocol.bp.header import Header, get_stream_kind, measure_payloads
 from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS
@@ -270,7 +270,10 @@ class Delivery:
                         context.now, header.stream, part.first, part.count
                     )
         self._record_delivery(fragments)
-        self._count_delivered(head.count, head.holding.header.total_length)
+        size = 0
+        for part in fragments:
+            size += measure_payloads(part.holding.header, part.first, part.count)
+        self._count_delivered(head.count, size)
         for bundle_range in fragments:
             self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
@@ -279,19 +282,24 @@ class Delivery:
         context = self._context
         head = fragments[0]
         stream = head.holding.stream
-        size: int = head.holding.header.total_length
+        header = head.holding.header
         missing_size = 0
         for bundle_range in fragments:
             if bundle_range.gaps:
                 missing_size += measure_ranges(list(bundle_range.gaps))
-        context.ledger.record_delivery(
-            context.now, stream, head.first, head.count, size, missing_size
-        )
+        if header.table is None:
+            context.ledger.record_delivery(
+                context.now, stream, head.first, head.count, header.total_length, missing_size
+            )
+        else:
+            for sequence in range(head.first, head.first + head.count):
+                size = measure_payloads(header, sequence, 1)
+                context.ledger.record_delivery(context.now, stream, sequence, 1, size, 0)
         self._mark_delivered(stream, head.first, head.count)
 
     def _count_delivered(self, count: int, size: int) -> None:
         self.delivered_count += count
-        self.delivered_size += count * size
+        self.delivered_size += size
         self._journal.set_value("delivered", (self.delivered_count, self.delivered_size))
 
     def _record_repair(self, size: int) -> None:

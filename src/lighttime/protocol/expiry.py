@@ -14,7 +14,7 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.bp.encoder import REPORT_CORRUPT, REPORT_UNFORWARDED
-from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.bp.header import Header, get_creation_time, make_stream
 from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import (
@@ -44,7 +44,11 @@ class Expiry:
         """Replace the expired bundles of `holding` with one report per consecutive range."""
         group: list[BundleRange] = []
         reports: list[BundleRange] = []
-        for bundle_range in holding.select_ranges(0, holding.find_first_alive(self._context.now)):
+        end = holding.find_first_alive(self._context.now)
+        if holding.table is not None:  # each RELEASE record must directly precede its EXPIRE
+            for sequence in range(holding.table.first, end):
+                holding.select_ranges(sequence, sequence + 1)
+        for bundle_range in holding.select_ranges(0, end):
             if bundle_range.owner is not None and bundle_range.owner.state == STATE_HANDED_OVER:
                 return
             if group and group[-1].first + group[-1].count != bundle_range.first:
@@ -80,14 +84,14 @@ class Expiry:
         expiry = bundle_range.get_expiry()
         latest_expiry = self._forwarded_expiries.get(holding.stream, -1)
         if bundle_range.may_be_forwarded:
-            expiry = min(expiry + (bundle_range.count - 1) * holding.interval, self._context.now)
+            expiry = min(bundle_range.get_last_expiry(), self._context.now)
             self._forwarded_expiries[holding.stream] = max(latest_expiry, expiry)
             return True
         if not bundle_range.depth:
             return False
         # The copy has returned to its source, or may repeat one that was forwarded and then expired
         # or was lost in a crash.
-        created: int = holding.header.origin + bundle_range.first * holding.interval
+        created = get_creation_time(holding.header, bundle_range.first)
         is_repeat = expiry <= latest_expiry or created < self._start_time
         return is_repeat or holding.source == self._context.node
 
@@ -124,7 +128,7 @@ class Expiry:
             count=ranges[-1].first + ranges[-1].count - first,
             source=header.source,
             source_service=header.source_service,
-            created=header.origin + first * header.interval,
+            created=get_creation_time(header, first),
             fragment=(header.offset, header.length) if header.length < header.total_length else (),
             flags=flags,
         )

@@ -96,8 +96,8 @@ class RangeQueue(RangeOwner):
             chunk.ranges.pop(chunk.find_index(bundle_range))
             chunk.size -= bundle_range.get_size()
 
-    def resize_range(self, bundle_range: BundleRange, count: int) -> None:
-        self._chunks[self._find_chunk(bundle_range)].size += count * bundle_range.encoded_size
+    def resize_range(self, bundle_range: BundleRange, size: int) -> None:
+        self._chunks[self._find_chunk(bundle_range)].size += size
 
     def add_size(self, size: int) -> None:
         self.size += size

@@ -12,6 +12,7 @@ from lighttime.emulator.node import EmulatedNode
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.encoder import BundleEncoder
+from lighttime.protocol.bp.header import measure_payloads
 from lighttime.protocol.ltp.codec import encode_burst
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.scenario.run_config import Capture, RunConfig
@@ -88,10 +89,9 @@ class NodeCapture:
         for index, (entry, header) in enumerate(zip(block.entries, layout.headers, strict=True)):
             remaining = payloads[bounds[index] : bounds[index + 1]]
             for sequence in range(entry.first, entry.first + entry.count):
-                payload = _clear_gaps(
-                    remaining[: header.length] or bytes(header.length), entry.gaps
-                )
-                remaining = remaining[header.length :]
+                length = measure_payloads(header, sequence, 1)
+                payload = _clear_gaps(remaining[:length] or bytes(length), entry.gaps)
+                remaining = remaining[length:]
                 custody_id = block.custody_id + len(bundles)
                 bundles.append(
                     self._encoder.encode_bundle(

@@ -5,7 +5,7 @@ from mypy_extensions import mypyc_attr
 
 @mypyc_attr(acyclic=True)
 class Entry:
-    """`count` consecutive bundles of `encoded_size` bytes each."""
+    """`count` consecutive bundles of `encoded_size` bytes each, or at most with a table."""
 
     def __init__(
         self,

@@ -1,6 +1,7 @@
 """Maps between the byte offsets of a block and the indexes of its bundles."""
 
 from lighttime.protocol.bp.block import Block
+from lighttime.protocol.bp.header import count_within, measure_bundles, unpack_table
 from lighttime.protocol.ranges import add_range
 
 
@@ -15,8 +16,9 @@ def list_bundle_starts(block: Block) -> list[int]:
     """Return the offset of each bundle, followed by the end of the last."""
     starts = [0]
     for entry in block.entries:
-        for _ in range(entry.count):
-            starts.append(starts[-1] + entry.encoded_size)
+        table = unpack_table(entry.packed_header)
+        for sequence in range(entry.first, entry.first + entry.count):
+            starts.append(starts[-1] + measure_bundles(table, entry.encoded_size, sequence, 1))
     return starts
 
 
@@ -27,10 +29,13 @@ def find_intact_bundles(block: Block, received: list[int]) -> list[int]:
     for entry in block.entries:
         size: int = entry.encoded_size
         count: int = entry.count
-        entry_end = entry_start + count * size
+        table = unpack_table(entry.packed_header)
+        entry_end = entry_start + measure_bundles(table, size, entry.first, count)
         while bound < len(received) and received[bound] < entry_end:
-            first = max(0, received[bound] - entry_start + size - 1) // size
-            end = min(count, (received[bound + 1] - entry_start) // size)
+            start = received[bound] - entry_start
+            first = count_within(table, size, entry.first, start - 1) + 1 if start > 0 else 0
+            end = count_within(table, size, entry.first, received[bound + 1] - entry_start)
+            end = min(count, end)
             if first < end:
                 add_range(indexes, first_index + first, first_index + end)
             if received[bound + 1] > entry_end:

@@ -1,7 +1,7 @@
 """RFC 9171 encoding. It defines the airtime of every bundle and the bytes in a capture.
 
-Sequence numbers, custody identifiers and creation times are at least 2**32, so every bundle of a
-range has the same encoded size.
+Sequence numbers, custody identifiers and creation times are at least 2**32, so the bundles of a
+header differ in encoded size only by their payloads.
 """
 
 from typing import Final
@@ -13,7 +13,7 @@ from lighttime.ledger.schema import STREAM_NODE_BITS
 from lighttime.plan.constants import DAY, MILLISECOND
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import SignalBundle
-from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.header import Header, get_creation_time
 from lighttime.protocol.bp.report_subject import ReportSubject
 
 FLAG_FRAGMENT: Final = 0x1
@@ -82,7 +82,7 @@ def _assemble_bundle(
     return b"".join(parts)
 
 
-def _measure_string_growth(length: int) -> int:
+def measure_string_growth(length: int) -> int:
     """Return how much longer a CBOR byte string of `length` bytes is than an empty one."""
     return length + _measure_integer(length) - 1
 
@@ -102,7 +102,7 @@ def _measure_variable_fields(header: Header, gaps: tuple[int, ...]) -> tuple[int
     length: int = header.length
     lifetime: int = header.lifetime
     code = 0
-    size = _measure_string_growth(length) + _measure_integer(lifetime // MILLISECOND)
+    size = measure_string_growth(length) + _measure_integer(lifetime // MILLISECOND)
     size += _measure_integer(header.source_service) + _measure_integer(header.destination_service)
     size += _measure_integer(header.report_to_service)
     if length < header.total_length:
@@ -110,10 +110,10 @@ def _measure_variable_fields(header: Header, gaps: tuple[int, ...]) -> tuple[int
         size += _measure_integer(header.offset) + _measure_integer(header.total_length)
     if header.green_length:
         code |= 2
-        size += _measure_string_growth(len(_encode_gaps(header, gaps)))
+        size += measure_string_growth(len(_encode_gaps(header, gaps)))
     if len(header.metadata):
         code |= 4
-        size += _measure_string_growth(len(header.metadata))
+        size += measure_string_growth(len(header.metadata))
     subject = header.subject
     if subject is not None:
         code |= (subject.source + 1) << 3
@@ -220,7 +220,7 @@ class BundleEncoder:
             flags |= FLAG_ADMINISTRATIVE
             payload = self._encode_status_report(header.subject)
             extensions.append((BLOCK_REPORT_COUNT, cbor2.dumps(header.subject.count)))
-        created = header.origin + sequence * header.interval
+        created = get_creation_time(header, sequence)
         primary: list[object] = [
             7,
             flags,
@@ -236,7 +236,7 @@ class BundleEncoder:
         return _assemble_bundle(primary, extensions, payload, not header.green_length)
 
     def measure_bundle(self, header: Header, gaps: tuple[int, ...]) -> int:
-        """Return the encoded size of any bundle of `header`."""
+        """Return the encoded size of the largest bundle of `header`."""
         code, variable_size = _measure_variable_fields(header, gaps)
         key = (code << STREAM_NODE_BITS | header.report_to) << STREAM_NODE_BITS | header.source
         key = key << STREAM_NODE_BITS | header.destination
@@ -244,8 +244,9 @@ class BundleEncoder:
         if fixed_size is None:
             if len(self._fixed_sizes) >= MAX_CACHED_SIZES:
                 self._fixed_sizes.clear()
-            empty = self.encode_bundle(header, 0, FIRST_CUSTODY_ID, 0, gaps, b"")
-            size = len(empty) + _measure_string_growth(header.length)
+            sequence: int = 0 if header.table is None else header.table.first
+            empty = self.encode_bundle(header, sequence, FIRST_CUSTODY_ID, 0, gaps, b"")
+            size = len(empty) + measure_string_growth(header.length)
             fixed_size = self._fixed_sizes[key] = size - variable_size
         return fixed_size + variable_size
 
@@ -271,9 +272,9 @@ class BundleEncoder:
         sequences_size = _measure_disposition(signal.accepted) + _measure_disposition(
             signal.refused
         )
-        growth = _measure_string_growth(3 + sequences_size)
+        growth = measure_string_growth(3 + sequences_size)
         growth += _measure_integer(signal.scope_start) + _measure_integer(signal.query_start)
-        growth += _measure_string_growth(len(signal.status))
+        growth += measure_string_growth(len(signal.status))
         endpoints = signal.source << STREAM_NODE_BITS | signal.destination
         if endpoints not in self._empty_signal_sizes:
             self._empty_signal_sizes[endpoints] = len(self.encode_signal(signal)) - growth

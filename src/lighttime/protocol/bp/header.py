@@ -15,12 +15,13 @@ from librt.strings import (
     write_u32_le,
     write_u64_le,
 )
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i64, mypyc_attr
 
 from lighttime.ledger.schema import STREAM_KIND_SHIFT, STREAM_NODE_BITS
+from lighttime.protocol.bp.bundle_table import TABLE_TAG, BundleTable
 from lighttime.protocol.bp.report_subject import ReportSubject
 
-# A packed header. If it has a subject or metadata, a MessagePack array of both follows.
+# A packed header. Its table follows, or a MessagePack array of its subject and metadata, if any.
 PACKED_FIELDS: Final = np.dtype(
     [
         ("stream", "<u4"),
@@ -54,6 +55,9 @@ class Header:
     The bundle with sequence number `k` was created at `origin + k * interval`. Its payload is
     bytes `offset:offset + length` of the submission, of which the last `green_length` are
     best-effort. Only a new result of `copy_header` may be changed.
+
+    With a `table`, each bundle is a whole submission with its own creation time and size, and
+    `length` is only their maximum. Exact values come from the functions of this module.
     """
 
     def __init__(
@@ -76,6 +80,7 @@ class Header:
         checksum: int = 0,
         subject: ReportSubject | None = None,
         metadata: bytes = b"",
+        table: BundleTable | None = None,
     ) -> None:
         self.stream = stream
         self.source = source
@@ -95,6 +100,7 @@ class Header:
         self.checksum = checksum  # client bundles: CRC-32C of the payload's red part
         self.subject = subject  # expiry reports only
         self.metadata = metadata  # first fragment of a client bundle: see `metadata.Metadata`
+        self.table = table
         self.cached_packing = b""  # the result of `pack_header`, once known
 
 
@@ -118,7 +124,38 @@ def copy_header(header: Header) -> Header:
         header.checksum,
         header.subject,
         header.metadata,
+        header.table,
     )
+
+
+def get_creation_time(header: Header, sequence: int) -> int:
+    if header.table is not None:
+        return header.table.get_creation_time(sequence)
+    interval: i64 = header.interval  # compiled code would box a product of large integers
+    return header.origin + sequence * interval
+
+
+def measure_payloads(header: Header, first: int, count: int) -> int:
+    """Return the payload bytes of bundles `first:first + count`."""
+    size = count * header.length
+    if header.table is not None:
+        size -= header.table.measure_payload_deficit(first, count)
+    return size
+
+
+def measure_bundles(table: BundleTable | None, encoded_size: int, first: int, count: int) -> int:
+    """Return the encoded bytes of bundles `first:first + count` of at most `encoded_size` each."""
+    size = count * encoded_size
+    if table is not None:
+        size -= table.measure_encoded_deficit(first, count)
+    return size
+
+
+def count_within(table: BundleTable | None, encoded_size: int, first: int, size: int) -> int:
+    """Return the greatest `count` for which `measure_bundles` is at most `size`."""
+    if table is None:
+        return size // encoded_size
+    return table.count_within(first, encoded_size, size)
 
 
 def pack_header(header: Header) -> bytes:
@@ -140,10 +177,17 @@ def pack_header(header: Header) -> bytes:
         write_i64_le(buffer, header.length)
         write_i64_le(buffer, header.green_length)
         write_u32_le(buffer, header.checksum)
-        if header.subject is not None or len(header.metadata):
+        if header.table is not None:
+            buffer.write(header.table.data)
+        elif header.subject is not None or len(header.metadata):
             buffer.write(_encode_optional((header.subject, header.metadata)))
         header.cached_packing = buffer.getvalue()
     return header.cached_packing
+
+
+def unpack_table(packed: bytes) -> BundleTable | None:
+    has_table = len(packed) > _FIXED_SIZE and packed[_FIXED_SIZE] == TABLE_TAG
+    return BundleTable(packed[_FIXED_SIZE:]) if has_table else None
 
 
 def unpack_header(packed: bytes) -> Header:
@@ -164,8 +208,9 @@ def unpack_header(packed: bytes) -> Header:
         length=read_i64_le(packed, 76),
         green_length=read_i64_le(packed, 84),
         checksum=read_u32_le(packed, 92),
+        table=unpack_table(packed),
     )
-    if len(packed) > _FIXED_SIZE:
+    if len(packed) > _FIXED_SIZE and header.table is None:
         header.subject, header.metadata = _decode_optional(packed[_FIXED_SIZE:])
     header.cached_packing = packed
     return header

@@ -136,7 +136,7 @@ class Custodian:
         custody_id: int = 0,
     ) -> None:
         holding = bundle_range.holding
-        size = bundle_range.count * holding.charge
+        size = bundle_range.get_charge()
         bundle_range.move_to(None)
         holding.remove_range(bundle_range)
         self.budget.add_usage(holding.storage_class, -size)
@@ -204,7 +204,7 @@ class Custodian:
                 holding.header, bundle_range.gaps
             )
         holding.insert_range(bundle_range)
-        self.budget.add_usage(holding.storage_class, bundle_range.count * holding.charge)
+        self.budget.add_usage(holding.storage_class, bundle_range.get_charge())
         self.budget.grow_headroom(holding.charge)
         if holding.stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:  # which no forecast has
             self.budget.grow_reserve(holding.charge)

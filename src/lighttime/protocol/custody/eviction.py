@@ -239,7 +239,7 @@ class Evictor(Timer):
                 key = bundle_range.holding.storage_class
                 class_distances[key] = min(distance, class_distances.get(key, limit))
                 node_distance = min(node_distance, distance)
-        blocked_size = sum([waiting.count * waiting.holding.charge for waiting in blocked])
+        blocked_size = sum([waiting.get_charge() for waiting in blocked])
         if self._budget.get_stored_size() - blocked_size >= max(
             1, self._budget.capacity // MIN_PROGRESS_DIVISOR
         ):
@@ -363,14 +363,14 @@ class Evictor(Timer):
         free_size = peer.back_pressure.credit.get_free_size()
         for bundle_range in ranges:
             if _is_leaving(bundle_range):
-                size -= bundle_range.count * bundle_range.holding.charge
+                size -= bundle_range.get_charge()
         for bundle_range in ranges:
             charge = bundle_range.holding.charge
             if size > 0 and charge <= free_size and not _is_leaving(bundle_range):
                 count = max(1, min(size, free_size) // charge) if is_eviction else 1
                 self._queue_range(peer, bundle_range, count)
-                size -= bundle_range.count * charge
-                free_size -= bundle_range.count * charge
+                size -= bundle_range.get_charge()
+                free_size -= bundle_range.get_charge()
 
     def _check_duplicates(self, peer: EvictionPeer, waiting: list[BundleRange]) -> None:
         """Offer the bundles of which a crash may have left a second copy at `peer`."""

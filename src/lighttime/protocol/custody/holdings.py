@@ -4,11 +4,15 @@ from __future__ import annotations
 
 from typing import Final
 
-from mypy_extensions import i64
-
 from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
-from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.header import (
+    Header,
+    count_within,
+    get_creation_time,
+    measure_bundles,
+    measure_payloads,
+)
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS, get_traffic_class
 from lighttime.protocol.ltp.events import Event
@@ -31,8 +35,8 @@ class RangeOwner:
     def untrack_range(self, bundle_range: BundleRange) -> None:
         """Forget a range that leaves."""
 
-    def resize_range(self, bundle_range: BundleRange, count: int) -> None:
-        """Note that a split or a join has changed a range's bundles by `count`."""
+    def resize_range(self, bundle_range: BundleRange, size: int) -> None:
+        """Note that a split or a join has changed a range's encoded bytes by `size`."""
 
     def add_size(self, size: int) -> None:
         """Account for `size` encoded bytes that joined or, if negative, left."""
@@ -92,7 +96,7 @@ class BundleRange:
         self.previous_hop = previous_hop
         self.expiry = holding.get_expiry(first)
         self.gaps: tuple[int, ...] = NO_GAPS
-        self.encoded_size = holding.encoded_size  # per bundle
+        self.encoded_size = holding.encoded_size  # per bundle; with a table, an upper bound
         self.attempt = 0
         self.is_recovered = False
         self.owner: RangeOwner | None = None
@@ -133,7 +137,7 @@ class BundleRange:
         self.count = count
         self.holding.insert_range(tail)
         if self.owner is not None:
-            self.owner.resize_range(self, -tail.count)
+            self.owner.resize_range(self, -tail.get_size())
             self.owner.track_range(tail)
         return tail
 
@@ -162,11 +166,19 @@ class BundleRange:
         tail.owner = None
         self.holding.remove_range(tail)
         self.count += tail.count
-        owner.resize_range(self, tail.count)
+        owner.resize_range(self, tail.get_size())
 
     def get_size(self) -> int:
         """Return the encoded bytes of all its bundles."""
-        return self.count * self.encoded_size
+        return measure_bundles(self.holding.table, self.encoded_size, self.first, self.count)
+
+    def get_charge(self) -> int:
+        return self.holding.measure_charge(self.first, self.count)
+
+    def count_within(self, size: int) -> int:
+        """Return how many of its leading bundles have at most `size` encoded bytes in all."""
+        count = count_within(self.holding.table, self.encoded_size, self.first, size)
+        return min(self.count, count)
 
     def get_first_expiry(self) -> int:
         """Return the earliest expiry, which is less than `expiry` only for a placeholder."""
@@ -191,7 +203,11 @@ class HoldingDue(Event):
 
 
 class Holding(Timer):
-    """All stored bundles that share `header`. Its timer fires after the first expiry."""
+    """All stored bundles that share `header`. Its timer fires after the first expiry.
+
+    With a `table`, `length`, `charge` and `encoded_size` are upper bounds, which suit decisions
+    about routes and credit. Accounting must use `measure_charge` and `BundleRange.get_size`.
+    """
 
     def __init__(
         self, context: Context, header: Header, packed_header: bytes, encoded_size: int
@@ -199,6 +215,7 @@ class Holding(Timer):
         super().__init__()
         self._context = context
         self.header = header
+        self.table = header.table
         self.packed_header = packed_header
         self.encoded_size = encoded_size
         self.stream: int = header.stream
@@ -284,13 +301,17 @@ class Holding(Timer):
         return selected
 
     def get_expiry(self, sequence: int) -> int:
-        interval: i64 = self.interval  # compiled code would box a product of large integers
-        return self.first_expiry + sequence * interval
+        return self.first_expiry + (get_creation_time(self.header, sequence) - self.header.origin)
+
+    def measure_charge(self, first: int, count: int) -> int:
+        return measure_payloads(self.header, first, count) + count * BUNDLE_STORAGE_OVERHEAD
 
     def find_first_alive(self, now: int) -> int:
         """Return the lowest sequence number whose lifetime includes `now`."""
         if now <= self.first_expiry:
             return 0
+        if self.table is not None:
+            return self.table.find_first_created(now - self.lifetime)
         if not self.interval:
             return NEVER
         return (now - self.first_expiry + self.interval - 1) // self.interval
@@ -352,12 +373,19 @@ class Holding(Timer):
         f8: int = 0,
         f9: int = 0,
     ) -> None:
-        """Append a ledger record about bundles; `f6` to `f9` are the fields after `peer`."""
-        context = self._context
-        stream = self.stream
-        context.ledger.append(
-            context.now, kind, stream, first, count, self.offset, self.length, peer, f6, f7, f8, f9
-        )
+        """Append ledger records about bundles; `f6` to `f9` are the fields after `peer`."""
+        ledger, now, stream = self._context.ledger, self._context.now, self.stream
+        if self.table is None:
+            ledger.append(
+                now, kind, stream, first, count, self.offset, self.length, peer, f6, f7, f8, f9
+            )
+            return
+        # The bundles of a record have one length. `f7` of a transfer is its custody identifier.
+        is_transfer = peer >= 0 and kind not in (QUEUE, EXPIRE, HELD)
+        for sequence in range(first, first + count):
+            length = measure_payloads(self.header, sequence, 1)
+            ledger.append(now, kind, stream, sequence, 1, 0, length, peer, f6, f7, f8, f9)
+            f7 += int(is_transfer)
 
 
 def get_recovery_rank(origin: int) -> int:

@@ -113,7 +113,7 @@ class BlockReception:
                 self._parts.append(
                     BlockPart(holding, entry, entry_index, first, end, custody_id - offset)
                 )
-                self.charge += (end - first) * holding.charge
+                self.charge += holding.measure_charge(first, end - first)
                 if indexes[bound + 1] > position + count:
                     break
                 bound += 2
@@ -190,7 +190,7 @@ class BlockReception:
             payloads.adopt_bundles(peer, self._session, self._block, part.entry_index, first, count)
             services.custodian.store_range(bundle_range, part.custody_offset + first)
             self._signals.add_disposition(part.custody_offset + first, count, True)
-            services.division.record_arrival(peer, holding.traffic_class, count * holding.charge)
+            services.division.record_arrival(peer, holding.traffic_class, bundle_range.get_charge())
             if self._sender.is_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
                 bundle_range.previous_hop = -1
@@ -199,7 +199,9 @@ class BlockReception:
             else:
                 self._unrouted.append(bundle_range)
             first += count
-        if first < end:
+        if first < end and count and holding.table is not None:  # `count` is a lower bound
+            self._store_admissible(part, first, end)
+        elif first < end:
             self._skip_bundles(DECLINE, part, first, end)
 
     def _skip_bundles(self, kind: int, part: BlockPart, first: int, end: int) -> None:

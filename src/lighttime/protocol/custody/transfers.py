@@ -100,6 +100,7 @@ class Transfer(Timer):
             count = 0
             while index < len(ranges) and _continues_range(head, count, ranges[index]):
                 count += ranges[index].count
+                length += ranges[index].get_size()
                 index += 1
             depth = head.depth + 1
             peer = table.peer
@@ -111,8 +112,7 @@ class Transfer(Timer):
             )
             self._sent.append(SentRange(holding, head.first, depth, custody_id, custody_id + count))
             custody_id += count
-            length += count * head.encoded_size
-            charge += count * holding.charge
+            charge += holding.measure_charge(head.first, count)
         self._unsignalled = [self.custody_id, custody_id]
         holding = ranges[0].holding
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
@@ -241,7 +241,7 @@ class Transfer(Timer):
             self._unsignalled = find_present(unsignalled, -1, first_id)
             self._unsignalled += find_present(unsignalled, end_id, NEVER)
         for sent, first, end in self._split_identifiers(identifiers):
-            self._release_credit(sent, end - first)
+            self._release_credit(sent, first, end)
             self._dispose_bundles(sent, first, end, is_accepted)
         if not self._unsignalled and not self.ranges.size:
             if self.export is not None:
@@ -354,12 +354,12 @@ class Transfer(Timer):
         """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
         if identifiers:
             for sent, first_id, end_id in self._split_identifiers(identifiers):
-                self._release_credit(sent, end_id - first_id)
+                self._release_credit(sent, first_id, end_id)
 
-    def _release_credit(self, sent: SentRange, count: int) -> None:
+    def _release_credit(self, sent: SentRange, first_id: int, end_id: int) -> None:
         if self._is_in_flight:
-            credit = self._table.back_pressure.credit
-            credit.add_in_flight(sent.holding.traffic_class, -count * sent.holding.charge)
+            charge = sent.holding.measure_charge(first_id - sent.custody_offset, end_id - first_id)
+            self._table.back_pressure.credit.add_in_flight(sent.holding.traffic_class, -charge)
 
     def _close(self) -> None:
         self._end_flight(self._unsignalled)

@@ -123,7 +123,7 @@ class ClassPlan:
         bundle, inner_offset = self._queue.find_offset(offset)
         if bundle.holding.is_fragment or not inner_offset:
             return bundle, bundle.expiry
-        return bundle, bundle.holding.get_expiry(bundle.first + inner_offset // bundle.encoded_size)
+        return bundle, bundle.holding.get_expiry(bundle.first + bundle.count_within(inner_offset))
 
     def _allocate_head(self, route: Route | None) -> Route | None:
         """Return the first route. If it is late for the head, that gets one of its own or none."""
