@@ -17,13 +17,17 @@ def make_budget():
     return budget
 
 
-def test_expedited_reserve_is_unavailable_to_bulk_but_not_to_expedited_submissions():
+def test_submissions_leave_one_expedited_bundle_and_transit_the_whole_expedited_reserve():
     budget = make_budget()
-    bulk_count = budget.count_submittable(False, CHARGE, CHARGE)
-    expedited_count = budget.count_submittable(True, CHARGE, CHARGE)
-    budget.expedited_reserve = 200 * CHARGE
-    assert budget.count_submittable(False, CHARGE, CHARGE) == bulk_count - 200
-    assert budget.count_submittable(True, CHARGE, CHARGE) == expedited_count
+    bulk_class = get_traffic_class(1, BULK, DAY, DAY)
+    transit_space = budget.measure_space(bulk_class, False, CHARGE, budget.used)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 979
+    budget.expedited_reserve, budget.expedited_charge = 200 * CHARGE, CHARGE
+    assert budget.measure_space(bulk_class, False, CHARGE, CHARGE) == transit_space - 200 * CHARGE
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 979
+    budget.expedited_charge = 50 * CHARGE
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 948
+    assert budget.count_submittable(True, CHARGE, CHARGE) == 998
 
 
 def test_open_blocks_and_unread_deliveries_leave_space_for_an_expedited_block():

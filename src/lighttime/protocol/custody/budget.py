@@ -66,6 +66,7 @@ class StorageBudget:
         self.class_usage: dict[int, int] = {}
         self._blocked_counts: dict[int, int] = {}  # by class: the next hops without credit for it
         self.expedited_reserve = 0  # kept free for the expedited bundles that neighbors hold
+        self.expedited_charge = 0  # of the largest of those; submissions leave only this
         self.shares = self._firm_shares = Allotment({}, {})
         self._floors = self._expedited_floors = Allotment({}, {})
         self.expect_bundle(largest_bundle)
@@ -130,8 +131,8 @@ class StorageBudget:
         if is_submission:  # a refusal is final, so a submission disregards the shares
             if is_expedited:
                 return max(0, free_size - self._expedited_floors.unused_size)
-            kept_size = max(other_floors, self.reserve - lent_size)
-            return max(0, free_size - self.expedited_reserve - kept_size)
+            kept_size = max(self.reserve, self.expedited_charge) - lent_size
+            return max(0, free_size - max(other_floors, kept_size))
         floor_space = free_size
         if is_expedited:  # lower priorities wait behind it, so they could not use their floors
             space = free_size - (self._expedited_floors.unused_size - floor)

@@ -236,6 +236,7 @@ class StorageDivision:
                     sizes[key] = size + sizes.get(key, 0)
                     charges[key] = max(charge, charges.get(key, 0))
                     budget.grow_headroom(charge)
+        budget.expedited_charge = expedited_charge
         for peer, (charge, timeout) in list(self._refusals.items()):
             if now < timeout:
                 expedited_charge = max(expedited_charge, charge)
