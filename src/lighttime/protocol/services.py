@@ -31,6 +31,6 @@ class NodeServices:
         self.division = division
         self.commit_now = commit_now
         self.signal_relay = SignalRelay(self.context, forwarder.router, custodian.encoder)
-        self.evictor = Evictor(custodian, delivery, forwarder)
+        self.evictor = Evictor(custodian, division, delivery, forwarder)
         self.advertisers: dict[int, Advertiser] = {}  # of the neighbors that keep within credit
         self.backlog: Backlog | None = None  # after a restart, until all its slices are expanded

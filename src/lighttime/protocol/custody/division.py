@@ -47,6 +47,28 @@ def choose_floors(total: int, charges: dict[int, int]) -> dict[int, int]:
     return floors
 
 
+def set_floors(
+    budget: StorageBudget, forecast: TrafficForecast, requested_charges: dict[int, int]
+) -> None:
+    """Keep a bundle of each class in transit, then of the node's own, then a reassembly."""
+    charges = requested_charges.copy()
+    for key, load in forecast.loads.items():
+        charges[key] = max(load.charge, charges.get(key, 0))
+    if SOURCE_CLASS in charges:
+        charges[SOURCE_CLASS] = charges.pop(SOURCE_CLASS)
+    reassembly_size = min(forecast.largest_delivery, budget.capacity // MAX_PLANNED_DIVISOR)
+    charges[LOCAL_CLASS] = max(0, reassembly_size - budget.headroom)
+    budget.set_floors(choose_floors(budget.capacity // FORECAST_DIVISOR, charges))
+
+
+def apply_forecast(budget: StorageBudget, forecast: TrafficForecast) -> None:
+    """Set the headroom, margins and floors that `forecast` needs."""
+    budget.expect_bundle(forecast.largest_bundle)
+    budget.expect_submission(forecast.largest_submission)
+    budget.expect_delivery(forecast.largest_delivery)
+    set_floors(budget, forecast, {})
+
+
 class StorageDivision:
     """Keeps the floors and shares of `budget` current.
 
@@ -69,11 +91,9 @@ class StorageDivision:
         self._firm_needs: dict[int, int] = {}  # of the traffic that cannot wait elsewhere
         self._forecast_time = 0  # when those two are next due
         self.forecast = self._load_forecast(tables)
-        self._set_floors({})
 
     def apply_plan_update(self, tables: dict[str, IntArray]) -> None:
         self.forecast = self._load_forecast(tables)
-        self._set_floors({})
         self._division_time = self._forecast_time = 0
 
     def is_scarce(self, added_size: int = 0) -> bool:
@@ -145,7 +165,7 @@ class StorageDivision:
             self._estimate_needs()
         self._division_time = self._forecast_time
         charges, sizes = self._sum_requests()
-        self._set_floors(charges)
+        set_floors(budget, self.forecast, charges)
         needs = self._forecast_shares.copy()
         for key, size in sizes.items():
             needs[key] = max(needs.get(key, 0), size + budget.class_usage.get(key, 0))
@@ -168,24 +188,8 @@ class StorageDivision:
             context.node,
             tables if budget.capacity < UNLIMITED else {},
         )
-        budget.expect_bundle(forecast.largest_bundle)
-        budget.expect_submission(forecast.largest_submission)
-        budget.expect_delivery(forecast.largest_delivery)
+        apply_forecast(budget, forecast)
         return forecast
-
-    def _set_floors(self, requested_charges: dict[int, int]) -> None:
-        """Keep a bundle of each class in transit, then of the node's own, then a reassembly."""
-        charges = requested_charges.copy()
-        for key, load in self.forecast.loads.items():
-            charges[key] = max(load.charge, charges.get(key, 0))
-        if SOURCE_CLASS in charges:
-            charges[SOURCE_CLASS] = charges.pop(SOURCE_CLASS)
-        budget = self._budget
-        reassembly_size = min(
-            self.forecast.largest_delivery, budget.capacity // MAX_PLANNED_DIVISOR
-        )
-        charges[LOCAL_CLASS] = max(0, reassembly_size - budget.headroom)
-        budget.set_floors(choose_floors(budget.capacity // FORECAST_DIVISOR, charges))
 
     def _estimate_needs(self) -> None:
         now = self._context.now

@@ -18,8 +18,8 @@ from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER
 from lighttime.protocol.custody.advertiser import Advertiser
 from lighttime.protocol.custody.back_pressure import ADVERTISEMENT_TIMEOUT, BackPressure
 from lighttime.protocol.custody.budget import LENT_HEADROOM_FACTOR
-from lighttime.protocol.custody.classes import get_storage_class, is_expedited_class
 from lighttime.protocol.custody.custodian import Custodian
+from lighttime.protocol.custody.division import StorageDivision
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.custody.storage_status import (
@@ -126,10 +126,17 @@ class EvictionPeer:
 class Evictor(Timer):
     """Its timer reviews the claims. It stays idle while no neighbor is overdue or stalled."""
 
-    def __init__(self, custodian: Custodian, delivery: Delivery, forwarder: Forwarder) -> None:
+    def __init__(
+        self,
+        custodian: Custodian,
+        division: StorageDivision,
+        delivery: Delivery,
+        forwarder: Forwarder,
+    ) -> None:
         super().__init__()
         self._context = custodian.context
         self._budget = custodian.budget
+        self._division = division
         self._delivery = delivery
         self._forwarder = forwarder
         self.deadlock_distance = min(MAX_DISTANCE, len(self._context.plan.nodes) + 1)
@@ -245,22 +252,18 @@ class Evictor(Timer):
         ):
             node_distance = 0
         distances: dict[EvictionPeer, int] = {}
-        is_ample = self._budget.used <= self._budget.scarcity_level
+        used = self._budget.used
+        is_ample = used <= self._budget.scarcity_level
         for peer in self._waiting:
             distances[peer] = 0 if is_ample else node_distance
             if peer.has_standing_claim():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
-                if not (is_ample and self._has_space(key, charge)):
+                if not (is_ample and charge <= self._division.measure_space(key, charge, used)):
                     distances[peer] = max(
                         distances[peer], node_distance, class_distances.get(key, 0)
                     )
         return distances
-
-    def _has_space(self, traffic_class: int, charge: int) -> bool:
-        key = get_storage_class(traffic_class, self._context.node)
-        is_expedited = is_expedited_class(traffic_class)
-        return charge <= self._budget.measure_space(key, is_expedited, charge, self._budget.used)
 
     def _choose_grant(
         self, distances: dict[EvictionPeer, int]
