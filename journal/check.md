@@ -36,6 +36,16 @@ them delivered nothing. The bounds ignore headers, repairs and store-and-forward
 each would repeat the protocol badly. `check` now replays each flow's first submission instead. It warns
 of all 16, and of none of the other 127.
 
+## Within the bound, yet lost
+
+"At most 10 MB of 10 MB can be delivered", with no warning, reads as a promise. Of 300 plans of
+`make_random_relay_scenario`, 19 had that output and lost data, 15 of them over a tenth.
+
+| Option | Verdict |
+|---|---|
+| Subtract the storage reserves in the bound | Rejected on paper: a node can lend them, so it would no longer be a bound |
+| Replay all traffic if it is small, and otherwise say that the bound proves no delivery (chosen) | Warns of all 19, and of none of the 85 that deliver everything. A median of 0.04 CPU seconds, at most 0.6. |
+
 ## First command after installation
 
 A first `run` of the example took 14.7 s, and a later one 3.2 s; the difference is Numba's compiler.

@@ -35,13 +35,35 @@ def replace_text(name, pattern, replacement):
 def test_check_shows_the_bound_and_resources_of_the_example(run_command):
     output = run_command("check .")
     assert "at most 92.2 MB of 92.2 MB" in output
-    assert re.search(r"Bottleneck: +rover->orbiter.*\nDisk needed.*\nMemory needed", output)
+    assert re.search(r"Bottleneck: +rover->orbiter.*\nReplay: +92.2 MB delivered", output)
+    assert re.search(r"\nDisk needed.*\nMemory needed", output)
     assert "warnings: 0" in output
 
 
 def test_check_warns_of_traffic_above_the_bound(run_command):
     replace_text("scenario.toml", '"64 kB"', '"640 kB"')
     assert "cannot be delivered by any routing" in run_command("check .")
+
+
+def test_check_claims_no_delivery_for_traffic_that_it_cannot_replay(run_command):
+    assert re.search("Replay: +too large .* only an upper limit", run_command("check . --load 2"))
+
+
+def test_check_warns_of_a_loss_that_the_bound_admits(run_command):
+    """The relay's store holds the submission, but not its headroom as well."""
+    rows = ["from,to,start,end,rate_bps,delay"]
+    rows += [f"{ends},0,100,1e6,0" for ends in ("rover,relay", "relay,rover")]
+    rows += [f"{ends},200,300,1e6,0" for ends in ("relay,earth", "earth,relay")]
+    Path("plan.csv").write_text("\n".join(rows))
+    Path("scenario.toml").write_text("""
+        files.planned_contacts = "plan.csv"
+        flows = [{source="rover", destination="earth", size="10 kB", interval="1s", count=10}]
+        settings.nodes.relay.storage = "105 kB"
+    """)
+    output = run_command("check .")
+    assert "at most 100 kB of 100 kB" in output
+    assert re.search(r"Replay: +90 kB delivered", output)
+    assert "warning: 10 kB does not arrive in a replay" in output
 
 
 def test_lifetime_warning_describes_only_the_late_submissions(run_command):

@@ -46,7 +46,8 @@ def check_command(
     assignments: AssignmentsOption = None,
 ) -> None:
     """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
-    from lighttime.cli.feasibility import check_flows, describe_capacity
+    from lighttime.cli.feasibility import assess_scenario, check_flows, describe_capacity
+    from lighttime.emulator.smoke_test import measure_delivered_size
     from lighttime.plan.document import raise_problems
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
@@ -65,14 +66,14 @@ def check_command(
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
     with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
-        capacity = (
-            None if problems else executor.submit(describe_capacity, scenario, plan, settings)
-        )
-        flow_warnings = check_flows(plan, settings, can_replay=not problems)
+        capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
+        delivered_size = None if problems else measure_delivered_size(plan, settings)
+        is_delivered = delivered_size == sum(flow.count_bytes(plan.end) for flow in plan.flows)
+        flow_warnings = check_flows(plan, settings, can_replay=not (problems or is_delivered))
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
     if capacity:
-        text, capacity_warnings = capacity.result()
+        text, capacity_warnings = describe_capacity(capacity.result(), delivered_size)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
         warnings += capacity_warnings + _print_resources(plan, payload)
     for warning in group_messages(warnings):

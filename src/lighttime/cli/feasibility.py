@@ -9,7 +9,7 @@ from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import resolve_contacts
-from lighttime.solvers.bottleneck import assess_capacity
+from lighttime.solvers.bottleneck import CapacityAssessment, assess_capacity
 
 
 def check_flows(plan: Plan, settings: Settings, can_replay: bool) -> dict[str, list[str]]:
@@ -25,14 +25,30 @@ def check_flows(plan: Plan, settings: Settings, can_replay: bool) -> dict[str, l
     return warnings
 
 
-def describe_capacity(scenario: Scenario, plan: Plan, settings: Settings) -> tuple[str, list[str]]:
-    """Return the capacity bound and its bottleneck, and a warning if traffic exceeds it.
+def assess_scenario(scenario: Scenario, plan: Plan, settings: Settings) -> CapacityAssessment:
+    """`plan` is that of `scenario`, resolved with `settings`."""
+    return assess_capacity(plan, resolve_contacts(scenario, scenario.seed)[1], settings)
 
-    `plan` is that of `scenario`, resolved with `settings`.
-    """
-    _, actual = resolve_contacts(scenario, scenario.seed)
-    capacity = assess_capacity(plan, actual, settings)
-    text = f"Capacity bound: {capacity.describe_bound()}\nBottleneck:     {capacity.bottleneck}"
-    if shortfall := capacity.offered_bytes - capacity.planned_bytes:
-        return text, [f"at least {describe_size(shortfall)} cannot be delivered by any routing"]
-    return text, []
+
+def describe_capacity(
+    capacity: CapacityAssessment, delivered_size: int | None
+) -> tuple[str, list[str]]:
+    """Return the bound, its bottleneck and the result of a replay, and a warning of a shortfall."""
+    offered_size = capacity.offered_bytes
+    replay = "too large for `check`; the bound is only an upper limit, and `run` shows what arrives"
+    warnings = []
+    if delivered_size is not None:
+        replay = f"{describe_size(delivered_size)} delivered as planned, with these settings"
+    if shortfall := offered_size - capacity.planned_bytes:
+        warnings.append(f"at least {describe_size(shortfall)} cannot be delivered by any routing")
+    elif delivered_size is not None and delivered_size < offered_size:
+        warnings.append(
+            f"{describe_size(offered_size - delivered_size)} does not arrive in a replay without "
+            "faults, although the bound admits it; `run` and `explain` name the cause"
+        )
+    lines = [
+        f"Capacity bound: {capacity.describe_bound()}",
+        f"Bottleneck:     {capacity.bottleneck}",
+        f"Replay:         {replay}",
+    ]
+    return "\n".join(lines), warnings

@@ -1,7 +1,7 @@
-"""A fault-free replay of each flow's first submission.
+"""Fault-free replays for `check`: of all traffic, and of each flow's first submission.
 
-It finds what bounds on volume and light time omit: store-and-forward airtime, headers, planned
-loss, and fragments that fit no contact or store.
+They find what bounds on volume and light time omit: store-and-forward airtime, headers, planned
+loss, storage reserves, and fragments that fit no contact or store.
 """
 
 from dataclasses import replace
@@ -12,7 +12,7 @@ from msgspec import structs
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger.columns import FIRST_FIELD_COLUMN, KIND_COLUMN, convert_rows
 from lighttime.ledger.schema import DELIVER
-from lighttime.plan.model import Flow, Plan
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
@@ -25,32 +25,55 @@ _MAX_EVENT_COUNT: Final = 50_000
 _STEP_COUNT: Final = 1000
 
 
+def _count_bundles(flow: Flow, plan_end: int, settings: Settings) -> int:
+    return flow.count_submissions(plan_end) + flow.count_bytes(plan_end) // settings.max_bundle_size
+
+
 def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> list[Flow]:
     samples, bundle_count = [], 0
     for flow in flows[:: 1 + len(flows) // _MAX_FLOW_COUNT]:
         sample = flow.select_period(0, flow.start + 1)
-        count = sample.count_submissions(plan_end)
-        count += sample.count_bytes(plan_end) // settings.max_bundle_size
+        count = _count_bundles(sample, plan_end, settings)
         if 0 < count <= _MAX_BUNDLE_COUNT - bundle_count:
             samples.append(sample)
             bundle_count += count
     return samples
 
 
+def _replay_flows(plan: Plan, settings: Settings, end: int) -> IntArray | None:
+    """Return the fields of the DELIVER records up to `end`, or None if that would take long."""
+    if len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT:
+        return None
+    settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
+    scenario = Scenario("smoke test", plan)
+    simulation = Simulation(build_run_config(scenario, settings, payload_mode="virtual"))
+    for step in range(1, _STEP_COUNT + 1):
+        if simulation.event_count > _MAX_EVENT_COUNT:
+            return None
+        simulation.run_until(end * step // _STEP_COUNT)
+    columns = convert_rows(b"".join(simulation.close()))
+    return columns[FIRST_FIELD_COLUMN:, columns[KIND_COLUMN] == DELIVER]
+
+
+def measure_delivered_size(plan: Plan, settings: Settings) -> int | None:
+    """Return the payload bytes that a replay of all flows delivers; None if it would take long."""
+    bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in plan.flows)
+    if not bundle_count:
+        return 0
+    fields = _replay_flows(plan, settings, plan.end) if bundle_count <= _MAX_BUNDLE_COUNT else None
+    if fields is None:
+        return None
+    _, _, counts, sizes, *_ = fields
+    return int(counts @ sizes)
+
+
 def find_undelivered_flows(plan: Plan, settings: Settings) -> list[Flow]:
     """Return the sampled flows that delivered nothing; none if the replay would take long."""
     samples = _select_samples(plan.flows, plan.end, settings)
-    is_large = len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT
-    if is_large or not samples:
+    if not samples:
         return []
-    settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
-    scenario = Scenario("smoke test", replace(plan, flows=samples))
-    simulation = Simulation(build_run_config(scenario, settings, payload_mode="virtual"))
     end = min(plan.end, max(flow.start + flow.lifetime for flow in samples))
-    for step in range(1, _STEP_COUNT + 1):
-        if simulation.event_count > _MAX_EVENT_COUNT:
-            return []
-        simulation.run_until(end * step // _STEP_COUNT)
-    columns = convert_rows(b"".join(simulation.close()))
-    streams = columns[FIRST_FIELD_COLUMN, columns[KIND_COLUMN] == DELIVER]
-    return [flow for stream, flow in enumerate(samples) if stream not in streams]
+    fields = _replay_flows(replace(plan, flows=samples), settings, end)
+    if fields is None:
+        return []
+    return [flow for stream, flow in enumerate(samples) if stream not in fields[0]]
