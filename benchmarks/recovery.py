@@ -1,38 +1,38 @@
 """Time the recovery from failures late in an unpaced run on one idle machine.
 
-    python benchmarks/recovery.py SCENARIO node,group,machine [RUN OPTION]...
+    python benchmarks/recovery.py SCENARIO node,machine [RUN OPTION]...
 
-The second argument lists what is killed: nodes, a node with its checkpoint, or all processes.
+The second argument lists what is killed: the busiest node, or all processes. Each failure occurs
+just before the next checkpoints are due.
 Each figure is the wall time until all nodes have passed the latest plan time before the failure.
 Memory and disk are the largest drops of the machine's free amounts.
 """
 
 import json
-import os
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-from replay import LIGHTTIME, read_pss_bytes
+from replay import LIGHTTIME
 from synchronization import read_cpu_seconds, wait_for_nodes
 
 from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.local.resources import describe_machine
 from lighttime.cluster.manifest import read_manifest
 from lighttime.emulator.checkpoints import compute_period
-from lighttime.emulator.context import PHASE_RUNNING, STATUS_CHECKPOINT_PID, STATUS_PID
+from lighttime.emulator.context import PHASE_RUNNING, STATUS_PID
 
+CHECKPOINT_AGE_SHARE = 0.95  # of the period
 # Shares of the traffic's duration.
 SAMPLE_SHARES = (0.1, 0.3, 0.5)
-CHECKPOINT_SHARE = 0.7  # from here on, the busiest node is killed just before its next checkpoint
-FAULT_SHARE = 0.85
-CHECKPOINT_AGE_SHARE = 0.95
+FAULT_SHARE = 0.7
 
 
 def sample_resources(directory, samples):
@@ -65,23 +65,18 @@ class MeasuredRun:
     def read_cpu_seconds(self, node):
         return read_cpu_seconds(self.rows[node][STATUS_PID])
 
-    def wait_for_old_checkpoint(self, node):
-        """Return when `node` is about to replace its checkpoint, or at FAULT_SHARE."""
-        row, max_age = self.rows[node], CHECKPOINT_AGE_SHARE * compute_period(len(self.rows))
-        pid, deadline = row[STATUS_CHECKPOINT_PID], float("inf")
-        while not self.has_passed(FAULT_SHARE * self.traffic_end):
-            if row[STATUS_CHECKPOINT_PID] != pid:
-                pid, deadline = row[STATUS_CHECKPOINT_PID], self.read_cpu_seconds(node) + max_age
-            if self.read_cpu_seconds(node) >= deadline:
-                return
+    def wait_for_old_checkpoints(self):
+        """Return when the nodes are about to replace their checkpoints."""
+        period = compute_period(len(self.rows))
+        age = time.time() % period
+        time.sleep((CHECKPOINT_AGE_SHARE * period - age) % period)
 
-    def kill_process(self, node):
-        os.kill(self.rows[node][STATUS_PID], signal.SIGKILL)
-
-    def kill_group(self, node):
+    def kill_node(self, node):
         self.host.state.get_node_lock(node).signal_holder(signal.SIGKILL)
 
     def measure_fault(self, name, inject_fault, *arguments):
+        if any(self.host.state.frame_directory.glob("*.checkpoint")):
+            self.wait_for_old_checkpoints()
         plan_time = max(node.plan_time for node in self.host.get_status().nodes)
         start = time.monotonic()
         inject_fault(*arguments)
@@ -93,32 +88,24 @@ class MeasuredRun:
 
 def print_resources(run, samples, share):
     run.wait_for_plan_time(share * run.traffic_end)
-    log_size = sum(path.stat().st_size for path in run.host.state.frame_directory.iterdir())
-    sizes = []
-    for row in run.rows:
-        with suppress(OSError, IndexError):  # the node has no checkpoint, or has just replaced it
-            sizes.append(read_pss_bytes(row[STATUS_CHECKPOINT_PID]))
+    sizes = Counter()
+    for path in run.host.state.frame_directory.iterdir():
+        with suppress(FileNotFoundError):  # a checkpoint has been renamed
+            sizes["checkpoints" if path.suffix else "logs"] += path.stat().st_size / 1e9
     print(
-        f"at {share:.0%}: {describe_peaks(samples)}, frame logs {log_size / 1e9:.2f} GB, "
-        f"{len(sizes)} checkpoints of {sum(sizes) / 1e9:.2f} GB",
+        f"at {share:.0%}: {describe_peaks(samples)}, frame logs {sizes['logs']:.2f} GB, "
+        f"checkpoints {sizes['checkpoints']:.2f} GB",
         flush=True,
     )
 
 
 def measure_faults(run, samples, faults):
-    for share in (*SAMPLE_SHARES, CHECKPOINT_SHARE):
+    for share in (*SAMPLE_SHARES, FAULT_SHARE):
         print_resources(run, samples, share)
-    *nodes, busiest = sorted(range(len(run.rows)), key=run.read_cpu_seconds)
+    busiest = max(range(len(run.rows)), key=run.read_cpu_seconds)
     print(f"the busiest node has used {run.read_cpu_seconds(busiest):.0f} CPU s")
     if "node" in faults:
-        run.wait_for_old_checkpoint(busiest)
-        run.measure_fault("busiest node", run.kill_process, busiest)
-    print_resources(run, samples, FAULT_SHARE)
-    if "node" in faults:
-        for node in [node for node in nodes if not run.rows[node][STATUS_CHECKPOINT_PID]][-1:]:
-            run.measure_fault("busiest node without a checkpoint", run.kill_process, node)
-    if "group" in faults:
-        run.measure_fault("busiest node and its checkpoint", run.kill_group, busiest)
+        run.measure_fault("busiest node", run.kill_node, busiest)
     if "machine" in faults:
         run.measure_fault("all processes", run.host.kill_processes)
 

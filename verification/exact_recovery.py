@@ -15,10 +15,9 @@ from pathlib import Path
 from random import Random
 
 from lighttime.cluster.launch.launcher import Launcher
-from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.manifest import read_manifest
-from lighttime.emulator.checkpoints import PERIOD_VARIABLE
-from lighttime.emulator.context import PHASE_RUNNING, STATUS_CHECKPOINT_PID
+from lighttime.emulator.checkpoints import PERIOD_VARIABLE, list_checkpoint_paths
+from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.cluster import Testbed, find_local_hosts, read_summary, wait_until
@@ -32,7 +31,14 @@ NODE_FAULTS = [
     "kill_after_checkpoint",
 ]
 SERVICE_FAULTS = ["kill_coordinator", "kill_supervisor", "kill_launcher"]
-DISK_FAULTS = ["cut_power", "erase_node_files", "restore_old_node_files", "detach_open_store"]
+DISK_FAULTS = [
+    "cut_power",
+    "erase_node_files",
+    "restore_old_node_files",
+    "detach_open_store",
+    "corrupt_checkpoints",
+    "cut_power_after_sync",
+]
 CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 MAX_FAULT_INTERVAL_S = 0.3
@@ -113,22 +119,39 @@ class FaultyRun:
             lock.signal_holder(number)
 
     def kill_process(self, node=None):
-        """Kill a node's process but not its checkpoint, which is in the same process group."""
+        """Kill a node's process, but not the fork that writes its checkpoint."""
         node = self.choose_node() if node is None else node
         (status,) = self.find_state(node).read_statuses([node])
         with contextlib.suppress(ProcessLookupError):
             if status.pid:
                 os.kill(status.pid, signal.SIGKILL)
 
-    def kill_after_checkpoint(self):
-        """Kill a node's process as soon as it has a new checkpoint, or after a timeout."""
-        node = self.choose_node()
-        row = StatusTable(self.find_state(node).table_path).get_row(node)
-        previous_pids = (0, row[STATUS_CHECKPOINT_PID])
-        deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
-        while row[STATUS_CHECKPOINT_PID] in previous_pids and time.monotonic() < deadline:
+    def list_checkpoints(self, node):
+        return list_checkpoint_paths(self.find_state(node).frame_directory, node)
+
+    def wait_for_checkpoint(self, node):
+        """Return as soon as `node` has a new checkpoint, or after a timeout."""
+        path, start_time = self.list_checkpoints(node)[0], time.time()
+        while time.time() < start_time + CHECKPOINT_TIMEOUT_S:
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_mtime >= start_time:
+                    return
             time.sleep(0.001)
+
+    def kill_after_checkpoint(self):
+        node = self.choose_node()
+        self.wait_for_checkpoint(node)
         self.kill_process(node)
+
+    def corrupt_checkpoints(self):
+        node = self.choose_node()
+        self.wait_for_checkpoint(node)
+        with self.keep_node_dead(node):
+            for path in self.list_checkpoints(node)[: self.random.randint(1, 2)]:
+                with contextlib.suppress(FileNotFoundError):
+                    data = bytearray(path.read_bytes() or b"\0")
+                    data[self.random.randrange(len(data))] ^= 1
+                    path.write_bytes(data)
 
     def kill_node(self):
         self.signal_nodes([self.choose_node()], signal.SIGKILL)
@@ -166,7 +189,22 @@ class FaultyRun:
         self.launcher = self.testbed.start_command("resume", "run", *self.list_host_options())
 
     def cut_power(self):
-        """Frame logs are not synced, so any suffix of them may be lost."""
+        """Any suffix of a frame log or checkpoint may be lost, because nothing awaits its sync."""
+        self.restart_host(lambda path, size: int(size * min(1, self.random.uniform(0.5, 1.5))))
+
+    def cut_power_after_sync(self):
+        """Each frame log loses only a part of what was written since a recent sync."""
+        paths = [
+            path for host in self.list_hosts() for path in host.state.frame_directory.glob("*")
+        ]
+        synced_sizes = {path: path.stat().st_size for path in paths if not path.suffix}
+        self.sleep_randomly()
+        self.restart_host(
+            lambda path, size: self.random.randint(min(size, synced_sizes.get(path, size)), size)
+        )
+
+    def restart_host(self, choose_size):
+        """Kill all processes of a host, and truncate each file to `choose_size(path, size)`."""
         index = self.random.randrange(len(self.list_hosts()))
         host = self.list_hosts()[index]
         self.launcher.kill()
@@ -174,7 +212,8 @@ class FaultyRun:
             self.daemons[index].cut_power()
         host.kill_processes()
         for path in host.state.frame_directory.glob("*"):
-            os.truncate(path, int(path.stat().st_size * min(1, self.random.uniform(0.5, 1.5))))
+            with contextlib.suppress(FileNotFoundError):  # a checkpoint's writer has renamed it
+                os.truncate(path, choose_size(path, path.stat().st_size))
         if self.daemons:
             self.restart_daemon(index)
         self.kill_launcher()
@@ -270,13 +309,19 @@ def check_result(run, expected):
     assert not differences, f"{run.directory}: the summary differs in {differences}"
 
 
+def count_restores(run_directory):
+    """Return how often a node has continued from a checkpoint."""
+    logs = run_directory.glob("logs/*.log")
+    return sum(path.read_text().count("continuing from the checkpoint") for path in logs)
+
+
 def run_trial(scenario_directory, expected, seed, fault_count, directory):
-    """Return the injected faults. The directory of a failed trial stays."""
+    """Return the injected faults and `count_restores`. The directory of a failed trial stays."""
     random = Random(seed)
     host_count = random.choice([0, 0, 2, 3])
     payload_mode = random.choice(["real", "virtual"])
     names = 2 * NODE_FAULTS + SERVICE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS * bool(host_count)
-    os.environ[PERIOD_VARIABLE] = random.choice(["0.05", "0.3", "1000"])
+    os.environ[PERIOD_VARIABLE] = random.choice(["0.1", "0.3", "1", "1000"])
     directory.mkdir()
     with Testbed(directory) as testbed:
         run = FaultyRun(testbed, scenario_directory, host_count, random, "--payload", payload_mode)
@@ -284,8 +329,9 @@ def run_trial(scenario_directory, expected, seed, fault_count, directory):
         names = CLOSING_FAULTS + CLUSTER_FAULTS * bool(host_count)
         injected.append(run.inject_closing_fault(random.choice(names)))
         check_result(run, expected | {"payload_mode": payload_mode})
+    restore_count = count_restores(run.directory)
     shutil.rmtree(directory)
-    return injected
+    return injected, restore_count
 
 
 def main():
@@ -320,8 +366,10 @@ def main():
                 failure_count += 1
                 print(f"seed {seed} FAILED:", *traceback.format_exception(error), flush=True)
             else:
-                fault_counts.update(future.result())
-                print(f"seed {seed}: equal after {', '.join(future.result())}", flush=True)
+                injected, restore_count = future.result()
+                fault_counts.update(injected)
+                faults = ", ".join(injected)
+                print(f"seed {seed}: equal after {faults}; {restore_count} restores", flush=True)
     print(f"{failure_count} of {options.runs} runs failed; faults: {dict(fault_counts)}")
     return int(failure_count > 0)
 

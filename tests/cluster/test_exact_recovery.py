@@ -9,11 +9,10 @@ import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
-from lighttime.cluster.local.host_state import StatusTable
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, STATUS_CHECKPOINT_PID
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -27,7 +26,12 @@ from tests.support.cluster import (
     wait_until,
 )
 from tests.support.scenarios import both_ways, make_flow, make_scenario
-from verification.exact_recovery import FaultyRun, check_result, compute_expected_result
+from verification.exact_recovery import (
+    FaultyRun,
+    check_result,
+    compute_expected_result,
+    count_restores,
+)
 
 END_S = 60_000
 LATE_CRASH_S = 59_000
@@ -70,7 +74,7 @@ def expected(ring, tmp_path_factory):
     ("host_count", "faults"),
     [
         (0, ["kill_neighbors", "kill_during_recovery", "erase_node_files", "kill_process"]),
-        (3, ["kill_coordinator", "kill_process", "cut_power", "lose_host"]),
+        (3, ["kill_coordinator", "kill_process", "cut_power_after_sync", "cut_power", "lose_host"]),
     ],
 )
 def test_faults_leave_the_summary_unchanged(
@@ -82,17 +86,18 @@ def test_faults_leave_the_summary_unchanged(
     check_result(run, expected)
 
 
-def test_checkpoint_takes_over_with_queued_commits_and_without_optional_system_calls(
+def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_calls(
     testbed, ring, expected, monkeypatch, customize_python
 ):
     customize_python(SITE_CUSTOMIZATION)
     monkeypatch.setenv(PERIOD_VARIABLE, "0.2")
     run = FaultyRun(testbed, ring, 1, Random(1))
-    faults = ["kill_after_checkpoint"] * 2
+    faults = ["kill_after_checkpoint", "kill_after_checkpoint", "corrupt_checkpoints"]
     assert run.inject_faults(faults) == faults
     check_result(run, expected)
     output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
-    assert "continuing from the checkpoint" in output
+    assert count_restores(run.directory)
+    assert "it is corrupt" in output
     assert "restarting from the frame log" not in output
 
 
@@ -153,15 +158,14 @@ def test_ledgers_are_collected_again_if_the_host_restarts_meanwhile(
 def test_old_and_missing_stores_are_recomputed_whenever_they_are_opened(
     testbed, ring, expected, monkeypatch
 ):
-    """A scripted crash, a checkpoint that takes over, and the export each open the store."""
+    """A scripted crash, a restore from a checkpoint, and the export each open the store."""
     monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
     run = FaultyRun(testbed, ring, 0, Random(1))
     stores = run.directory / "nodes"
     wait_until(run.has_advanced, "the nodes run")
     (host,) = run.list_hosts()
     indexes = {node.name: index for index, node in enumerate(run.plan.nodes)}
-    row = StatusTable(host.state.table_path).get_row(indexes["d"])
-    wait_until(lambda: row[STATUS_CHECKPOINT_PID], "node d has a checkpoint")
+    wait_until(run.list_checkpoints(indexes["d"])[0].exists, "node d has a checkpoint")
     run.launcher.process.send_signal(signal.SIGSTOP)
     run.signal_nodes([indexes["a"]], signal.SIGSTOP)
     old_store = shutil.copytree(stores / "a", testbed.directory / "old")

@@ -69,7 +69,7 @@ def test_bytes_of_a_killed_process_stay_until_the_node_and_its_neighbors_have_sy
             context = replace(context, open_store=lambda: store)
             store.recover()
             sync.replace_node(create_initial_node(context, store))
-            replay_frame_log(context, sync, 0)
+            replay_frame_log(context, sync, None)
             commits = DeferredCommits(context, sync)
             end_time = 400 * SECOND + HOUR
             table.logged_times[0] = NEVER

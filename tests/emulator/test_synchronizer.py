@@ -3,13 +3,14 @@
 import os
 import threading
 import time
+from copy import copy
 from dataclasses import replace
 
 import pytest
 
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.frame import Frame
-from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix
+from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
@@ -168,6 +169,18 @@ def test_frame_log_keeps_its_whole_chunks_after_any_truncation(tmp_path):
         FrameLog(path, 20)
 
 
+def test_frame_log_position_identifies_the_whole_prefix(tmp_path):
+    logs = [FrameLog(tmp_path / name, 0) for name in "ab"]
+    for log, first_time in zip(logs, (10, 11), strict=True):
+        log.write_chunk(first_time)
+        log.write_chunk(20)
+    position = logs[0].position
+    logs[0].write_chunk(30)
+    assert [log.has_prefix(position) for log in logs] == [True, False]
+    assert [chunk.end_time for chunk in logs[0].read_chunks(position)] == [30]
+    assert FrameLog(tmp_path / "a", 0, "another placement").end_time == 0
+
+
 def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_written_again():
     def encode_rows(letters):
         """Return one row per letter; "R" is a REPAIR row, which is not recomputed."""
@@ -178,6 +191,10 @@ def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_writte
     prefix.read_stored_rows(map(encode_rows, ["aRbc", "de"]))
     for computed, expected in [("ab", ""), ("cdeRf", "Rf"), ("Rg", "Rg")]:
         assert prefix.remove_stored_rows(encode_rows(computed)) == encode_rows(expected)
+    for stored in ("abcdef", "abcdefx"):
+        with pytest.raises(OutdatedStoreError):
+            copy(prefix).read_stored_rows([encode_rows(stored)])
+    prefix = copy(prefix)  # as in a checkpoint
     prefix.read_stored_rows([encode_rows("aRbcdefRRgh")])
     with pytest.raises(LedgerMismatchError):
         prefix.remove_stored_rows(encode_rows("x"))

@@ -1,84 +1,235 @@
-"""Checkpoints of a busy node in an unpaced run, which bound the time to recompute it.
+"""Checkpoints of a node in an unpaced run, which bound the time to recompute it.
 
-A checkpoint is a sleeping fork of the node's process, so it needs no serialization, and costs only
-the pages that change. If the node is killed, it takes over and replays the rest of the frame log.
+A short-lived fork pickles the node into a file beside its frame log, and nothing waits for a disk.
+A restart therefore verifies each checkpoint against the files that have survived. Without a valid
+one, it replays the whole frame log.
 """
 
 import contextlib
+import gc
+import hashlib
+import logging
 import os
-import select
+import signal
+import sys
 import time
-from typing import Final
+from functools import cache
+from pathlib import Path
+from typing import Final, NamedTuple, NoReturn
 
-from lighttime.emulator.context import STATUS_CHECKPOINT_PID, STATUS_PID
-from lighttime.transport.system_calls import open_process
+import zstandard
 
-# In CPU seconds of the node's main thread. The period grows with the run, so few nodes reach it.
-MIN_PERIOD_SECONDS: Final = 5.0
-PERIOD_PER_NODE_SECONDS: Final = 0.025
+from lighttime.emulator.context import NodeContext
+from lighttime.emulator.ledger_prefix import OutdatedStoreError
+from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.recomputation import list_captured_links
+from lighttime.emulator.state_pickle import (
+    PluginStateError,
+    SharedObjects,
+    decode_state,
+    encode_state,
+)
+from lighttime.emulator.sync.frame_log import FrameLog, LogPosition
+from lighttime.emulator.sync.synchronizer import SavedState, Synchronizer
+from lighttime.plan.file_system import replace_file
+from lighttime.plan.model import IntArray
+from lighttime.scenario.run_config import RunConfig
+from lighttime.store.errors import CorruptStoreError
+from lighttime.store.interface import Store
+from lighttime.store.ledger_archive import read_ledger_chunks
+
+# In wall seconds. All nodes write at the multiples of their period, so that their delays overlap,
+# and a restarted host replays one range of plan time, whose cost tables its nodes share.
+BASE_PERIOD_SECONDS: Final = 30.0
+NODES_PER_CORE_AND_PERIOD: Final = 32
 PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
+_TAG_SIZE: Final = 32
+_COMPRESSION_LEVEL: Final = 1
+_POLL_SECONDS: Final = 0.01
+_UNSUPPORTED_STATUS: Final = 3  # the writer's exit status if no later attempt would succeed
+
+_logger: Final = logging.getLogger(__name__)
 
 
-def compute_period(node_count: int) -> float:
-    default_period = MIN_PERIOD_SECONDS + node_count * PERIOD_PER_NODE_SECONDS
+class _InvalidCheckpointError(Exception):
+    pass
+
+
+_FILE_ERRORS: Final = (_InvalidCheckpointError, OutdatedStoreError, CorruptStoreError, OSError)
+
+
+class _Checkpoint(NamedTuple):
+    state: SavedState
+    log_position: LogPosition
+    logged_times: dict[int, int]  # by receiver; `state` retains no earlier frame for it
+    extents: list[tuple[int, int]]
+
+
+def compute_period(local_node_count: int) -> float:
+    node_limit = NODES_PER_CORE_AND_PERIOD * len(os.sched_getaffinity(0))
+    default_period = BASE_PERIOD_SECONDS * -(-local_node_count // node_limit)
     return float(os.environ.get(PERIOD_VARIABLE, default_period))
 
 
-def _list_descriptors() -> set[int]:
-    names = os.listdir("/proc/self/fd")
-    return {int(name) for name in names if os.path.lexists(f"/proc/self/fd/{name}")}
+def list_checkpoint_paths(frame_directory: Path, node: int) -> list[Path]:
+    """Return the latest checkpoint's path, then that of the one whose prerequisites are synced."""
+    return [frame_directory / f"{node}.{suffix}" for suffix in ("checkpoint", "previous")]
+
+
+@cache
+def _get_installation_key() -> bytes:
+    """Return a key that differs between builds, and between installations of one build."""
+    key = hashlib.blake2b(sys.version.encode())
+    for path in sorted(Path(__file__).parents[1].rglob("*")):
+        if path.suffix in (".py", ".so"):
+            attributes = path.stat()
+            key.update(f"{path} {attributes.st_size} {attributes.st_mtime_ns}".encode())
+    return key.digest()
+
+
+def _compute_tag(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=_TAG_SIZE, key=_get_installation_key()).digest()
+
+
+def prepare_checkpoints(run_config: RunConfig) -> SharedObjects | None:
+    """Return `NodeContext.shared_objects`. Call it in the parent of the node processes."""
+    if run_config.speed is not None:
+        return None
+    _get_installation_key()
+    return SharedObjects(run_config)
 
 
 class Checkpoints:
-    """Create it before the node opens its store and sockets, which a checkpoint must not hold."""
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._shared = None if list_captured_links(context) else context.shared_objects
+        self._paths = list_checkpoint_paths(context.frame_directory, context.node)
+        remote_count = context.routes.count(context.table.coordinator)
+        self._period = compute_period(len(context.routes) - remote_count)
+        self._due_time = self._compute_due_time()
+        self._plan_time = 0  # of the last checkpoint
+        self._writer_pid = 0
+        self.restored_position: LogPosition | None = None  # in the frame log
 
-    def __init__(self, status: memoryview, node_count: int, is_enabled: bool) -> None:
-        self._status = status
-        self._inherited_descriptors = _list_descriptors()
-        self._period = compute_period(node_count)
-        self._due_time = self._period if is_enabled else float("inf")
-        self._pipe = -1  # the checkpoint exits when it reads a byte, and takes over at its end
+    def is_due(self, node: EmulatedNode) -> bool:
+        if self._writer_pid:
+            self._reap_writer(os.WNOHANG)
+        is_running = node.has_started and not node.has_crashed and node.now > self._plan_time
+        if self._shared is None or time.time() < self._due_time or self._writer_pid:
+            return False
+        self._due_time = self._compute_due_time()
+        return is_running
 
-    def is_due(self) -> bool:
-        return time.thread_time() >= self._due_time
+    def start_writer(self, sync: Synchronizer) -> None:
+        """The frame log must have all received frames, and all emitted ones must have been sent."""
+        self._plan_time = sync.node.now
+        # The table is shared, so the fork would read later times, and depend on later syncs.
+        logged_times = self._context.table.logged_times.copy()
+        with contextlib.suppress(OSError):  # no memory or process is available
+            self._writer_pid = os.fork()
+            if not self._writer_pid:
+                self._run_writer(sync, logged_times)
 
-    def replace_checkpoint(self) -> bool:
-        """Return False in the node. Return True in the checkpoint once the node has died."""
-        self.discard_checkpoint()
-        reader, writer = os.pipe()
-        if pid := os.fork():
-            self._status[STATUS_CHECKPOINT_PID] = pid
-            self._pipe = writer
-        else:
-            os.close(writer)
-            self._wait_for_death(reader)
-        os.close(reader)
-        self._due_time = time.thread_time() + (self._period if pid else 0)
-        return not pid
+    def stop_writer(self) -> None:
+        if self._writer_pid and not self._reap_writer(os.WNOHANG):
+            os.kill(self._writer_pid, signal.SIGKILL)
+            self._reap_writer(0)
 
-    def discard_checkpoint(self) -> None:
+    def delete_files(self) -> None:
+        self.stop_writer()
+        for path in self._paths:
+            path.unlink(missing_ok=True)
+
+    def restore_node(self, store: Store, log: FrameLog) -> Synchronizer | None:
+        """Continue from the latest valid checkpoint, if any. `store` must be newly recovered."""
+        for path in self._paths:
+            if self._shared is None or not path.exists():
+                continue
+            try:
+                checkpoint = self._read_checkpoint(path, self._shared, store, log)
+            except Exception as error:  # replaying the whole log gives the same result
+                is_defect = not isinstance(error, _FILE_ERRORS)
+                _logger.warning("ignoring %s: %s", path.name, error, exc_info=is_defect)
+                path.unlink(missing_ok=True)
+                continue
+            node = checkpoint.state[0].node
+            _logger.warning("continuing from the checkpoint at plan time %d", node.now)
+            for position, size in checkpoint.extents:
+                store.claim_extent(position, size)
+            node.committer.suspend_records()
+            sync = Synchronizer(self._context, node, log)
+            sync.import_state(checkpoint.state)
+            self.restored_position = checkpoint.log_position
+            return sync
+        return None
+
+    def _compute_due_time(self) -> float:
+        return (time.time() / self._period + 1.5) // 1 * self._period
+
+    def _reap_writer(self, options: int) -> bool:
+        """Return whether the writer has exited. After a scripted crash, it is not a child."""
         with contextlib.suppress(ChildProcessError):
-            while os.waitpid(-1, os.WNOHANG)[0]:  # earlier checkpoints
-                pass
-        if self._pipe >= 0:
-            self._status[STATUS_CHECKPOINT_PID] = 0
-            with contextlib.suppress(BrokenPipeError):  # it has been killed
-                os.write(self._pipe, b"\0")
-            os.close(self._pipe)
-            self._pipe = -1
+            pid, status = os.waitpid(self._writer_pid, options)
+            if not pid:
+                return False
+            if os.waitstatus_to_exitcode(status) == _UNSUPPORTED_STATUS:
+                self._shared = None
+        self._writer_pid = 0
+        return True
 
-    def _wait_for_death(self, reader: int) -> None:
-        # The numbers stay in use, because the objects that own them may still close them.
-        descriptors = _list_descriptors() - self._inherited_descriptors - {reader}
-        with open(os.devnull, "r+b") as null_file:
-            for descriptor in descriptors:
-                os.dup2(null_file.fileno(), descriptor)
-        if os.read(reader, 1):
-            os._exit(0)
-        with contextlib.suppress(ProcessLookupError):  # wait until its sockets and locks are closed
-            descriptor = open_process(self._status[STATUS_PID])
-            poller = select.poll()
-            poller.register(descriptor, select.POLLIN)
-            poller.poll()
-            os.close(descriptor)
-        self._status[STATUS_PID] = os.getpid()
+    def _run_writer(self, sync: Synchronizer, logged_times: IntArray) -> NoReturn:
+        exit_status = _UNSUPPORTED_STATUS
+        try:
+            gc.disable()
+            os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the node's sockets and locks end with it
+            data = self._encode_checkpoint(sync, logged_times)
+            exit_status = 0
+            latest_path, previous_path = self._paths
+            temporary_path = latest_path.with_suffix(".tmp")
+            with (
+                contextlib.suppress(OSError),  # the disk is full
+                replace_file(latest_path, sync=False, temporary_path=temporary_path),
+            ):
+                temporary_path.write_bytes(_compute_tag(data) + data)
+                if latest_path.exists():
+                    latest_path.replace(previous_path)
+        except PluginStateError as error:
+            _logger.warning("writing no checkpoints: %s", error)
+        except Exception:
+            _logger.exception("writing no checkpoints")
+        finally:
+            os._exit(exit_status)
+
+    def _encode_checkpoint(self, sync: Synchronizer, logged_times: IntArray) -> bytes:
+        log, store = sync.inbox.log, sync.node.committer.store
+        assert log is not None and self._shared is not None
+        sync.node.payloads.detach_transfers()
+        state = sync.export_state()
+        required_times = {receiver: logged_times.item(receiver) for receiver in state[1]}
+        checkpoint = _Checkpoint(state, log.position, required_times, store.list_used_extents())
+        data = encode_state(checkpoint, self._shared, {"store": store, "log": log})
+        return zstandard.compress(data, _COMPRESSION_LEVEL)
+
+    def _read_checkpoint(
+        self, path: Path, shared: SharedObjects, store: Store, log: FrameLog
+    ) -> _Checkpoint:
+        content = path.read_bytes()
+        tag, data = content[:_TAG_SIZE], content[_TAG_SIZE:]
+        if tag != _compute_tag(data):
+            raise _InvalidCheckpointError("it is corrupt, or from another installation")
+        external = {"store": store, "log": log}
+        checkpoint: _Checkpoint = decode_state(zstandard.decompress(data), shared, external)
+        if not (log.end_time and log.has_prefix(checkpoint.log_position)):
+            raise _InvalidCheckpointError("the node's frame log lacks frames that it has received")
+        table = self._context.table
+        for receiver, logged_time in checkpoint.logged_times.items():
+            while not table.has_logged_time[receiver]:
+                time.sleep(_POLL_SECONDS)
+            if table.logged_times[receiver] < logged_time:
+                raise _InvalidCheckpointError(
+                    f"the frame log for node {receiver} ends before plan time {logged_time}"
+                )
+        prefix = checkpoint.state[0].node.committer.ledger_prefix
+        assert prefix is not None
+        prefix.read_stored_rows(read_ledger_chunks(self._context.store_directory))
+        return checkpoint

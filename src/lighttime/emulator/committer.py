@@ -36,6 +36,7 @@ class Committer:
         self._row_count = 0
         self._is_snapshot = False
         self.needs_snapshot = False
+        self.has_record_gap = False  # since a restore, no snapshot has superseded the store's
         self._retired_extents: list[tuple[int, int]] = []
         self._retired_size = 0
         self.needs_sync = False  # outputs must wait for the next store commit
@@ -90,9 +91,9 @@ class Committer:
         if self._snapshot_time <= self._confirmed_time:
             self.needs_snapshot = True
 
-    def has_snapshot(self) -> bool:
-        """Return whether the next store commit supersedes all stored records."""
-        return self._is_snapshot
+    def suspend_records(self) -> None:
+        """Store no records before a snapshot: a restored node's store has later ones."""
+        self.needs_snapshot = self.has_record_gap = not self._is_snapshot
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
@@ -104,7 +105,7 @@ class Committer:
             self._journal.begin_snapshot()
             agent.write_snapshot()
             self._index.write_snapshot()
-            self.needs_snapshot = False
+            self.needs_snapshot = self.has_record_gap = False
             self._is_snapshot = True
         self._journal.add_commit_point()
         self._time = agent.context.now
@@ -127,6 +128,8 @@ class Committer:
         if not self._journal.uncommitted_count:
             self._row_count = self._ledger.row_count
             self._time = now
+        if self.has_record_gap:
+            self._journal.take_commit(0, 0)
         records = self._journal.take_commit(max(self._time, self.paced_time), self.max_lag)
         rows = self._ledger.take_rows(self._row_count)
         if self.ledger_prefix is not None:

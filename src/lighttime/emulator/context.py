@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
+from lighttime.emulator.state_pickle import SharedObjects
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.interface import Store
@@ -26,7 +27,6 @@ STATUS_WALL_ORIGIN: Final = 9  # paced runs: `time.monotonic_ns()` at plan time 
 STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time and exit
 # `time.monotonic_ns()` at the node's fork, or at the last change of its phase or plan time.
 STATUS_PROGRESS_TIME: Final = 11
-STATUS_CHECKPOINT_PID: Final = 12  # the process that takes over if the node dies, or 0
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
 STATUS_WIDTH: Final = 16
 # In STATUS_WAITING_FOR, from a scripted crash until the successor has recovered.
@@ -62,6 +62,7 @@ class NodeContext:
     status: memoryview  # STATUS_WIDTH int64 values shared with the daemon
     open_store: Callable[[], Store]
     is_store_disposable: bool  # no client has had access to the node
+    shared_objects: SharedObjects | None = None  # None disables checkpoints
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,13 @@
 """The ledger rows that a store has from an earlier computation of its node."""
 
 from collections.abc import Iterable
+from typing import Final
 
 from xxhash import xxh3_64
 
 from lighttime.ledger.columns import split_host_rows, view_rows
+
+_EMPTY_DIGEST: Final = xxh3_64().intdigest()
 
 
 class OutdatedStoreError(Exception):
@@ -22,28 +25,35 @@ def _split_host_rows(rows: bytes) -> tuple[bytes, bytes]:
 
 
 class LedgerPrefix:
-    def __init__(self) -> None:
-        self._computed_size = 0
+    """The arguments describe the rows that a restored node had committed at its checkpoint."""
+
+    def __init__(self, computed_size: int = 0, computed_digest: int = _EMPTY_DIGEST) -> None:
+        self._computed_size = computed_size
+        self._initial_digest = computed_digest
         self._computed_hash = xxh3_64()
         self._stored_size = 0
         self._stored_digest = 0
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return LedgerPrefix, (self._computed_size, self._computed_hash.intdigest())
+
     def read_stored_rows(self, chunks: Iterable[bytes]) -> None:
-        """Expect `chunks`, which must include all rows that were computed so far."""
+        """Expect `chunks`, which must start with the rows of the checkpoint. Call this first."""
         stored_hash = xxh3_64()
-        self._stored_size = 0
         for chunk in chunks:
             rows = _split_host_rows(chunk)[0]
+            size = self._computed_size - self._stored_size
+            if 0 < size <= len(rows):
+                self._computed_hash = stored_hash.copy()
+                self._computed_hash.update(rows[:size])
             stored_hash.update(rows)
             self._stored_size += len(rows)
         self._stored_digest = stored_hash.intdigest()
-        if self._stored_size < self._computed_size:
+        if self._computed_hash.intdigest() != self._initial_digest:
             raise OutdatedStoreError(
-                f"the stored ledger has {self._stored_size} bytes; "
-                f"expected {self._computed_size} or more"
+                f"the stored ledger of {self._stored_size} bytes lacks the checkpoint's first "
+                f"{self._computed_size} bytes"
             )
-        if self._stored_size == self._computed_size:
-            self._compare_digests()
 
     def remove_stored_rows(self, rows: bytes) -> bytes:
         """Return those of the next computed `rows` that the store does not have yet."""

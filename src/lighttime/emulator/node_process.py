@@ -33,13 +33,11 @@ from lighttime.emulator.pattern import get_pad
 from lighttime.emulator.recomputation import (
     create_initial_node,
     discard_store,
-    list_captured_links,
     open_frame_log,
     open_successor,
     open_unpaced_store,
     recover_store,
     replay_frame_log,
-    resume_checkpoint,
 )
 from lighttime.emulator.sync import dispatch, scheduler, wakeup
 from lighttime.emulator.sync.synchronizer import Synchronizer
@@ -143,8 +141,8 @@ def _continue_in_successor(context: NodeContext) -> None:
         os._exit(1)
 
 
-def _create_synchronizer(context: NodeContext) -> Synchronizer:
-    """Recover the node from its store if pacing has begun, and else create it anew."""
+def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Synchronizer:
+    """Recover the node from its store if pacing has begun, else from a checkpoint or time 0."""
     run_config = context.run_config
     log = None
     if run_config.speed is None or (
@@ -161,7 +159,8 @@ def _create_synchronizer(context: NodeContext) -> Synchronizer:
             context.table.start_times[context.node] = node.now
             return Synchronizer(context, node, None)
     context.table.reached_times[context.node] = state.time + 1
-    return Synchronizer(context, create_initial_node(context, store), log)
+    restored = checkpoints.restore_node(store, log)
+    return restored or Synchronizer(context, create_initial_node(context, store), log)
 
 
 def _run_incarnations(
@@ -202,7 +201,7 @@ def _run_unpaced(
 ) -> bool:
     """Return True if the node has closed, and False if pacing begins."""
     run_config = context.run_config
-    replay_frame_log(context, sync, 0)
+    replay_frame_log(context, sync, checkpoints.restored_position)
     # Frames in flight must survive a scripted crash, which frees the sender's extents.
     if run_config.speed is None and all(crash.node != context.node for crash in run_config.crashes):
         sync.node.payloads.zero_copy_peers = {
@@ -210,15 +209,11 @@ def _run_unpaced(
             for peer in run_config.plan.get_neighbors(context.node)
             if context.routes[peer] == peer
         }
-    while True:
-        if _can_use_movers(context):
-            sync.node.payloads.start_mover(context.runtime_directory, context.node)
-        sync.join_host()
-        loop = UnpacedLoop(context, sync, status, checkpoints)
-        _run_incarnations(context, sync, loop)
-        if not loop.has_taken_over:
-            break
-        resume_checkpoint(context, sync)
+    if _can_use_movers(context):
+        sync.node.payloads.start_mover(context.runtime_directory, context.node)
+    sync.join_host()
+    loop = UnpacedLoop(context, sync, status, checkpoints)
+    _run_incarnations(context, sync, loop)
     _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:
         loop.close()
@@ -252,10 +247,9 @@ def run_node(context: NodeContext) -> None:
         _disable_wakeup_preemption()
     if context.run_config.payload_mode == "real":
         retain_freed_memory()
-    can_checkpoint = context.run_config.speed is None and not list_captured_links(context)
-    checkpoints = Checkpoints(context.status, len(context.routes), can_checkpoint)
+    checkpoints = Checkpoints(context)
     was_started = context.table.reached_times[context.node] > 0
-    sync = _create_synchronizer(context)
+    sync = _create_synchronizer(context, checkpoints)
     if was_started or sync.node.has_run or context.table.logged_times[context.node]:
         sync.node.record_failure(-1, FAILED_PROCESS)
     if context.run_config.speed is not None:
@@ -267,10 +261,13 @@ def run_node(context: NodeContext) -> None:
             _run_paced(context, sync, status)
     except OutdatedStoreError as error:
         _logger.warning("restarting from the frame log: %s", error)
+        checkpoints.delete_files()
         return
-    except LedgerMismatchError:
-        discard_store(context)
+    except Exception as error:
+        checkpoints.delete_files()  # a restored state may be the cause
+        if isinstance(error, LedgerMismatchError):
+            discard_store(context)
         raise
     finally:
-        checkpoints.discard_checkpoint()
+        checkpoints.stop_writer()
     context.status[STATUS_PHASE] = PHASE_CLOSED

@@ -161,15 +161,18 @@ class Payloads(PayloadPort):
                     located.append((header, location))
         self._regenerate_locations(located)
 
+    def detach_transfers(self) -> None:
+        """In the fork that writes a checkpoint, drop the threads, buffers and unsent frames."""
+        self.mover = None
+        self._generated = self._create_generator()
+        for outbound in [*self._outbound.values(), *self._closed_outbound]:
+            outbound.file_ranges = []
+
     def finish_recomputing(self, holds: list[Hold]) -> None:
         """Clear `is_recomputing`, and write the payloads of `holds` and of the open exports."""
         self.is_recomputing = False
-        self.mover = None  # a fork has lost its threads
-        self._generated = self._create_generator()
         for spool in self._spools.values():
             spool.mark_lost(LOST_AT_RECEIVER)
-        for outbound in [*self._outbound.values(), *self._closed_outbound]:
-            outbound.file_ranges = []
         self.regenerate_payloads(holds)
         for outbound in self._outbound.values():
             self._regenerate_locations(list(zip(outbound.headers, outbound.locations, strict=True)))

@@ -6,19 +6,18 @@ from time import monotonic_ns
 from typing import Final
 
 from lighttime.emulator.capture.recorder import get_capture_name
-from lighttime.emulator.context import (
-    PHASE_STARTING,
-    STATUS_PHASE,
-    STATUS_PROGRESS_TIME,
-    NodeContext,
-)
+from lighttime.emulator.context import STATUS_PROGRESS_TIME, NodeContext
 from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.sync.frame_log import FrameLog, decode_chunk
+from lighttime.emulator.sync.frame_log import (
+    FrameLog,
+    LogPosition,
+    decode_chunk,
+    open_published_log,
+)
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.synchronizer import Synchronizer
-from lighttime.ledger.schema import FAILED_PROCESS
-from lighttime.plan.constants import HOUR
+from lighttime.plan.constants import HOUR, NEVER
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Recovery, Store
@@ -82,6 +81,10 @@ def list_captured_links(context: NodeContext) -> list[int]:
 def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     """Recover the node after a scripted crash. Its store must have been closed."""
     crashed = sync.node
+    if crashed.committer.has_record_gap:
+        raise OutdatedStoreError(
+            f"the store has had no snapshot between a checkpoint and the crash at {crashed.now}"
+        )
     sync.replace_node(crashed.create_successor(context.open_store()))
     if not sync.node.has_run or sync.node.now < crashed.now:
         raise OutdatedStoreError(
@@ -92,42 +95,20 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     committer.protect_stored_payloads(previous.protected_size, previous.protected_time)
 
 
-def resume_checkpoint(context: NodeContext, sync: Synchronizer) -> None:
-    """In a checkpoint that takes over, reopen the node's files and replay the rest of the log."""
-    assert sync.inbox.log is not None
-    start_time = sync.inbox.log.end_time
-    context.status[STATUS_PHASE] = PHASE_STARTING
-    _logger.warning("continuing from the checkpoint at plan time %d", start_time)
-    sync.reopen(context, open_frame_log(context))
-    committer = sync.node.committer
-    try:
-        committer.store.reopen()
-    except CorruptStoreError as error:
-        raise OutdatedStoreError(str(error)) from error
-    assert committer.ledger_prefix is not None
-    committer.ledger_prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
-    sync.node.record_failure(-1, FAILED_PROCESS)
-    replay_frame_log(context, sync, start_time)
-
-
 def open_frame_log(context: NodeContext) -> FrameLog:
-    logged_times = context.table.logged_times
-    log = FrameLog(context.frame_directory / str(context.node), int(logged_times[context.node]))
-    logged_times[context.node] = log.end_time
-    return log
+    path = context.frame_directory / str(context.node)
+    return open_published_log(path, context.table, [context.node], "")
 
 
-def replay_frame_log(context: NodeContext, sync: Synchronizer, start_time: int) -> None:
-    """Run the logged events from `start_time` on. The frames that they emit are only retained."""
+def replay_frame_log(context: NodeContext, sync: Synchronizer, start: LogPosition | None) -> None:
+    """Run the logged events from `start` on. The frames that they emit are only retained."""
     plan_end: int = context.run_config.plan.end
     log = sync.inbox.log
     if log is None or not log.end_time:
         return
     _protect_stored_payloads(context, sync.node, log)
     sync.node.payloads.is_recomputing = not list_captured_links(context)
-    for chunk in log.read_chunks():
-        if chunk.end_time < start_time:
-            continue
+    for chunk in log.read_chunks(start):
         for descriptor in decode_chunk(chunk.data):
             sync.inbox.accept_message(MessageHeader(descriptor), descriptor)
         _run_events(context, sync, min(chunk.end_time, plan_end + 1))
@@ -144,6 +125,7 @@ def _protect_stored_payloads(context: NodeContext, node: EmulatedNode, log: Fram
     time = max(log.end_time, table.reached_times[node.index], table.emitted_times[node.index])
     end_time = min(int(time) + _PROTECTION_MARGIN, context.run_config.plan.end)
     node.committer.protect_stored_payloads(node.committer.store.get_payload_size(), end_time)
+    node.committer.free_released_space(NEVER)
 
 
 def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:

@@ -21,7 +21,6 @@ _MAX_UNLOGGED_SIZE: Final = 64_000
 # Wall nanoseconds. Nodes commit at the same multiples of the period, so that their delays overlap.
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
-_WRITEBACK_PERIOD: Final = 4000 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
 _SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
 
@@ -42,7 +41,6 @@ class UnpacedLoop:
         assert sync.inbox.log is not None
         self._log: FrameLog = sync.inbox.log
         self._checkpoints = checkpoints
-        self.has_taken_over = False  # this process was a checkpoint, and its node has died
         self._table = context.table
         self._commits = DeferredCommits(context, sync)
         self._pacing_time: int = NEVER if run_config.speed is None else run_config.fast_forward
@@ -51,18 +49,16 @@ class UnpacedLoop:
         self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
         self._commit_deadline = 0
-        self._writeback_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
         self._is_halted = False
-        self._is_checkpoint_due = False
         self._is_sync_requested = False
         self._has_finished = False
         if run_config.speed is None:
             status.phase = PHASE_RUNNING
 
     def run_until_stop(self) -> None:
-        """Return after a scripted crash or takeover, or when the node must close or be paced."""
+        """Return after a scripted crash, or when the node must close or be paced."""
         sync = self._sync
         clock = sync.clock
         self._commits.attach_node()
@@ -77,8 +73,6 @@ class UnpacedLoop:
             can_run = self._report_times(event_time)
             if self._log.buffered_size > _MAX_UNLOGGED_SIZE:
                 self._write_log()
-            if self._is_checkpoint_due and self._replace_checkpoint():
-                return
             if sync.node.committer.is_write_due():
                 self._commits.write_commit(False)
             if clock.take_flag(SYNC_REQUEST):
@@ -161,35 +155,18 @@ class UnpacedLoop:
         self._log.write_chunk(min(self._get_completed_time(), self._pacing_time))
         self._table.logged_times[self._sync.node.index] = self._log.end_time
 
-    def _replace_checkpoint(self) -> bool:
-        """Return `has_taken_over`.
-
-        The store must have all ledger rows that the checkpoint has committed, and the checkpoint a
-        snapshot that supersedes the store's records.
-        """
-        committer = self._sync.node.committer
-        if not self._commits.release_synced_commits():
-            self._commits.write_commit(True)
-        elif committer.has_snapshot():
-            self._is_checkpoint_due = False
-            self._write_log()
-            self.has_taken_over = self._checkpoints.replace_checkpoint()
-        else:
-            committer.request_snapshot()
-        return self.has_taken_over
-
     def _run_periodic_tasks(self, now: int) -> None:
         if now >= self._commit_deadline:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
             self._sync.outbox.drop_logged_messages()
             self._commits.write_commit(False)
-        if now >= self._writeback_deadline:
-            self._writeback_deadline = now + _WRITEBACK_PERIOD - now % _WRITEBACK_PERIOD
-            self._log.start_writeback()
+        if self._checkpoints.is_due(self._sync.node):
+            self._write_log()
+            self._sync.outbox.drop_logged_messages()
+            self._checkpoints.start_writer(self._sync)
         if self._commits.release_synced_commits():
             self._is_sync_requested = False
-        self._is_checkpoint_due = self._checkpoints.is_due()
         is_urgent = self._is_sync_requested or self._sync.node.has_crashed
         period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
         self._status_deadline = now + period - now % period

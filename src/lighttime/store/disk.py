@@ -90,12 +90,8 @@ class DiskStore:
         self._is_open = True
         return Recovery(records, is_restored)
 
-    def reopen(self) -> Recovery:
-        extents = self._payloads.list_used_extents()
-        recovery = self.recover()
-        for position, size in extents:
-            self.claim_extent(position, size)
-        return recovery
+    def list_used_extents(self) -> list[tuple[int, int]]:
+        return self._payloads.list_used_extents()
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         group = self._payloads.take_group()

@@ -42,8 +42,8 @@ class Store(Protocol):
     def recover(self) -> Recovery:
         """Read the store. Called once, before any other method; all extents start free."""
 
-    def reopen(self) -> Recovery:
-        """In a fork that has lost the descriptors and threads, recover with the same extents."""
+    def list_used_extents(self) -> list[tuple[int, int]]:
+        """Return the claimed or allocated ranges that have not been freed, as (position, size)."""
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         """Make earlier payload writes, then `records` and `ledger_rows`, durable atomically.

@@ -34,8 +34,8 @@ class MemoryStore:
         self._allocator = ExtentAllocator(self)
         return Recovery(list(self._records))
 
-    def reopen(self) -> Recovery:
-        return Recovery(list(self._records))
+    def list_used_extents(self) -> list[tuple[int, int]]:
+        return self._allocator.list_used_extents()
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
         ticket = self._get_issued_ticket() + 1

@@ -5,6 +5,7 @@ from functools import partial
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
@@ -13,6 +14,7 @@ from lighttime.emulator.node_process import retain_freed_memory, run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
+from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
@@ -33,6 +35,7 @@ class HostServices:
         self._run_config = load_run_config(state.input_directory)
         share_cost_tables(self._run_config.routing_tables)
         EmulatedNode(self._run_config, 0, MemoryStore())  # fills the caches of the plan
+        self._shared_objects = prepare_checkpoints(self._run_config)
         self._table = SyncTable(state.runtime_directory, len(self._layout.node_hosts))
         self._routes = [
             node if host == self._host else self._table.coordinator
@@ -62,6 +65,7 @@ class HostServices:
                 status=status,
                 open_store=partial(self._open_store, node),
                 is_store_disposable=is_store_disposable,
+                shared_objects=self._shared_objects,
             )
         )
 
@@ -89,11 +93,17 @@ class HostServices:
         retain_freed_memory()
         Coordinator(context).schedule_nodes()
 
-    def list_prefetchers(self) -> list[Callable[[], None]]:
-        return [
-            partial(prefetch_cost_tables, self._run_config, self._table, part)
+    def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
+        """Return the name and body of each background process. No result depends on them."""
+        workers: list[tuple[str, Callable[[], None]]] = [
+            ("prefetcher", partial(prefetch_cost_tables, self._run_config, self._table, part))
             for part in range(count_prefetchers(self._run_config))
         ]
+        if self._run_config.speed is None or self._run_config.fast_forward:
+            workers.append(
+                ("log-syncer", partial(sync_frame_directory, self._state.frame_directory))
+            )
+        return workers
 
     def run_mirror_server(self) -> None:
         assert self._key is not None

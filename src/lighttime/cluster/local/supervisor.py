@@ -40,7 +40,6 @@ from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
     PHASE_STARTING,
-    STATUS_CHECKPOINT_PID,
     STATUS_PHASE,
     STATUS_PID,
     STATUS_PROGRESS_TIME,
@@ -113,18 +112,18 @@ class Supervisor:
             main=partial(services.run_coordinator, row[:STATUS_WIDTH]),
         )
         if self._nodes:
-            prefetchers = [
+            workers = [
                 Child(
-                    name="prefetcher",
-                    description="a route prefetcher",
-                    lock=ProcessLock(state.runtime_directory / f"prefetcher-{index}.process"),
+                    name=name,
+                    description=f"a {name}",
+                    lock=ProcessLock(state.runtime_directory / f"{name}-{index}.process"),
                     row=memoryview(mmap.mmap(-1, row.nbytes)).cast("q"),
                     log_path=state.supervisor_log_path,
                     main=main,
                 )
-                for index, main in enumerate(services.list_prefetchers())
+                for index, (name, main) in enumerate(services.list_workers())
             ]
-            self._children[:0] = [self._coordinator, *prefetchers]
+            self._children[:0] = [self._coordinator, *workers]
         if self._layout.mirror_hosts:
             mirror_server = Child(
                 name="mirror-server",
@@ -228,11 +227,7 @@ class Supervisor:
                     # The frames that it lost change the result, so the nodes must record a restart.
                     kill_holders([node.lock for node in self._nodes])
                 return True
-        elif (
-            not is_process_alive(pid)
-            and not is_process_alive(child.row[STATUS_CHECKPOINT_PID])
-            and child.row[STATUS_PID] == pid
-        ):
+        elif not is_process_alive(pid) and child.row[STATUS_PID] == pid:
             # The main process died without naming a successor, and left others of its group.
             child.lock.signal_holder(signal.SIGKILL)
         return False
@@ -243,7 +238,6 @@ class Supervisor:
     def _fork_children(self, children: list[Child]) -> None:
         for child in children:
             child.row[STATUS_PHASE] = PHASE_STARTING
-            child.row[STATUS_CHECKPOINT_PID] = 0
             child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
         pids = fork_processes([partial(self._run_child, child) for child in children])
         for child, pid in zip(children, pids, strict=True):

@@ -2,32 +2,45 @@
 
 import os
 import struct
+import time
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache
 from importlib.metadata import version
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import zstandard
-from xxhash import xxh3_64_digest, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
 from lighttime.emulator.sync.frame_message import split_descriptors
-from lighttime.store.file_io import open_or_create_file, start_writeback, sync_file, write_range
+from lighttime.emulator.sync.table import SyncTable
+from lighttime.plan.file_system import sync_path
+from lighttime.store.file_io import open_or_create_file, sync_file, write_range
 from lighttime.store.interface import Buffer
 
 _CHUNK_HEADER: Final = struct.Struct("<Iqq")  # the size of the data, and the times of `Chunk`
-_CHECKSUM_SIZE: Final = 8
+_CHECKSUM: Final = struct.Struct("<Q")
 _COMPRESSION_LEVEL: Final = 1
+_SYNC_PERIOD_SECONDS: Final = 5.0
 
 
 class LostFramesError(Exception):
     """A frame log lacks frames that their senders have dropped, so the host must be recomputed."""
 
 
+class LogPosition(NamedTuple):
+    """Identifies a prefix of a log, because each checksum is the seed of the next."""
+
+    size: int
+    checksum: int
+
+
 class Chunk(NamedTuple):
     end_time: int  # the log is complete before this plan time
     latest_time: int  # of the frames in `data`
     data: bytes
+    end: LogPosition
 
 
 @cache
@@ -41,41 +54,52 @@ def decode_chunk(data: Buffer) -> list[memoryview]:
 
 
 class FrameLog:
-    """Opens the longest valid prefix of the file at `path`, which must reach `required_time`."""
+    """Opens the longest valid prefix of the file at `path`, which must reach `required_time`.
 
-    def __init__(self, path: Path, required_time: int) -> None:
+    A file that was written with another `label` counts as empty.
+    """
+
+    def __init__(self, path: Path, required_time: int, label: str = "") -> None:
         if not path.parent.is_dir():
             raise LostFramesError(f"{path.parent} is missing")
         self._descriptor: int = open_or_create_file(path)
         self._size = os.fstat(self._descriptor).st_size
-        self._seed: int = get_checksum_seed()
+        self._start = LogPosition(0, xxh3_64_intdigest(label.encode(), get_checksum_seed()))
         self._buffer: list[bytes] = []
         self._latest_time = 0
         self.buffered_size = 0
         self.end_time = 0
-        valid_size = 0
+        self.position = self._start  # of the end
         for chunk in self.read_chunks():
-            valid_size += _CHUNK_HEADER.size + len(chunk.data) + _CHECKSUM_SIZE
+            self.position = chunk.end
             self.end_time = chunk.end_time
         if self.end_time < required_time:
             raise LostFramesError(
                 f"{path} ends at plan time {self.end_time}; expected {required_time} or later"
             )
-        if valid_size < self._size:
-            os.ftruncate(self._descriptor, valid_size)
-            self._size = valid_size
+        if self.position.size < self._size:
+            os.ftruncate(self._descriptor, self.position.size)
+            self._size = self.position.size
 
-    def read_chunks(self) -> Iterator[Chunk]:
-        offset = 0
+    def has_prefix(self, position: LogPosition) -> bool:
+        if not position.size:
+            return position == self._start
+        data = os.pread(self._descriptor, _CHECKSUM.size, position.size - _CHECKSUM.size)
+        return data == _CHECKSUM.pack(position.checksum)
+
+    def read_chunks(self, start: LogPosition | None = None) -> Iterator[Chunk]:
+        offset, checksum = start or self._start
         while offset + _CHUNK_HEADER.size <= self._size:
             header = os.pread(self._descriptor, _CHUNK_HEADER.size, offset)
             data_size, end_time, latest_time = _CHUNK_HEADER.unpack(header)
-            size = min(len(header) + data_size + _CHECKSUM_SIZE, self._size - offset)
+            size = min(len(header) + data_size + _CHECKSUM.size, self._size - offset)
             record = os.pread(self._descriptor, size, offset)
-            if xxh3_64_digest(record[:-_CHECKSUM_SIZE], self._seed) != record[-_CHECKSUM_SIZE:]:
+            checksum = xxh3_64_intdigest(record[: -_CHECKSUM.size], checksum)
+            if _CHECKSUM.pack(checksum) != record[-_CHECKSUM.size :]:
                 return
-            yield Chunk(end_time, latest_time, record[len(header) : -_CHECKSUM_SIZE])
             offset += size
+            data = record[len(header) : -_CHECKSUM.size]
+            yield Chunk(end_time, latest_time, data, LogPosition(offset, checksum))
 
     def append_descriptor(self, descriptor: bytes, latest_time: int) -> None:
         self._buffer.append(descriptor)
@@ -89,14 +113,33 @@ class FrameLog:
         self.end_time = max(self.end_time, end_time)
         data = zstandard.compress(b"".join(self._buffer), _COMPRESSION_LEVEL)
         record = _CHUNK_HEADER.pack(len(data), self.end_time, self._latest_time) + data
-        record += xxh3_64_digest(record, self._seed)
-        write_range(self._descriptor, self._size, record)
-        self._size += len(record)
+        checksum = xxh3_64_intdigest(record, self.position.checksum)
+        write_range(self._descriptor, self._size, record + _CHECKSUM.pack(checksum))
+        self._size += len(record) + _CHECKSUM.size
+        self.position = LogPosition(self._size, checksum)
         self._buffer = []
         self.buffered_size = self._latest_time = 0
 
-    def start_writeback(self) -> None:
-        start_writeback(self._descriptor, 0, 0)
-
     def sync_chunks(self) -> None:
         sync_file(self._descriptor)
+
+
+def open_published_log(path: Path, table: SyncTable, receivers: list[int], label: str) -> FrameLog:
+    """Open the log of the frames for `receivers`, and publish its end time in `table`."""
+    log = FrameLog(path, int(table.logged_times[receivers].max()), label)
+    table.logged_times[receivers] = log.end_time
+    table.has_logged_time[receivers] = 1
+    return log
+
+
+def sync_frame_directory(directory: Path) -> None:
+    """Sync the changed frame logs and checkpoints periodically, until the process is killed."""
+    synced_times: dict[Path, int] = {}
+    while True:
+        time.sleep(_SYNC_PERIOD_SECONDS)
+        for path in [*directory.glob("*"), directory]:
+            with suppress(OSError):  # a restart verifies all that it reads
+                change_time = path.stat().st_ctime_ns
+                if synced_times.get(path) != change_time:
+                    sync_path(path)
+                    synced_times[path] = change_time

@@ -12,7 +12,12 @@ import msgspec
 import numpy as np
 
 from lighttime.emulator.context import CoordinatorContext
-from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError, decode_chunk
+from lighttime.emulator.sync.frame_log import (
+    FrameLog,
+    LostFramesError,
+    decode_chunk,
+    open_published_log,
+)
 from lighttime.emulator.sync.frame_relay import FrameRelay, HostLink
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.outbox import Outbox
@@ -245,10 +250,9 @@ class HostExchange(MeshHandler):
         if run_config.speed is not None and not run_config.fast_forward:
             return None
         path = self._context.frame_directory / f"host-{host}"
-        end_time = int(self._table.logged_times[self._host_nodes[host]].max())
-        if not end_time:  # the nodes will emit all their frames again
-            path.unlink(missing_ok=True)
-        return FrameLog(path, end_time)
+        receivers = self._host_nodes[host]
+        placement = f"{self._schedule.nodes.tolist()} to {receivers.tolist()}"
+        return open_published_log(path, self._table, receivers.tolist(), placement)
 
     def _write_logs(self, end_time: int) -> None:
         self._receiver.receive_messages()

@@ -23,6 +23,9 @@ _MIN_EAGER_SIZE: Final = 256_000
 # After a wait shorter than this many wall nanoseconds, a node polls as long before it sleeps.
 _SPIN_TIME: Final = 50_000
 
+# The inbox with its node, the number of frames sent to each receiver, and the retained messages.
+SavedState = tuple[Inbox, dict[int, int], list[RetainedMessage]]
+
 
 class Synchronizer:
     def __init__(self, context: NodeContext, node: EmulatedNode, log: FrameLog | None) -> None:
@@ -41,14 +44,12 @@ class Synchronizer:
         """Continue with the incarnation that follows a scripted crash."""
         self.node = self.inbox.node = node
 
-    def reopen(self, context: NodeContext, log: FrameLog) -> None:
-        """Replace all descriptors in a checkpoint that takes over."""
-        retained = self.outbox.retained
-        self.loop = EventLoop()
-        self.clock = NodeClock(context.table, context.node, self.loop)
-        self.outbox = Outbox(self.clock, self.loop, context.routes)
-        self.outbox.retained = retained
-        self.inbox.log = log
+    def export_state(self) -> SavedState:
+        """Return what a checkpoint keeps. All emitted frames must have been sent."""
+        return self.inbox, self._frame_counts, self.outbox.retained
+
+    def import_state(self, state: SavedState) -> None:
+        self.inbox, self._frame_counts, self.outbox.retained = state
 
     def join_host(self) -> None:
         directory = self.clock.table.directory

@@ -54,7 +54,7 @@ IS_CLOSING: Final = 2  # 1 once all nodes have halted
 CAN_SPIN: Final = 3  # 1 if the machine has idle cores, on which processes may poll
 SLOWEST_NODE: Final = 8
 _HEADER_WIDTH: Final = 16
-_ARRAY_COUNT: Final = 11
+_ARRAY_COUNT: Final = 12
 
 # Columns of `SyncTable.slots`; see `dispatch`. Slot numbers start at 1.
 MAX_SLOT_COUNT: Final = 256
@@ -102,6 +102,7 @@ class SyncTable:
         self.emitted_times = arrays[8]  # exceeds the events in which any incarnation sent frames
         self.unlogged_times = arrays[9]  # its earlier frames follow from the node's frame log
         self.remote_replay_times = arrays[10]  # of a remote node: its host's `get_replay_time`
+        self.has_logged_time = arrays[11]  # 1 once the node's frame log has been opened
 
     def get_replay_time(self, nodes: IntArray) -> int:
         """Return a time before which the frame logs of local `nodes` reproduce all their output."""

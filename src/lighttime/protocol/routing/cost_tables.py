@@ -138,6 +138,10 @@ class CostTables:
         self._hop_costs: list[int] = tables["hop_costs"].tolist()
         self._durations = self._targets[EPOCH_DURATION].data
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A checkpoint omits the cache."""
+        return CostTables, (self._tables, self._processing_delay, self._keeps_workspace)
+
     def get_table(
         self, destination: int, hop_cost: int, time: int, is_distant: bool = False
     ) -> tuple[IntArray, int]:

@@ -1,0 +1,289 @@
+"""Pickles a node's object graph, whether or not mypyc has compiled its classes.
+
+Classes need no code for it. Their attributes must not be closures, open files or `Final`, and no
+result may depend on the iteration order of a set. A class can define `__reduce__` instead.
+"""
+
+import builtins
+import ctypes
+import io
+import pickle
+import sys
+from collections.abc import Callable, Iterable
+from dataclasses import is_dataclass
+from functools import cache, partial
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any, Final
+
+import msgspec
+import mypy_extensions
+import numpy as np
+from librt.strings import BytesWriter
+from librt.vecs import vec
+from numpy.typing import NDArray
+
+from lighttime.emulator.pattern import get_pad
+from lighttime.scenario.run_config import RunConfig
+
+# Any other package is a plugin's, and may have state outside the object graph.
+_PACKAGES: Final = frozenset(
+    ["lighttime", "numpy", "sortedcontainers", "msgspec", *sys.stdlib_module_names]
+)
+_STATE_MODULES: Final = tuple(f"lighttime.{name}." for name in ("plan", "protocol", "emulator"))
+_UNSHARED_TYPES: Final = (
+    int,
+    float,
+    str,
+    type(None),
+    FunctionType,
+    BuiltinFunctionType,
+    ModuleType,
+)
+_ALLOCATOR_NAME: Final = "__internal_mypyc_setup"
+_TP_METHODS_SLOT: Final = 64
+
+
+class PluginStateError(Exception):
+    """The object graph includes code of a plugin."""
+
+
+class _MethodDefinition(ctypes.Structure):
+    _fields_ = (
+        ("name", ctypes.c_char_p),
+        ("function", ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)),
+    )
+
+
+_get_type_slot: Final = ctypes.PYFUNCTYPE(
+    ctypes.POINTER(_MethodDefinition), ctypes.py_object, ctypes.c_int
+)(("PyType_GetSlot", ctypes.pythonapi))
+
+
+def _list_state_globals() -> list[tuple[str, object]]:
+    return [
+        (f"{module_name}:{name}", value)
+        for module_name, module in sorted(sys.modules.items())
+        if module_name.startswith(_STATE_MODULES)
+        for name, value in vars(module).items()
+        if not name.startswith("__")
+    ]
+
+
+def _list_members(value: object) -> Iterable[tuple[object, object]]:
+    if isinstance(value, np.ndarray | memoryview):
+        return [("base", _get_base(value))]
+    if isinstance(value, dict):
+        return value.items()
+    if isinstance(value, list):
+        return enumerate(value)
+    if isinstance(value, msgspec.Struct):
+        return msgspec.structs.asdict(value).items()
+    return vars(value).items() if is_dataclass(value) else ()
+
+
+class SharedObjects:
+    """The run's input and the modules' constants, which a pickle refers to by key."""
+
+    def __init__(self, run_config: RunConfig) -> None:
+        self.objects: dict[str, object] = {}
+        self.keys: dict[int, str] = {}  # by the identity of the object
+        self._add_members("input", run_config)
+        self._add_object("pad", get_pad())
+        for key, value in _list_state_globals():
+            if not isinstance(value, type):
+                self._add_object(key, value)
+
+    def _add_object(self, key: str, value: object) -> bool:
+        """Return whether `value` is new."""
+        if isinstance(value, _UNSHARED_TYPES) or id(value) in self.keys:
+            return False
+        self.objects[key] = value
+        self.keys[id(value)] = key
+        return True
+
+    def _add_members(self, key: str, value: object) -> None:
+        if self._add_object(key, value):
+            for name, member in _list_members(value):
+                self._add_members(f"{key}.{name}", member)
+
+
+@cache
+def _get_allocator(object_class: type) -> Callable[[], object]:
+    """Return a function that creates an instance without calling `__init__`.
+
+    The `__new__` of a compiled class calls `__init__`, unless the class is declared serializable,
+    which slows its attribute reads. This calls the method that mypyc's own `object.__new__` calls.
+    """
+    if _ALLOCATOR_NAME not in vars(object_class):
+        return partial(object.__new__, object_class)
+    method = _get_type_slot(object_class, _TP_METHODS_SLOT).contents
+    if method.name != _ALLOCATOR_NAME.encode():
+        raise TypeError(f"the first method of {object_class} is not {_ALLOCATOR_NAME}")
+    return partial(method.function, object_class)
+
+
+def _allocate_object(object_class: type) -> object:
+    return _get_allocator(object_class)()
+
+
+def _set_attributes(instance: Any, attributes: dict[str, object]) -> None:
+    if _ALLOCATOR_NAME in vars(type(instance)):
+        instance.__setstate__(attributes)
+    else:
+        vars(instance).update(attributes)
+
+
+def _get_base(view: NDArray[Any] | memoryview) -> object:
+    return view.obj if isinstance(view, memoryview) else view.base
+
+
+def _get_address(buffer: Any) -> int:
+    array = buffer if isinstance(buffer, np.ndarray) else np.frombuffer(buffer, np.uint8)
+    return int(array.ctypes.data)
+
+
+def _create_array(data: bytes, shape: tuple[int, ...], dtype: Any, order: Any) -> NDArray[Any]:
+    return np.ndarray(shape, dtype, data, order=order).copy(order)
+
+
+def _create_view(layout: tuple[Any, ...], is_writable: bool, is_array: bool) -> object:
+    view: NDArray[Any] = np.ndarray(*layout)
+    view.flags.writeable = is_writable
+    return view if is_array else view.data
+
+
+def _reduce_buffer(buffer: NDArray[Any] | memoryview) -> tuple[Any, ...]:
+    """Views keep their owner, so that they remain aliases, and shared input is not copied."""
+    array = np.asarray(buffer)
+    if array.dtype.hasobject:
+        raise TypeError(f"cannot pickle an array of {array.dtype}")
+    owner: object = buffer
+    while isinstance(owner, np.ndarray | memoryview) and _get_base(owner) is not None:
+        owner = _get_base(owner)
+    if owner is buffer:
+        order: Any = "F" if np.isfortran(array) else "C"
+        return _create_array, (array.tobytes(order), array.shape, array.dtype, order)
+    offset = _get_address(array) - _get_address(owner) if array.size else 0
+    layout = (array.shape, array.dtype, owner, offset, array.strides)
+    return _create_view, (layout, array.flags.writeable, array is buffer)
+
+
+def _create_writer(data: bytes) -> BytesWriter:
+    writer = BytesWriter()
+    writer.write(data)
+    return writer
+
+
+@cache
+def _get_vector_type(name: str) -> Any:
+    """Return the type whose `name` is "vec[ITEM]". A `vec` reveals its item type only by name."""
+    item_name = name.removeprefix("vec[").removesuffix("]")
+    classes = {value for _, value in _list_state_globals() if isinstance(value, type)}
+    (item_type,) = [value for value in classes if value.__name__ == item_name] or [
+        getattr(mypy_extensions, item_name, None) or getattr(builtins, item_name)
+    ]
+    return vec[item_type]  # type: ignore[valid-type, misc]
+
+
+def _create_vector(type_name: str, items: list[object]) -> object:
+    return _get_vector_type(type_name)(items)
+
+
+def _reduce_vector(vector: Any) -> tuple[Any, ...]:
+    return _create_vector, (sys.intern(repr(vector[:0]).removesuffix("([])")), list(vector))
+
+
+def _check_package(module_name: str | None, value: object) -> None:
+    if module_name is not None and module_name.partition(".")[0] not in _PACKAGES:
+        raise PluginStateError(f"{value!r} is defined in {module_name}")
+
+
+def _reduce_by_default(value: object) -> Any:
+    if isinstance(value, type | FunctionType | BuiltinFunctionType):
+        _check_package(value.__module__, value)
+    return NotImplemented
+
+
+def _has_plain_attributes(object_class: Any) -> bool:
+    """Return whether instances consist of attributes that their hash does not depend on."""
+    return (
+        all(base.__module__.startswith("lighttime.") for base in object_class.__mro__[:-1])
+        and object_class.__hash__ in (None, object.__hash__)
+        and object_class.__reduce__ is object.__reduce__
+        and not hasattr(object_class, "__slots__")
+    )
+
+
+class _Pickler(pickle.Pickler):
+    """Writes attributes after their instance, so that a linked list needs no recursion."""
+
+    def __init__(self, file: io.BytesIO, keys: dict[int, str]) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self._keys = keys
+        self._reducers: dict[type, Callable[[Any], Any]] = {}
+        self._pending: list[object] = []
+        self._names: dict[tuple[str, ...], tuple[str, ...]] = {}
+
+    def dump_graph(self, root: object) -> None:
+        self.dump(root)
+        while self._pending:
+            instances, self._pending = self._pending, []
+            self.dump(list(map(self._get_attributes, instances)))
+        self.dump([])
+
+    def persistent_id(self, value: object) -> str | None:
+        return self._keys.get(id(value))
+
+    def reducer_override(self, value: object) -> Any:
+        reducer = self._reducers.get(type(value))
+        if reducer is None:
+            reducer = self._reducers[type(value)] = self._select_reducer(type(value))
+        return reducer(value)
+
+    def _select_reducer(self, object_class: type) -> Callable[[Any], Any]:
+        _check_package(object_class.__module__, object_class)
+        if issubclass(object_class, np.ndarray | memoryview):
+            return _reduce_buffer
+        if object_class is BytesWriter:
+            return lambda writer: (_create_writer, (writer.getvalue(),))
+        if object_class.__name__.partition("[")[0] == "vec":
+            return _reduce_vector
+        if _has_plain_attributes(object_class):
+            return partial(self._defer_attributes, (_allocate_object, (object_class,)))
+        return _reduce_by_default
+
+    def _defer_attributes(self, reduction: tuple[Any, ...], instance: object) -> tuple[Any, ...]:
+        self._pending.append(instance)
+        return reduction
+
+    def _get_attributes(self, instance: object) -> tuple[object, ...]:
+        attributes: Any = instance.__getstate__() or {}
+        names = tuple(attributes)
+        return instance, self._names.setdefault(names, names), *attributes.values()
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, data: bytes, objects: dict[str, object]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._objects = objects
+
+    def persistent_load(self, key: str) -> object:
+        return self._objects[key]
+
+
+def encode_state(root: object, shared: SharedObjects, external: dict[str, object]) -> bytes:
+    """Pickle `root`. `decode_state` substitutes its own `external` objects of the same names."""
+    file = io.BytesIO()
+    external_keys = {id(value): key for key, value in external.items()}
+    _Pickler(file, shared.keys | external_keys).dump_graph(root)
+    return file.getvalue()
+
+
+def decode_state(data: bytes, shared: SharedObjects, external: dict[str, object]) -> Any:
+    """Return the `root` of `encode_state`. It executes `data`, which must be authenticated."""
+    unpickler = _Unpickler(data, shared.objects | external)
+    root = unpickler.load()
+    while records := unpickler.load():
+        for instance, names, *values in records:
+            _set_attributes(instance, dict(zip(names, values, strict=True)))
+    return root
