@@ -65,7 +65,8 @@ def draw_stresses(scenario: Scenario, generator: random.Random) -> dict[str, Cha
     plan = scenario.plan
     row = generator.randrange(len(plan.contacts.start))
     lost_pass = list_link_pair(plan, plan.contacts.link.item(row)), plan.contacts.start.item(row)
-    crash = Crash(generator.randrange(len(plan.nodes)), plan.end // 16, plan.end // 8)
+    time, downtime = generator.randrange(plan.end // 3), plan.end // generator.randint(4, 24)
+    crash = Crash(generator.randrange(len(plan.nodes)), time, downtime)
     return {
         "load": Change("", load=1.5),
         "lost pass": Change("", lost_pass=lost_pass),
@@ -106,7 +107,9 @@ def evaluate_scenario(path: Path, arguments: argparse.Namespace) -> str:
     return (
         f"{verdict}: {path.name} {assignments}: misses {old_count} -> {new_count}, "
         f"p99 x{slowdown:.2f}, exit {result.get_exit_status()}, {result.wall_time_s:.0f} s, "
-        f"{[item.change.assignments[0] for item in result.changes]}"
+        f"{[item.change.assignments[0] for item in result.changes]}, "
+        f"not adopted {[item.change.assignments[0] for item in result.tradeoffs]}, "
+        f"stated cost: {result.stress_costs or 'none'}"
     )
 
 

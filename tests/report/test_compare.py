@@ -14,8 +14,11 @@ def test_comparison_starts_with_the_better_run(failing_run, passing_run, capsys)
     directories = failing_run.directory, passing_run.directory
     status, output = capture_command(capsys, "compare", *directories, "--budget=0")
     assert status == 0
-    assert output.startswith("passing is better in delivery per flow, delivered bytes")
-    assert "but worse in normal p99 latency" in output.splitlines()[0]
+    gains, costs = output.splitlines()[0].split("; but ")
+    assert gains == (
+        "passing is better. passing against failing: 5 fewer missed submissions, 250 kB less missed"
+    )
+    assert "more normal latency" in costs
     assert {" ".join(line.split()) for line in output.splitlines()} >= {
         "run failing passing",
         "delivered 250 kB 500 kB",
@@ -25,6 +28,19 @@ def test_comparison_starts_with_the_better_run(failing_run, passing_run, capsys)
         "Every bundle was delivered in passing. Bundles are undelivered in failing.",
     }
     assert capture_command(capsys, "compare", failing_run.directory)[0] == 2
+
+
+def test_missed_expedited_submission_outweighs_two_bulk_ones_as_in_tuning(tmp_path):
+    contacts = both_ways("a", "b", 100, 900)
+    flows = [make_flow("a", "b", name="alarm", priority=2)]
+    flows += [make_flow("a", "b", name=name, priority=0, size=400) for name in ("log1", "log2")]
+    runs = [
+        create_run(tmp_path / name, make_run_config(contacts, flows, settings=[assignment]))
+        for name in ("alarm", "log")
+        for assignment in [f"flows.{name}*.lifetime=10s"]
+    ]
+    assert Comparison(runs).format_ranking().startswith("log is better.")
+    assert Comparison(runs[::-1]).best_indexes == [0]
 
 
 def test_only_effective_values_and_inputs_differ(tmp_path):

@@ -134,7 +134,7 @@ def test_run_without_traffic_is_reported_and_compared(tmp_path, passing_run, cap
     assert status == 0 and "No traffic was offered" in output
     arguments = ("compare", tmp_path, passing_run.directory, "--out", tmp_path / "both.html")
     status, output = capture_command(capsys, *arguments)
-    assert status == 0 and output.startswith("passing is better in delivered volume")
+    assert status == 0 and output.startswith("The runs are not ranked")
     assert "hops.a-&gt;b.margin" in (tmp_path / "both.html").read_text()
 
 

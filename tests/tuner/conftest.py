@@ -18,6 +18,7 @@ def reduce_sample_counts(monkeypatch):
         monkeypatch.setattr(module, "VALIDATION_SAMPLE_COUNT", 4)
     monkeypatch.setattr(session, "SEARCH_SAMPLE_COUNT", 3)
     monkeypatch.setattr(contingencies, "REPORTED_LOSS_COUNT", 3)
+    monkeypatch.setattr(contingencies, "CRASH_COUNT", 2)
     monkeypatch.setattr(contingencies, "STRESS_LOADS", (1.5, 8))
     monkeypatch.setattr(contingencies, "OUTAGE_DIVISORS", (2,))
 

@@ -31,7 +31,7 @@ def clock(monkeypatch):
         return structs.replace(run_trial(model, trial, host, limits), seconds=seconds)
 
     monkeypatch.setattr(worker, "run_trial", run_timed_trial)
-    for module in session, tuning, runner:
+    for module in tuning, runner:
         monkeypatch.setattr(module, "time", clock)
     return clock
 

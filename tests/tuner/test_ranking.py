@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
+from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import SECOND
 from lighttime.plan.name_classes import compress_names
 from lighttime.tuner.search.limits import estimate_tail
-from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.search.validation import Validation, bound_failure_rate
 from lighttime.tuner.trials.bracket import Bracket
 from lighttime.tuner.trials.samples import Sample

@@ -13,6 +13,7 @@ from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.run_config import Crash
 from lighttime.tuner.output.tables import tabulate_changes
 from lighttime.tuner.output.text import list_verdicts
+from lighttime.tuner.remedies import contingencies
 from lighttime.tuner.search import sizing
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit
@@ -196,19 +197,37 @@ def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypat
     assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
 
 
-def test_every_stress_at_which_changes_miss_more_is_described():
+def test_worst_stress_at_which_changes_miss_more_is_described():
     scenario = make_products(range(4))
     search = SettingsSearch(
         create_runner(scenario), scenario.settings, scenario.settings, FixedKeys(scenario.plan, [])
     )
-    stresses = {f"load {load}": [Sample(0, stress=Change("", load=load))] for load in (8, 1, 9)}
+    stresses = [Sample(0, stress=Change(f"load {load}", load=load)) for load in (8, 1, 9)]
     harmless, harmful = (
         MeasuredChange(Change("", (f"nodes.rover1.storage={size}",)), "a gain")
         for size in ("1MB", "9kB")
     )
     assert search.describe_stress_costs([harmless], stresses) == ""
-    costs = search.describe_stress_costs([harmful], stresses).split("; ")
-    assert [cost.partition(" with ")[2] for cost in costs] == ["load 8", "load 9"]
+    costs = search.describe_stress_costs([harmful], stresses)
+    assert costs.endswith("with load 9 (more misses under 2 of 3 stresses)")
+
+
+def test_change_that_misses_more_only_under_a_temporary_crash_is_not_adopted(tune, monkeypatch):
+    # A pass is shorter than the round trip, so early timeouts repeat the data in the next pass.
+    contacts = [
+        row
+        for start in range(1000, 16_000, 2000)
+        for row in both_ways("a", "b", start, start + 100, 1e5, 200)
+    ]
+    flow = make_flow("a", "b", count=4, size=20_000, interval=200, deadline=4000)
+    start = load_settings(None, ["timers.policy=fixed", "timers.round_trip=20s"])
+    monkeypatch.setattr(contingencies, "REPORTED_LOSS_COUNT", 0)
+    result = tune(make_scenario(contacts, [flow]), settings=start)
+    assert result.settings.timers == start.timers
+    (cost,) = {item.cost for item in result.tradeoffs if "down for" in item.cost}
+    assert cost.startswith("4 more missed submissions")
+    crashed = make_scenario(contacts, [flow], crashes=[("b", 900, 600)])
+    assert [replay_scenario(crashed, item).flows[0].late for item in (start, None)] == [0, 4]
 
 
 def test_only_cures_survive_a_cost_under_stress_and_they_state_it(tune, monkeypatch):

@@ -1,3 +1,4 @@
+import threading
 import time
 from types import SimpleNamespace
 
@@ -12,8 +13,8 @@ from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
-from lighttime.tuner.trials.runner import InlineExecutor
-from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
+from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
@@ -86,6 +87,25 @@ def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeyp
     runner = create_runner(make_relay_scenario(), [None] * 8, memory_bytes=1000)
     assert all(runner.run_trials("", TRIALS))
     assert (runner.worker_count, runner.error_count) == (2, 0)
+
+
+def test_idle_trial_runs_only_on_a_free_worker_and_its_error_is_not_counted():
+    runner = create_runner(make_relay_scenario())
+    runner.idle_trials = [Trial(Settings(), Sample(-1))]
+    runner.run_trials("", TRIALS[:1])
+    assert runner.replay_count == 1
+    runner._workers = [None] * 2
+    runner.run_trials("", TRIALS[1:])
+    assert (runner.replay_count, runner.error_count) == (3, 0)
+    assert (runner.run_trials("", runner.idle_trials), runner.error_count) == ([None], 1)
+
+
+def test_closing_a_pool_with_queued_trials_raises_nothing_in_its_thread(monkeypatch):
+    errors = []
+    monkeypatch.setattr(threading, "excepthook", errors.append)
+    with open_runner(SampleModel(make_relay_scenario()), None, Observer(), 1) as runner:
+        runner.start_trials([Trial(Settings(), Sample(seed)) for seed in range(20)])
+    assert errors == []
 
 
 def test_scenario_rebuilt_from_a_run_has_its_digest():

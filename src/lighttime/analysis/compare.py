@@ -1,77 +1,65 @@
 """Which of several runs is better, in what, and how their inputs differ."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import cached_property
-from typing import Final, NamedTuple
+from typing import Final
 
-import msgspec
+from msgspec import structs
 
 from lighttime.analysis.differences import Family, list_differences
 from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, format_seconds
-from lighttime.analysis.report.link_activity import compute_busy_time
 from lighttime.analysis.report.summary_blocks import list_outcome_names, rank_nodes
 from lighttime.analysis.summary import Summary
 from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
-from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.analysis.trial import ranking
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.recorded import measure_run
+from lighttime.plan.constants import NORMAL, SECOND, UNLIMITED
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import Change, RemedyReport
 
 _MAX_NODE_COUNT: Final = 6
 _MAX_PRINTED_KEY_COUNT: Final = 4  # per family
 _MAX_PRINTED_FLOW_COUNT: Final = 12
-_TOLERANCE: Final = 0.03  # latency percentiles are accurate to 1%
 
 
-class Criterion(NamedTuple):
-    """A measure with one cost and one text per run."""
+def _measure_with_clients(run: FinishedRun) -> Outcome:
+    """Return the outcome of `run`, with the delivery of client submissions at normal priority."""
+    outcome = measure_run(run)
+    priorities = outcome.priorities.copy()
+    for flow in run.summary.flows:
+        if flow.stream >= len(run.plan.flows):
+            item = priorities[NORMAL]
+            priorities[NORMAL] = structs.replace(
+                item,
+                offered_count=item.offered_count + flow.bundles.offered,
+                offered_bytes=item.offered_bytes + flow.bytes.offered,
+                delivered_count=item.delivered_count + flow.bundles.delivered,
+                delivered_bytes=item.delivered_bytes + flow.bytes.delivered,
+            )
+    return structs.replace(outcome, priorities=priorities)
 
-    name: str
-    costs: Sequence[float]
-    texts: Sequence[str]
-    tolerance: float = 0
 
-    def select_best(self, indexes: Sequence[int]) -> list[int]:
-        limit = min(self.costs[index] for index in indexes) * (1 + self.tolerance)
-        return [index for index in indexes if self.costs[index] <= limit]
-
-
-def _compute_flow_loss(summary: Summary) -> float:
-    counts = [flow.bundles for flow in summary.flows if flow.bundles.offered]
-    return sum(1 - item.delivered / item.offered for item in counts) / max(1, len(counts))
-
-
-def _list_criteria(summaries: Sequence[Summary]) -> Iterator[Criterion]:
-    """Yield the criteria by descending importance."""
-    failures = [not summary.has_passed for summary in summaries]
-    yield Criterion("audit", failures, ["FAILED" if item else "passed" for item in failures])
-    sizes = [summary.bytes for summary in summaries]
-    for name, losses in {
-        "delivery per flow": [_compute_flow_loss(summary) for summary in summaries],
-        "delivered bytes": [
-            (item.offered - item.delivered) / (item.offered or 1) for item in sizes
-        ],
-    }.items():
-        yield Criterion(name, losses, [format_percent(1 - loss, 1) for loss in losses])
-    if len({item.offered for item in sizes}) > 1:
-        texts = [describe_size(item.delivered) for item in sizes]
-        yield Criterion("delivered volume", [-item.delivered for item in sizes], texts)
-    # A summary of format version 1 has no `late`, which shows in its lack of flow latencies.
-    if all(flow.latency for item in summaries for flow in item.flows if flow.bundles.delivered):
-        counts = [sum(flow.late for flow in summary.flows) for summary in summaries]
-        yield Criterion("late bundles", counts, [f"{count:,}" for count in counts])
-    durations = {
-        f"{priority} p99 latency": [summary.latency[priority].p99 for summary in summaries]
-        for priority in ("expedited", "normal", "bulk")
-        if all(priority in summary.latency for summary in summaries)
+def _measure_runs(runs: Sequence[FinishedRun]) -> dict[int, Outcome]:
+    """Return, by index, the outcomes of the `runs` that passed, with their common classes only."""
+    outcomes = {
+        index: _measure_with_clients(run)
+        for index, run in enumerate(runs)
+        if run.summary.has_passed
     }
-    airtimes = [summary.airtime_s for summary in summaries]
-    durations["wasted airtime"] = [compute_busy_time(item) - item.useful for item in airtimes]
-    for name, seconds in durations.items():
-        yield Criterion(name, seconds, [*map(format_seconds, seconds)], _TOLERANCE)
-    peaks = [sum(node.peak_storage_bytes for node in summary.nodes) for summary in summaries]
-    yield Criterion("sum of storage peaks", peaks, [*map(describe_size, peaks)], _TOLERANCE)
+    classes = {
+        index: {(item.name, item.priority): item for item in outcome.classes}
+        for index, outcome in outcomes.items()
+    }
+    keys = Counter(key for items in classes.values() for key in items)
+    common_keys = [key for key, count in keys.items() if count == len(outcomes)]
+    return {
+        index: structs.replace(outcome, classes=[classes[index][key] for key in common_keys])
+        for index, outcome in outcomes.items()
+    }
 
 
 class Comparison:
@@ -88,10 +76,12 @@ class Comparison:
         )
         self.fullest_nodes = list(dict.fromkeys(name for _, name in ranks))[:_MAX_NODE_COUNT]
         self.priorities = [*dict.fromkeys(name for item in self.summaries for name in item.latency)]
-        self.criteria = list(_list_criteria(self.summaries))
-        self.best_indexes = list(range(len(runs)))
-        for criterion in self.criteria:
-            self.best_indexes = criterion.select_best(self.best_indexes)
+        self._outcomes = _measure_runs(runs)
+        self.best_indexes = list(self._outcomes or range(len(runs)))
+        self._has_equal_traffic = len({item.offered_bytes for item in self._outcomes.values()}) < 2
+        if self._outcomes and self._has_equal_traffic:
+            winners = ranking.select_best([[outcome] for outcome in self._outcomes.values()])
+            self.best_indexes = [self.best_indexes[index] for index in winners]
         self.replays: RemedyReport | None = None  # of `list_changes` on `replayed_run`
 
     @cached_property
@@ -123,23 +113,30 @@ class Comparison:
     def _join_labels(self, indexes: Sequence[int]) -> str:
         return ", ".join(self.labels[index] for index in indexes)
 
+    def _describe_effects(self, index: int, other_index: int) -> str:
+        if other_index not in self._outcomes:
+            return "a passed audit"
+        effect = ranking.Comparison([self._outcomes[other_index]], [self._outcomes[index]])
+        return "; but ".join(filter(None, effect.describe_effects())) or "no notable difference"
+
     def format_ranking(self) -> str:
-        """Name the best run by the first criterion that separates the runs, and the trade-offs."""
-        indexes = range(len(self.runs))
-        if len(self.best_indexes) == len(indexes):
-            is_identical = len({summary.digest for summary in self.summaries}) == 1
-            return "The runs have the same result." if is_identical else "No run is clearly better."
-        gains, losses = [], []
-        for criterion in self.criteria:
-            winners = criterion.select_best(indexes)
-            if self.best_indexes[0] not in winners:
-                losses.append(criterion.name)
-            elif len(winners) < len(indexes):
-                gains.append(criterion.name)
-        verb = "is" if len(self.best_indexes) == 1 else "are"
-        adjective = "better" if len(indexes) == 2 else "best"
-        text = f"{self._join_labels(self.best_indexes)} {verb} {adjective} in {', '.join(gains)}"
-        return text + (f"; but worse in {', '.join(losses)}." if losses else ".")
+        """Name the best runs, and the gains and costs of the first against each other run."""
+        if len({summary.digest for summary in self.summaries}) == 1:
+            return "The runs have the same result."
+        if not self._has_equal_traffic:
+            return "The runs are not ranked, because they offer different traffic."
+        verdict = "No run is clearly better."
+        if len(self.best_indexes) < len(self.runs):
+            verb = "is" if len(self.best_indexes) == 1 else "are"
+            adjective = "better" if len(self.runs) == 2 else "best"
+            verdict = f"{self._join_labels(self.best_indexes)} {verb} {adjective}."
+        best = self.best_indexes[0]
+        sentences = [
+            f"{self.labels[best]} against {label}: {self._describe_effects(best, index)}."
+            for index, label in enumerate(self.labels)
+            if index != best and self._outcomes
+        ]
+        return " ".join([verdict, *sentences])
 
     def list_caveats(self) -> list[str]:
         """Return what may have changed a result, apart from the inputs."""
@@ -170,16 +167,6 @@ class Comparison:
             "Bundles are undelivered in": join_labels(lambda item: not item.is_fully_delivered),
         }
         return " ".join(f"{text} {labels}." for text, labels in sentences.items() if labels)
-
-    def tabulate_criteria(self) -> TextTable:
-        rows = []
-        for criterion in self.criteria:
-            winners = criterion.select_best(range(len(self.runs)))
-            best = self._join_labels(winners) if len(winners) < len(self.runs) else "equal"
-            rows.append([criterion.name, *criterion.texts, best])
-        return TextTable(
-            "Criteria, most important first", ["criterion", *self.labels, "better"], rows
-        )
 
     def tabulate_differences(self, max_key_count: int | None = None) -> TextTable:
         """List at most `max_key_count` keys of each family. Replayed gains come first."""
@@ -229,7 +216,6 @@ class Comparison:
 
     def format_text(self) -> str:
         tables = (
-            self.tabulate_criteria(),
             self.tabulate_differences(_MAX_PRINTED_KEY_COUNT),
             self.tabulate_flows(_MAX_PRINTED_FLOW_COUNT),
             self.tabulate_results(),
@@ -249,12 +235,13 @@ class Comparison:
         }
         for name in ["offered", *list_outcome_names([item.bundles for item in self.summaries])]:
             values[name] = describe_size(getattr(summary.bytes, name))
+        values["late bundles"] = f"{sum(flow.late for flow in summary.flows):,}"
         for priority in self.priorities:
             latency = summary.latency.get(priority)
             for name in ("p50", "p99"):
                 text = format_seconds(getattr(latency, name)) if latency else NO_VALUE
                 values[f"latency, {priority}, {name}"] = text
-        for name, seconds in msgspec.structs.asdict(summary.airtime_s).items():
+        for name, seconds in structs.asdict(summary.airtime_s).items():
             values[f"airtime, {name}"] = format_seconds(seconds)
         peaks = {node.name: describe_size(node.peak_storage_bytes) for node in summary.nodes}
         for name in self.fullest_nodes:

@@ -44,13 +44,14 @@ class ConsoleObserver(Observer):
     def show_progress(self, label: str, finished_count: int, total_count: int) -> None:
         if label != self._label:
             self._label = label
-            self.show_message(f"[{time.monotonic() - self._start_time:4.0f} s] {label}")
+            self.show_message(label)
         self._progress.update(
             self._task, description=label, completed=finished_count, total=total_count
         )
 
     def show_message(self, text: str) -> None:
-        self._progress.console.out(text, highlight=False)
+        seconds = time.monotonic() - self._start_time
+        self._progress.console.out(f"[{seconds:4.0f} s] {text}", highlight=False)
 
 
 def load_with_settings(

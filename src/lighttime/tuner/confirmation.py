@@ -8,6 +8,7 @@ from typing import Final
 
 from lighttime.analysis.summary import Summary, read_summary
 from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.targets import Target, apply_link_timing
@@ -35,6 +36,19 @@ class Confirmation:
     @property
     def is_on_time(self) -> bool:
         return not self.missed_count
+
+    def describe_result(self) -> str:
+        summary = self.summary
+        shortfall = describe_size(summary.bytes.offered - summary.bytes.delivered)
+        delivery = "every byte was" if summary.is_fully_delivered else f"{shortfall} was NOT"
+        if summary.bundles.refused and summary.bundles.delivered == summary.bundles.accepted:
+            delivery = f"full sources refused {shortfall}; every accepted byte was"
+        late = f"; {format_count(self.late_count, 'submission')} arrived LATE"
+        return (
+            "Confirming run on node processes, with virtual payloads: "
+            f"the audit {'passed' if summary.has_passed else 'FAILED'} and "
+            f"{delivery} delivered{late * bool(self.late_count)}."
+        )
 
 
 def run_confirmation(

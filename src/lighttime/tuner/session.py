@@ -6,10 +6,10 @@ of trials early, so a repeated command continues it and reaches the same result.
 
 import contextlib
 import math
-import time
 from collections.abc import Callable, Iterator
 from typing import Final
 
+from lighttime.analysis.trial.ranking import Comparison
 from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import change_settings
@@ -19,8 +19,15 @@ from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.diagnosis import describe_proof, diagnose_misses, prove_impossible
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search import sizing, validation
-from lighttime.tuner.search.ranking import Comparison
-from lighttime.tuner.search.stages import MeasuredChange, Outcomes, SettingsSearch, measure_samples
+from lighttime.tuner.search.first_corrections import describe_first_misses, probe_corrections
+from lighttime.tuner.search.stages import (
+    UNKNOWN_GAIN,
+    MeasuredChange,
+    Outcomes,
+    SettingsSearch,
+    measure_samples,
+    merge_changes,
+)
 from lighttime.tuner.search.targets import TARGET_MODELS
 from lighttime.tuner.search.validation import FIRST_BATCH_COUNT, validate_trials
 from lighttime.tuner.trials.runner import OutOfTimeError
@@ -86,10 +93,10 @@ class TuningSession:
 
     def _find_settings(self, *, is_impossible: bool) -> None:
         """With `is_impossible`, remedies get the time that an unfinished search has left."""
-        search, result, samples = self._search, self._result, self._search_samples
-        self._adopt_changes(corrections := search.replay_corrections(samples))
-        with self._reserve_seconds(self._estimate_reserved_seconds() if corrections else 0):
-            self._adopt_changes(search.compare_corrections(samples))
+        result, samples = self._result, self._search_samples
+        if not self._search.corrections:
+            self._runner.idle_trials = self._list_validation_trials("first")
+        self._correct_settings()
         checked = self._search_and_validate(samples, "first", SEARCH_SAMPLE_COUNT, is_impossible)
         failures = checked.failed_samples
         is_rare = checked.has_failed and 2 * len(failures) <= checked.finished_count
@@ -99,6 +106,29 @@ class TuningSession:
             # The first search had too few of these misses. Other samples validate the second.
             fresh_count = validation.VALIDATION_SAMPLE_COUNT
             self._search_and_validate(failures, "second", fresh_count, is_impossible)
+
+    def _correct_settings(self) -> None:
+        """Adopt provisional corrections, in as few replays of the scenario itself as possible."""
+        search, samples = self._search, self._search_samples
+        corrections = misses = None
+        if self._runner.process_driver:
+            corrections, misses = probe_corrections(
+                self._runner, search.settings, search.corrections
+            )
+        if corrections is None:
+            corrections = search.replay_corrections(samples)
+        if corrections:
+            gain = UNKNOWN_GAIN
+            if misses:
+                gain = f"on time, where the start {describe_first_misses(misses)}"
+            self._adopt_changes([MeasuredChange(merge_changes(corrections), gain)])
+        if not (corrections and misses):
+            with self._reserve_seconds(self._estimate_reserved_seconds() if corrections else 0):
+                self._adopt_changes(search.compare_corrections(samples))
+
+    def _list_validation_trials(self, purpose: str) -> list[Trial]:
+        samples = self._draw_samples(f"{purpose} validation", validation.VALIDATION_SAMPLE_COUNT)
+        return list_trials(self._result.settings, samples)
 
     def _search_and_validate(
         self, samples: list[Sample], purpose: str, fresh_count: int, is_impossible: bool
@@ -115,16 +145,14 @@ class TuningSession:
             return self._validate_result(purpose)
 
         reserved_seconds = self._estimate_reserved_seconds()
-        if reserved_seconds + self._estimate_seconds(len(samples)) > self._remaining_seconds:
-            reserved_seconds = self._remaining_seconds  # not even its first batch would finish
+        if reserved_seconds + self._estimate_seconds(len(samples)) > self._runner.remaining_seconds:
+            reserved_seconds = (
+                self._runner.remaining_seconds
+            )  # not even its first batch would finish
         checked = attempt_search(reserved_seconds)
         if result.is_search_finished or is_impossible:
             return checked
         return attempt_search(self._estimate_seconds(1))
-
-    @property
-    def _remaining_seconds(self) -> float:
-        return max(0, self._runner.deadline - time.monotonic())
 
     @contextlib.contextmanager
     def _reserve_seconds(self, seconds: float) -> Iterator[None]:
@@ -143,7 +171,7 @@ class TuningSession:
 
     def _estimate_reserved_seconds(self) -> float:
         """Return the time that the search leaves for validation and, after a miss, remedies."""
-        max_seconds = MAX_RESERVED_SHARE * self._remaining_seconds
+        max_seconds = MAX_RESERVED_SHARE * self._runner.remaining_seconds
         if not ((outcome := self._get_own_result().outcome) and outcome.is_on_time):
             return max_seconds
         trial_count = 2 * self._runner.worker_count + validation.VALIDATION_SAMPLE_COUNT
@@ -158,7 +186,7 @@ class TuningSession:
         fresh_samples = self._draw_samples(f"{purpose} verification", fresh_count)
         required_samples = self._observed_samples + losses
         changes = search.verify_changes(best, fresh_samples, required_samples)
-        stresses = self._losses.list_stresses(search.settings) if changes else {}
+        stresses = self._losses.list_stresses(search.settings) if changes else []
         if costs := search.describe_stress_costs(changes, stresses):
             cures = search.select_cures(changes, costs)
             changes = search.verify_changes(cures, fresh_samples, required_samples)
@@ -170,15 +198,20 @@ class TuningSession:
         """Confirm and validate the result. Revert it if it misses more than the start."""
         result, runner = self._result, self._runner
         result.confirmation = result.validation = result.before = None
-        samples = self._draw_samples(f"{purpose} validation", validation.VALIDATION_SAMPLE_COUNT)
+        trials = self._list_validation_trials(purpose)
         own_trials = list_trials(result.settings, [self._own_sample, *self._observed_samples])
-        trials, outcome = (
-            list_trials(result.settings, samples),
-            runner.get_result(own_trials[0]).outcome,
+        start_trials = list_trials(
+            result.starting_settings, [trial.sample for trial in trials[:FIRST_BATCH_COUNT]]
         )
+        outcome = runner.get_result(own_trials[0]).outcome
+        has_later_stages = outcome and outcome.is_on_time and result.is_search_finished
+        later_trials = self._losses.list_later_trials(result.settings) if has_later_stages else []
+        runner.idle_trials = start_trials + later_trials
         is_promising = not outcome or outcome.is_on_time
         runner.start_trials(own_trials + (trials if is_promising else trials[:FIRST_BATCH_COUNT]))
         result.confirmation = self._confirm(result.settings)
+        if result.confirmation:
+            runner.observer.show_message(result.confirmation.describe_result())
         result.validation = checked = validate_trials(runner, "Validating", trials)
         runner.observer.show_message(f"Validation: {checked.describe_evidence()}")
         if result.settings != self._search.settings and self._is_worse_than_start(checked):
@@ -187,8 +220,7 @@ class TuningSession:
             )
             self._adopt_changes([])
             return self._validate_result(purpose)
-        trials = list_trials(result.starting_settings, samples[:FIRST_BATCH_COUNT])
-        result.before = validate_trials(runner, "Validating", trials)
+        result.before = validate_trials(runner, "Validating", start_trials)
         return checked
 
     def _is_worse_than_start(self, checked: validation.Validation) -> bool:
@@ -238,6 +270,12 @@ class TuningSession:
         fixed_keys, margin = self._search.fixed_keys, self._options.margin
         limits = sizing.choose_limits(runner, settings, outcomes, fixed_keys, margin)
         sized = sizing.apply_limits(settings, limits)
+        stress_series = self._losses.list_increasing_stresses(settings)
+        runner.idle_trials = [
+            trial
+            for stresses in stress_series
+            for trial in sizing.list_stress_trials(settings, sized.settings, stresses)
+        ]
         if not sizing.validate_sizing(
             runner, sized, result.validation, [*required.keys() & outcomes]
         ):
@@ -245,7 +283,7 @@ class TuningSession:
                 "No sized.toml: its values did worse in validation. Raise --margin."
             )
             return
-        for stresses in self._losses.list_increasing_stresses(settings):
+        for stresses in stress_series:
             sized.sacrifices.append(
                 sizing.find_sacrifice(runner, settings, sized.settings, stresses)
             )

@@ -73,7 +73,6 @@ def build_comparison_page(comparison: Comparison) -> Page:
         metrics=metrics,
         callouts=callouts,
         sections=[
-            Section("Ranking", [comparison.tabulate_criteria()]),
             Section("Inputs", [differences if differences.rows else "The inputs are equal."]),
             Section("Charts", _list_charts(comparison, scale)),
             Section("Details", [flows] * bool(flows.rows) + [comparison.tabulate_results()]),

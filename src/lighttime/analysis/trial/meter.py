@@ -24,6 +24,7 @@ from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import RunConfig
 
+MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, TRANSMIT)
 CRITICAL_PASSES_PER_PRIORITY: Final = 64
 _BUCKET_WIDTH: Final = 0.01  # of the logarithm of a latency
 _BUCKET_COUNT: Final = math.ceil(math.log(NEVER) / _BUCKET_WIDTH)

@@ -34,6 +34,20 @@ class Pass(msgspec.Struct, frozen=True):
     end: int
 
 
+class FirstMisses(msgspec.Struct, frozen=True):
+    """What a replay had missed before plan time `end`, whatever follows."""
+
+    end: int
+    refused_count: int  # by a full source
+    expired_count: int
+    blocked_count: int  # of the expired ones, those that waited for a full next hop
+    resent_airtime_share: float  # of retransmissions after a timeout
+
+    @property
+    def missed_count(self) -> int:
+        return self.refused_count + self.expired_count
+
+
 class Outcome(msgspec.Struct, frozen=True):
     priorities: list[ClassOutcome]  # indexed by priority
     classes: list[ClassOutcome]  # in order of first occurrence in `list_flow_classes`

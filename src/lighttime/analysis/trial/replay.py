@@ -9,7 +9,7 @@ from typing import Final
 import msgspec
 
 from lighttime.analysis.trial.meter import OutcomeMeter
-from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.outcome import FirstMisses, Outcome
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import UNLIMITED
 from lighttime.scenario.run_config import RunConfig
@@ -34,6 +34,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     is_out_of_memory: bool = False
     outcome: Outcome | None = None
     error: str = ""
+    first_misses: FirstMisses | None = None  # only of a replay that was to stop at them
 
 
 def _exceeds_memory(limit: int | None) -> bool:

@@ -8,7 +8,6 @@ from lighttime.analysis.formatting import join_names
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_size, format_count
-from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.output import tables
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.validation import Validation
@@ -23,20 +22,6 @@ def _describe_validation(validation: Validation) -> str:
     if validation.has_verdict:
         return f"Validation: {text}"
     return f"Too few samples for a verdict: {text} Repeat the command to continue."
-
-
-def _describe_confirmation(confirmation: Confirmation) -> str:
-    summary = confirmation.summary
-    shortfall = describe_size(summary.bytes.offered - summary.bytes.delivered)
-    delivery = "every byte was" if summary.is_fully_delivered else f"{shortfall} was NOT"
-    if summary.bundles.refused and summary.bundles.delivered == summary.bundles.accepted:
-        delivery = f"full sources refused {shortfall}; every accepted byte was"
-    late = f"; {format_count(confirmation.late_count, 'submission')} arrived LATE"
-    return (
-        "Confirming run on node processes, with virtual payloads: "
-        f"the audit {'passed' if summary.has_passed else 'FAILED'} and "
-        f"{delivery} delivered{late * bool(confirmation.late_count)}."
-    )
 
 
 def _describe_margins(result: TuningResult) -> Iterator[str]:
@@ -100,7 +85,7 @@ def list_verdicts(result: TuningResult) -> list[str]:
         lines.append(_describe_validation(result.validation))
     lines += _describe_margins(result)
     if result.confirmation:
-        lines.append(_describe_confirmation(result.confirmation))
+        lines.append(result.confirmation.describe_result())
     elif result.validation:
         lines.append(
             "NOT confirmed: the budget ended during the run on node processes. Repeat the command "

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from itertools import cycle
 from typing import Final, Literal
 
 import numpy as np
@@ -20,12 +21,14 @@ from lighttime.scenario.run_config import Crash
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial
+from lighttime.tuner.trials.worker import Trial, list_trials
 
 LossKind = Literal["node", "station", "pass"]
 REPORTED_LOSS_COUNT: Final = 8  # per kind that need not be tolerated
 STRESS_LOADS: Final = (1.5, 2, 3, 4, 8)
 OUTAGE_DIVISORS: Final = (32, 16, 8, 4, 2)  # of the plan's duration
+CRASH_COUNT: Final = 16  # temporary crashes under which a change must be no worse
+CRASH_DIVISOR: Final = 8
 _LABEL: Final = "Replaying single losses"
 
 
@@ -109,20 +112,37 @@ def _list_losses(plan: Plan, outcome: Outcome, kinds: Collection[LossKind]) -> l
     return losses
 
 
+def _describe_crash(plan: Plan, crash: Crash) -> str:
+    return (
+        f"{plan.nodes[crash.node].name} down for {format_duration(crash.downtime)} from "
+        f"{describe_plan_time(plan, crash.time)}"
+    )
+
+
+def _schedule_crash(plan: Plan, node: int, traffic_share: float, divisor: int) -> Crash:
+    """Crash `node` after `traffic_share` of the traffic's period, for `plan.end / divisor`."""
+    traffic_end = max(min(flow.end, plan.end) for flow in plan.flows)
+    times = int(traffic_end * traffic_share), plan.end // divisor
+    return Crash(node, *(time // MINUTE * MINUTE for time in times))
+
+
 def _list_outages(plan: Plan, outcome: Outcome) -> list[Change]:
     """Return ever longer crashes of the busiest relay, from a quarter of the traffic's period."""
-    traffic_end = max(min(flow.end, plan.end) for flow in plan.flows)
-    start = traffic_end // 4 // MINUTE * MINUTE
     return [
-        _crash_node(
-            plan,
-            Crash(node, start, downtime),
-            f"{plan.nodes[node].name} down for {format_duration(downtime)} from "
-            f"{describe_plan_time(plan, start)}",
-        )
+        _crash_node(plan, crash, _describe_crash(plan, crash))
         for node in _rank_relays(plan, outcome)[:1]
         for divisor in OUTAGE_DIVISORS
-        if (downtime := plan.end // divisor // MINUTE * MINUTE)
+        if (crash := _schedule_crash(plan, node, 0.25, divisor)).downtime
+    ]
+
+
+def _list_temporary_crashes(plan: Plan, outcome: Outcome) -> list[Change]:
+    """Return crashes of the relays and then of the other nodes, spread over the traffic."""
+    nodes = dict.fromkeys([*_rank_relays(plan, outcome), *range(len(plan.nodes))])
+    return [
+        Change(_describe_crash(plan, crash), crash=crash)
+        for index, node in zip(range(CRASH_COUNT), cycle(nodes), strict=False)
+        if (crash := _schedule_crash(plan, node, index / CRASH_COUNT, CRASH_DIVISOR)).downtime
     ]
 
 
@@ -159,17 +179,22 @@ class SingleLosses:
         loads = (Change(f"{load:g} times the traffic", load=load) for load in STRESS_LOADS)
         return self._create_samples(loads)
 
-    def list_stresses(self, settings: Settings) -> dict[str, list[Sample]]:
-        """Return, by description, the conditions under which a change must be no worse."""
-        return {
-            f"{STRESS_LOADS[0]:g} times the traffic": self._list_loads()[:1],
-            "a single loss": self._list_reported(settings),
-        }
+    def list_stresses(self, settings: Settings) -> list[Sample]:
+        """Return the conditions under each of which a change must be no worse."""
+        plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
+        crashes = self._create_samples(_list_temporary_crashes(plan, outcome) if outcome else [])
+        return self._list_loads()[:1] + self._list_reported(settings) + crashes
 
     def list_increasing_stresses(self, settings: Settings) -> list[list[Sample]]:
         plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
         outages = self._create_samples(_list_outages(plan, outcome) if outcome else [])
         return list(filter(None, [outages, self._list_loads()]))
+
+    def list_later_trials(self, settings: Settings) -> list[Trial]:
+        """Return the trials of `rank_losses`, and the first of each of the increasing stresses."""
+        samples = [samples[0] for samples in self.list_increasing_stresses(settings)]
+        samples += self._list_reported(settings) + self.list_tolerated(settings)
+        return list_trials(settings, samples)
 
     def replay_tolerated(self, settings: Settings) -> tuple[Outcomes, str]:
         """Return the outcome of each loss of `tolerated_kinds`, and the verdict."""

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import compute_miss_score
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
 from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_windows
 from lighttime.scenario.model import LinkFault, Scenario
@@ -17,7 +18,6 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.remedies.plan_changes import DEFERRAL_GROUP, list_remedy_series
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
-from lighttime.tuner.search.ranking import compute_miss_score
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
 from lighttime.tuner.trials.samples import SampleModel
 

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 from itertools import chain
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change
-from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import list_trials

@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.scenario.changes import change_settings
 from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import Limit, MeasuredLimits, list_hop_timers
-from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.search.stages import SCREENING_SAMPLE_COUNT, Outcomes, select_worst
 from lighttime.tuner.search.validation import Validation, validate_trials
 from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
@@ -18,6 +18,8 @@ from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial, list_trials
 
 STORAGE_FACTORS: Final = (2, 5, 15)  # one lost pass can double a backlog
+PARALLEL_STRESS_COUNT: Final = 3
+_SACRIFICE_LABEL: Final = "Finding what the sized settings give up"
 
 
 @dataclass
@@ -53,6 +55,9 @@ def choose_limits(
     kinds = [[measured.list_lifetimes()], [*map(measured.list_budgets, STORAGE_FACTORS)]]
     if settings.timers.policy != "plan":
         kinds, timers = [*kinds, [timers]], []
+    for budgets in kinds[1]:  # the lifetimes are usually harmless
+        limits = select_unfixed(kinds[0][0] + budgets, fixed_keys)
+        runner.idle_trials += list_trials(apply_limits(settings, limits).settings, samples)
     for options in kinds:
         extensions = [chosen + select_unfixed(option, fixed_keys) for option in options]
         combinations = [tuple(limit.change for limit in limits) for limits in extensions]
@@ -68,12 +73,12 @@ def validate_sizing(
 ) -> bool:
     """Return whether `sizing` does as well as the `unsized` settings on all their samples."""
     label = "Validating the sized settings"
+    trials = list_trials(sizing.settings, unsized.samples)
+    runner.idle_trials += trials
     outcomes = runner.run_trials(label, list_trials(sizing.settings, required_samples))
     if not all(outcome and outcome.is_on_time for outcome in outcomes):
         return False
-    sizing.validation = validate_trials(
-        runner, label, list_trials(sizing.settings, unsized.samples)
-    )
+    sizing.validation = validate_trials(runner, label, trials)
     if not (sizing.validation.has_verdict or runner.error_count):
         raise OutOfTimeError
     return (
@@ -89,14 +94,20 @@ def _describe_misses(outcome: Outcome) -> str:
     return f"has {' and '.join(parts)}" if parts else "misses nothing"
 
 
+def list_stress_trials(settings: Settings, sized: Settings, stresses: list[Sample]) -> list[Trial]:
+    """Return both settings' trials of the first `PARALLEL_STRESS_COUNT` of `stresses`."""
+    samples = stresses[:PARALLEL_STRESS_COUNT]
+    return [Trial(item, sample) for sample in samples for item in (settings, sized)]
+
+
 def find_sacrifice(
     runner: TrialRunner, settings: Settings, sized: Settings, stresses: list[Sample]
 ) -> str:
     """Describe the first of the increasing `stresses` that `settings` or `sized` fail."""
     description = ""
-    for sample in stresses:
-        trials = [Trial(settings, sample), Trial(sized, sample)]
-        before, after = runner.run_trials("Finding what the sized settings give up", trials)
+    for index, sample in enumerate(stresses):
+        trials = list_stress_trials(settings, sized, stresses[index:])
+        before, after = runner.run_trials(_SACRIFICE_LABEL, trials[:2], next_trials=trials)
         description = sample.stress.description if sample.stress else ""
         if not (before and after):
             return f"The replay with {description} failed."

@@ -4,12 +4,12 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import Comparison, compute_miss_score
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, propose_changes
-from lighttime.tuner.search.ranking import Comparison, compute_miss_score
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import list_trials
@@ -92,8 +92,8 @@ class SettingsSearch:
     def _create_experiment(self, label: str, samples: list[Sample]) -> Experiment:
         return Experiment(self.runner, label, self.settings, samples)
 
-    def replay_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
-        """Return all corrections as one change, if they put the scenario itself on time.
+    def replay_corrections(self, next_samples: list[Sample]) -> Combination:
+        """Return all corrections, if they put the scenario itself on time.
 
         This does not wait for the replay of `settings`, which can be many times slower.
         """
@@ -102,9 +102,7 @@ class SettingsSearch:
         next_trials = list_trials(self.settings, samples)
         next_trials += list_trials(self.settings, next_samples, corrections)
         (outcome,) = self.runner.run_trials("Measuring", trials, next_trials=next_trials)
-        if corrections and outcome and outcome.is_on_time:
-            return [MeasuredChange(merge_changes(corrections), UNKNOWN_GAIN)]
-        return []
+        return corrections if outcome and outcome.is_on_time else ()
 
     def compare_corrections(self, next_samples: list[Sample]) -> list[MeasuredChange]:
         """Return all corrections as one change, if they improve the scenario itself."""
@@ -188,18 +186,29 @@ class SettingsSearch:
             best = subsets[max(range(len(best)), key=lambda index: (not gains[index], index))]
         return []
 
-    def describe_stress_costs(
-        self, changes: list[MeasuredChange], stresses: dict[str, list[Sample]]
-    ) -> str:
-        """Describe the cost under each stress at which `changes` miss more than the start."""
-        combination, costs = tuple(item.change for item in changes), []
-        for condition, samples in stresses.items() if changes else ():
-            experiment = self._create_experiment("Verifying changes under stress", samples)
-            experiment.replay_combinations([(), combination])
-            effect = experiment.compare_combinations((), combination)
-            if effect and effect.reverse.delivers_more:
-                costs.append(f"{effect.describe_effects()[1] or 'more misses'} with {condition}")
-        return "; ".join(costs)
+    def describe_stress_costs(self, changes: list[MeasuredChange], stresses: list[Sample]) -> str:
+        """Describe the worst of the `stresses` under which `changes` miss more than the start.
+
+        Each is compared alone, because a gain under one does not offset a cost under another.
+        """
+        combination = tuple(item.change for item in changes)
+        experiment = self._create_experiment("Verifying changes under stress", stresses)
+        experiment.replay_combinations([(), combination] if changes else [])
+        if not (total := experiment.compare_combinations((), combination)):
+            return ""
+        costs = [
+            (effect, sample.stress)
+            for sample, old, new in zip(stresses, total.before, total.after, strict=True)
+            if (effect := Comparison([old], [new])).reverse.delivers_more and sample.stress
+        ]
+        if not costs:
+            return ""
+        effect, stress = max(costs, key=lambda item: item[0].compute_increase("missed_bytes"))
+        preposition = "without" if stress.group else "with"
+        return (
+            f"{effect.describe_effects()[1] or 'more misses'} {preposition} {stress.description} "
+            f"(more misses under {len(costs)} of {len(stresses)} stresses)"
+        )
 
     def select_cures(self, changes: list[MeasuredChange], cost: str) -> Combination:
         """Return the changes that reduce misses. The others become `tradeoffs` with `cost`."""

@@ -18,11 +18,11 @@ from lighttime.analysis.report.figures import (
 from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section, render_page
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import select_best
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.file_system import replace_file
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.output.tables import summarize_outcomes
-from lighttime.tuner.search.ranking import Comparison
 from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
 from lighttime.tuner.trials.log import archive_outputs
 
@@ -85,15 +85,7 @@ def _describe_winners(result: SweepResult) -> Iterator[str]:
         outcomes = {variant: result.outcomes.get((variant, load), []) for variant in variants}
         if len(set(map(len, outcomes.values()))) > 1:
             continue
-        best = variants[0]
-        for variant in variants[1:]:
-            if Comparison(outcomes[best], outcomes[variant]).is_better:
-                best = variant
-        names = [
-            describe_variant(variant)
-            for variant in variants
-            if not Comparison(outcomes[variant], outcomes[best]).is_reliably_better
-        ]
+        names = [describe_variant(variants[index]) for index in select_best([*outcomes.values()])]
         verdict = f"{names[0]} is best" if len(names) == 1 else f"{join_names(names)} tie"
         yield f"At load {load:g}, {verdict}."
 

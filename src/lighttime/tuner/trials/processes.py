@@ -1,7 +1,6 @@
 """Runs on node processes, which give the same outcome as in-process replays."""
 
 import shutil
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,10 +8,14 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.trial.first_misses import find_first_misses, find_interval_end
 from lighttime.analysis.trial.recorded import measure_run
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.status import RunStatus
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError, read_manifest
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.trials.digests import compute_context_digest
 
@@ -27,27 +30,61 @@ def has_run(run_directory: Path, run_config: RunConfig) -> bool:
     return path.exists() and path.read_text() == compute_context_digest(run_config)
 
 
+class _RunTimeoutError(RunError):
+    """Makes the launcher kill the nodes, without the export and the audit of a stop."""
+
+
+@dataclass
+class _MissWatcher:
+    """Stops the run of `launcher` once all nodes have passed the interval of its first miss."""
+
+    launcher: Launcher
+    stop_time: int = NEVER
+    has_stopped_run: bool = False
+
+    def poll_nodes(self) -> None:
+        manifest = read_manifest(self.launcher.run_directory)
+        state = HostState(self.launcher.run_directory, manifest.layout.run_id)
+        nodes = state.read_statuses(manifest.layout.get_nodes(0))
+        if times := [node.plan_time for node in nodes if node.miss_count]:
+            self.stop_time = min(self.stop_time, find_interval_end(manifest.plan_end, min(times)))
+        if self.stop_time <= min(node.plan_time for node in nodes) < manifest.plan_end:
+            self.has_stopped_run = True
+            self.launcher.request_stop()
+
+
 def run_on_processes(
-    run_config: RunConfig, run_directory: Path, seconds: float, on_warning: Callable[[str], None]
+    run_config: RunConfig,
+    run_directory: Path,
+    seconds: float,
+    on_warning: Callable[[str], None],
+    *,
+    stops_at_miss: bool = False,
 ) -> bool:
     """Replace `run_directory` by an audited run. Remove it and return False after `seconds`."""
     shutil.rmtree(run_directory, ignore_errors=True)
-    launcher = Launcher(run_directory, on_warning=on_warning)
-    timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX), launcher.request_stop)
-    timer.start()
+    deadline = time.monotonic() + seconds
+
+    def check_status(status: RunStatus) -> None:
+        if status.state in ("starting", "running", "stalled"):
+            if time.monotonic() > deadline:
+                raise _RunTimeoutError
+            if stops_at_miss:
+                watcher.poll_nodes()
+
+    watcher = _MissWatcher(Launcher(run_directory, check_status, on_warning))
     try:
-        launcher.start_run(run_config)
-        has_timed_out = timer.finished.is_set()
-    finally:
-        timer.cancel()
+        watcher.launcher.start_run(run_config)
+    except _RunTimeoutError:
+        shutil.rmtree(run_directory)
+        return False
     manifest = read_manifest(run_directory)
     if manifest.plan_time >= manifest.plan_end:
         (run_directory / _KEY_NAME).write_text(compute_context_digest(run_config))
-        return True
-    shutil.rmtree(run_directory)
-    if not has_timed_out:
+    elif not watcher.has_stopped_run:
+        shutil.rmtree(run_directory)
         raise KeyboardInterrupt("a run on node processes was stopped")
-    return False
+    return True
 
 
 @dataclass(frozen=True)
@@ -56,18 +93,32 @@ class ProcessDriver:
 
     directory: Path
     seed: int  # of the scenario itself
+    stops_at_miss: bool = False
 
     def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
         start_time, run_directory = time.monotonic(), self.directory / ".trial-run"
-        if not run_on_processes(run_config, run_directory, limits.seconds, lambda _: None):
-            return TrialResult()
+        if not run_on_processes(
+            run_config,
+            run_directory,
+            limits.seconds,
+            lambda _: None,
+            stops_at_miss=self.stops_at_miss,
+        ):
+            return TrialResult(limits.seconds)
         run = FinishedRun(run_directory)
         if not run.summary.has_passed:
             raise RunError(f"the audit failed: {run.summary.violations[0]}")
-        outcome = measure_run(run)
+        outcome = None if run.summary.is_stopped else measure_run(run)
+        is_rejected = self.stops_at_miss and not (outcome and outcome.is_on_time)
+        first_misses = find_first_misses(run) if is_rejected else None
         free_names = [name for name in KEPT_RUN_NAMES if not (self.directory / name).exists()]
-        if free_names and run_config.seed == self.seed:
+        if free_names and run_config.seed == self.seed and not is_rejected:
             run_directory.rename(self.directory / free_names[0])
         shutil.rmtree(run_directory, ignore_errors=True)
-        seconds = time.monotonic() - start_time
-        return TrialResult(seconds, outcome.burst_count, run_config.plan.end, outcome=outcome)
+        return TrialResult(
+            time.monotonic() - start_time,
+            outcome.burst_count if outcome else 0,
+            run_config.plan.end if outcome else round(run.summary.plan_time_s * SECOND),
+            outcome=outcome,
+            first_misses=first_misses,
+        )

@@ -6,8 +6,9 @@ import multiprocessing
 import signal
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
+from dataclasses import replace
 from multiprocessing import forkserver, resource_tracker
 from pathlib import Path
 from typing import Final, TypeVar
@@ -84,9 +85,25 @@ class TrialRunner:
         self._memory_bytes = memory_bytes
         # The key and host of each running trial, and the worker count when it started.
         self._running: dict[Future[TrialResult], tuple[str, Worker, int]] = {}
+        self._failed_keys: set[str] = set()
+        self._min_seconds = 0.0  # the shortest whole replay on node processes
         self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
-        self.error_count = 0
+        # Trials that a later batch will probably need. They occupy only idle workers.
+        self.idle_trials: list[Trial] = []
+
+    @property
+    def error_count(self) -> int:
+        """The number of failed trials that a batch needed."""
+        return len(self._failed_keys)
+
+    @property
+    def remaining_seconds(self) -> float:
+        return max(0, self.deadline - time.monotonic())
+
+    @property
+    def process_driver(self) -> ProcessDriver | None:
+        return driver if isinstance(driver := self._workers[0], ProcessDriver) else None
 
     @property
     def worker_count(self) -> int:
@@ -105,14 +122,28 @@ class TrialRunner:
                 [ProcessDriver(directory, self.model.scenario.seed)],
             )
         elif result.outcome and not self.get_result(trial).outcome:
-            self._log.append_result(self._log.compute_key(trial), result)
-            self.replay_count += 1
+            self._log_result(self._log.compute_key(trial), result)
+
+    def probe_trial(self, label: str, trial: Trial, seconds: float) -> TrialResult:
+        """Run `trial` on `process_driver` until its first misses, for at most `seconds`.
+
+        A logged result is reused unless it is a timeout, and `seconds` is at least twice as long.
+        """
+        result = self.get_result(trial)
+        is_timeout = not (result.plan_time or result.error)
+        if self.process_driver and is_timeout and seconds > 2 * result.seconds:
+            self.observer.show_progress(label, 0, 1)
+            driver = replace(self.process_driver, stops_at_miss=True)
+            result = worker.run_trial(self.model, trial, driver, ReplayLimits(seconds))
+            self._log_result(key := self._log.compute_key(trial), result)
+            self._report_errors([key])
+        return result
 
     def start_trials(self, trials: Sequence[Trial]) -> None:
-        """Queue `trials` in the executor, for a later `run_trials` to collect."""
+        """Queue `trials` and `idle_trials` in the executor, for a later `run_trials` to collect."""
         if not isinstance(self._executor, InlineExecutor):
-            depth = len(trials) + len(self._running)
-            self._submit_trials(self._list_pending(trials, UNLIMITED), UNLIMITED, depth)
+            pending = self._list_pending([*trials, *self.idle_trials], UNLIMITED)
+            self._submit_trials(pending, UNLIMITED, len(pending) + len(self._running))
 
     def cancel_trials(self) -> None:
         for future in self._running:
@@ -131,11 +162,11 @@ class TrialRunner:
         """
         for future in [item for item in self._running if item.done()]:
             self._collect_result(future)
-        trials_by_key = {self._log.compute_key(trial): trial for trial in [*trials, *next_trials]}
-        pending = self._list_pending([*trials, *next_trials], max_burst_count)
-        keys = set(map(self._log.compute_key, trials))
-        while open_keys := {key for key in keys if not self._is_final(key, max_burst_count)}:
-            self.observer.show_progress(label, len(keys) - len(open_keys), len(keys))
+        batch = {self._log.compute_key(trial): trial for trial in trials}
+        pending = self._list_pending([*trials, *next_trials, *self.idle_trials], max_burst_count)
+        while open_keys := {key for key in batch if not self._is_final(key, max_burst_count)}:
+            self._report_errors(batch)
+            self.observer.show_progress(label, len(batch) - len(open_keys), len(batch))
             self._submit_trials(pending, max_burst_count)
             seconds = min(self.deadline - time.monotonic() + ABORT_TIMEOUT, MAX_TIMEOUT)
             if not (done := wait(self._running, seconds, FIRST_COMPLETED).done):
@@ -144,7 +175,8 @@ class TrialRunner:
                 key = self._running[future][0]
                 self._collect_result(future)
                 if key in open_keys and not self._is_final(key, max_burst_count):
-                    pending.appendleft((key, trials_by_key[key]))
+                    pending.appendleft((key, batch[key]))
+        self._report_errors(batch)
         results = map(self.get_result, trials)
         return [item.outcome if item.burst_count <= max_burst_count else None for item in results]
 
@@ -171,7 +203,7 @@ class TrialRunner:
             if host in free_workers:
                 free_workers.remove(host)
         memory_bytes = self._memory_bytes and self._memory_bytes // self.worker_count
-        while pending and free_workers and (seconds := self.deadline - time.monotonic()) > 0:
+        while pending and free_workers and (seconds := self.remaining_seconds) > self._min_seconds:
             (key, trial), host = pending.popleft(), free_workers.pop(0)
             limits = ReplayLimits(min(seconds, MAX_TIMEOUT), memory_bytes, max_burst_count)
             future = self._executor.submit(worker.run_trial, self.model, trial, host, limits)
@@ -192,14 +224,22 @@ class TrialRunner:
                 return
             size = describe_size(self._memory_bytes or 0)
             result = TrialResult(error=f"MemoryError: it needs more than {size}; use --duration")
+        self._log_result(key, result)
+
+    def _log_result(self, key: str, result: TrialResult) -> None:
         self._log.append_result(key, result)
         self.replay_count += 1
-        if result.error:
-            self.error_count += 1
-            location = f"; details are in {self._log.path}" if self._log.path else ""
-            self.observer.show_message(
-                f"warning: a trial failed with {result.error.splitlines()[-1]}{location}"
-            )
+        if self.process_driver and result.outcome:
+            self._min_seconds = min(self._min_seconds or math.inf, result.seconds)
+
+    def _report_errors(self, keys: Iterable[str]) -> None:
+        for key in (self._log.results.keys() & keys) - self._failed_keys:
+            if error := self._log.results[key].error:
+                self._failed_keys.add(key)
+                location = f"; details are in {self._log.path}" if self._log.path else ""
+                self.observer.show_message(
+                    f"warning: a trial failed with {error.splitlines()[-1]}{location}"
+                )
 
 
 def _start_fork_server() -> None:
@@ -265,8 +305,12 @@ def open_runner(
             contact_count = len(model.scenario.plan.contacts.start)
             worker_memory = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
             del workers[max(1, memory_bytes // worker_memory) :]
-        executor = executor or resources.enter_context(_open_process_pool(len(workers)))
-        log = TrialLog(directory, model)
-        runner = TrialRunner(model, log, executor, workers, observer, memory_bytes)
-        resources.callback(runner.cancel_trials)
+        pool = executor or resources.enter_context(_open_process_pool(len(workers)))
+        runner = TrialRunner(
+            model, TrialLog(directory, model), pool, workers, observer, memory_bytes
+        )
+        # A terminated `ProcessPoolExecutor` fails its pending futures, and raises
+        # `InvalidStateError` for a cancelled one.
+        if executor:
+            resources.callback(runner.cancel_trials)
         yield runner

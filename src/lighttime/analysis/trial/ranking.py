@@ -161,10 +161,11 @@ class Comparison:
         count, size, waste = map(
             self.compute_increase, ("missed_count", "missed_bytes", "wasted_airtime")
         )
+        digits = int(len(self.before) > 1)
         storage = self._storage_increase
         # Each effect has an increase, the least magnitude that is reported, and a template.
         effects = [
-            (count, 0.0, f"{abs(count):,.1f} {{0}} missed submissions"),
+            (count, 0.0, f"{abs(count):,.{digits}f} {{0}} missed submissions"),
             (size, 0, f"{describe_size(abs(size))} {{1}} missed"),
             *(
                 (slowdown, 0.01, f"{abs(slowdown):.0%} {{1}} {name} latency")
@@ -176,3 +177,16 @@ class Comparison:
         gains = [text.format("fewer", "less") for value, least, text in effects if value < -least]
         costs = [text.format("more", "more") for value, least, text in effects if value > least]
         return ", ".join(gains), ", ".join(costs)
+
+
+def select_best(candidates: Sequence[Sequence[Outcome]]) -> list[int]:
+    """Return the indexes of the best of `candidates`, and of those that are not reliably worse."""
+    best = candidates[0]
+    for outcomes in candidates[1:]:
+        if Comparison(best, outcomes).is_better:
+            best = outcomes
+    return [
+        index
+        for index, outcomes in enumerate(candidates)
+        if not Comparison(outcomes, best).is_reliably_better
+    ]

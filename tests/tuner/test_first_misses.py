@@ -1,0 +1,86 @@
+"""Replays on node processes that stop at their first misses, and the corrections they indicate."""
+
+import shutil
+import time
+
+import pytest
+
+from lighttime.analysis.trial.first_misses import find_first_misses
+from lighttime.analysis.trial.outcome import FirstMisses
+from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
+from lighttime.plan.constants import SECOND
+from lighttime.plan.settings_file import load_settings
+from lighttime.tuner.search.first_corrections import probe_corrections
+from lighttime.tuner.search.keys import FixedKeys
+from lighttime.tuner.search.stages import SettingsSearch
+from lighttime.tuner.trials import processes
+from lighttime.tuner.trials.processes import ProcessDriver
+from tests.support.finished_runs import create_run
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
+from tests.support.tuning import create_runner
+
+CONTACTS = both_ways("a", "b", 3000, 3010)
+FLOW = make_flow("a", "b", count=20, size=10_000, interval=20, lifetime=5000)
+
+
+def test_run_stops_after_the_interval_of_its_first_miss(tmp_path):
+    # One submission expires in the first interval. Each of the 63 others has 500 submissions.
+    flows = [make_flow("a", "b", lifetime=10)]
+    flows.append(make_flow("a", "b", start=30_000, count=63 * 500, interval=60, size=100))
+    end = 64 * 30_000
+    run_config = make_run_config(both_ways("a", "b", 100, end), flows, end=end)
+    result = ProcessDriver(tmp_path, 0, stops_at_miss=True).run_trial(run_config, ReplayLimits())
+    assert (result.outcome, list(tmp_path.iterdir())) == (None, [])
+    assert result.first_misses == FirstMisses(30_000 * SECOND, 0, 1, 0, 0)
+
+
+def test_timeout_removes_the_run(tmp_path):
+    run_config = make_run_config(CONTACTS, [FLOW], payload_mode="virtual")
+    assert ProcessDriver(tmp_path, 0).run_trial(run_config, ReplayLimits(0)) == TrialResult()
+    assert not any(tmp_path.iterdir())
+
+
+def test_expired_duplicate_is_no_miss(tmp_path):
+    contacts = both_ways("a", "b", 0, 900)
+    flow = make_flow("a", "b", lifetime=500)
+    run = create_run(tmp_path, make_run_config(contacts, [flow], faults=[make_fault("b", "a")]))
+    assert run.summary.is_fully_delivered
+    assert find_first_misses(run) is None
+
+
+@pytest.fixture
+def replayed_settings(monkeypatch):
+    """Replace the node processes by in-process runs, and list their settings."""
+    settings = []
+
+    def run_in_process(run_config, run_directory, seconds, on_warning, *, stops_at_miss):
+        settings.append(run_config.settings)
+        shutil.rmtree(run_directory, ignore_errors=True)
+        create_run(run_directory, run_config)
+        return True
+
+    monkeypatch.setattr(processes, "run_on_processes", run_in_process)
+    return settings
+
+
+@pytest.mark.parametrize(
+    ("assignments", "expected_groups", "replay_count"),
+    [
+        ([], [], 1),
+        (["flows.*.lifetime=1000s"], ["lifetime"], 2),
+        (["flows.*.lifetime=1000s", "nodes.a.storage=90kB"], ["lifetime", "storage"], 3),
+        (["ltp.max_sessions=1", "ltp.block_size=1kB", "processing_delay=5s"], None, 1),
+    ],
+)
+def test_only_indicated_corrections_are_replayed(
+    tmp_path, replayed_settings, assignments, expected_groups, replay_count
+):
+    scenario = make_scenario(CONTACTS, [FLOW], end=6400)
+    start = load_settings(None, [*assignments, "ltp.max_retries=12"])
+    runner = create_runner(scenario, [ProcessDriver(tmp_path, 0)])
+    runner.deadline = time.monotonic() + 6000
+    search = SettingsSearch(runner, start, scenario.settings, FixedKeys(scenario.plan, []))
+    for _ in range(2):  # the second call reads the log
+        corrections, _ = probe_corrections(runner, start, search.corrections)
+        groups = None if corrections is None else [change.group for change in corrections]
+        assert (groups, len(replayed_settings)) == (expected_groups, replay_count)
