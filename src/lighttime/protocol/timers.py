@@ -3,11 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Final
-
-from librt import vecs
-from librt.vecs import vec
-from mypy_extensions import i64
 
 from lighttime.plan.constants import NEVER
 
@@ -23,8 +18,10 @@ class Timer:
     def __init__(self) -> None:
         self.deadline = NEVER  # read-only; NEVER unless the timer is running
         self.order = 0
-        self.heap_index: i64 = 0
         self.scheduler: Scheduler | None = None  # while the timer is running
+        self.first_child: Timer | None = None
+        self.next_sibling: Timer | None = None
+        self.predecessor: Timer | None = None  # the previous sibling, or else the parent
 
     def cancel(self) -> None:
         if self.scheduler is not None:
@@ -43,25 +40,47 @@ class CallbackTimer(Timer):
         self.callback()
 
 
-_NO_TIMER: Final = Timer()
+def _merge_trees(first: Timer, second: Timer) -> Timer:
+    """Make the later of two roots the first child of the earlier one, and return that."""
+    if second.deadline < first.deadline or (
+        second.deadline == first.deadline and second.order < first.order
+    ):
+        first, second = second, first
+    sibling = second.next_sibling = first.first_child
+    if sibling is not None:
+        sibling.predecessor = second
+    second.predecessor = first
+    first.first_child = second
+    return first
 
 
-def _is_earlier(first: Timer, second: Timer) -> bool:
-    if first.deadline == second.deadline:
-        return first.order < second.order
-    return first.deadline < second.deadline
+def _merge_siblings(first: Timer) -> Timer:
+    """Merge `first` and its next siblings in pairs, and then the pairs from last to first."""
+    pairs: Timer | None = None
+    while (second := first.next_sibling) is not None:
+        third = second.next_sibling
+        first = _merge_trees(first, second)
+        if third is None:
+            break
+        first.next_sibling = pairs
+        pairs, first = first, third
+    while pairs is not None:
+        pair, pairs = pairs, pairs.next_sibling
+        first = _merge_trees(first, pair)
+    first.next_sibling = first.predecessor = None
+    return first
 
 
 class Scheduler:
     """A node's plan-time clock and its running timers.
 
-    Most timers are cancelled. `heapq` cannot remove an entry, so this is an indexed binary heap
-    (journal/block-cost.md).
+    Most timers are cancelled, or fire soon after they are set. In a pairing heap, neither case
+    visits the many timers with distant deadlines (journal/block-cost.md).
     """
 
     def __init__(self, now: int) -> None:
         self.now = now
-        self._heap = vec[Timer]()  # unlike a list, it needs no type check per item
+        self._root: Timer | None = None
         self._next_deadline = NEVER
         self._order = 0
 
@@ -75,13 +94,13 @@ class Scheduler:
 
     def insert_timer(self, timer: Timer, deadline: int, order: int) -> None:
         """Start `timer`. Among equal deadlines, the least `order` is first."""
+        if timer.scheduler is not None:
+            self.remove_timer(timer)
+        timer.scheduler = self
         timer.deadline = deadline
         timer.order = order
-        if timer.scheduler is None:
-            timer.scheduler = self
-            timer.heap_index = len(self._heap)
-            self._heap = vecs.append(self._heap, timer)
-        self._sift_timer(timer, timer.heap_index)
+        root = self._root = timer if self._root is None else _merge_trees(self._root, timer)
+        self._next_deadline = root.deadline
 
     def advance_timer(self, timer: Timer, deadline: int) -> None:
         """Make `timer` fire no later than `deadline`."""
@@ -91,19 +110,32 @@ class Scheduler:
     def remove_timer(self, timer: Timer) -> None:
         timer.scheduler = None
         timer.deadline = NEVER
-        last = self._heap[-1]
-        self._heap[-1] = _NO_TIMER  # a vec keeps the reference to a popped item
-        self._heap, _ = vecs.pop(self._heap)
-        if last is not timer:
-            self._sift_timer(last, timer.heap_index)
-        elif not timer.heap_index:
-            self._next_deadline = NEVER
+        predecessor, sibling, successor = timer.predecessor, timer.next_sibling, timer.first_child
+        timer.predecessor = timer.next_sibling = timer.first_child = None
+        if successor is not None:
+            successor = _merge_siblings(successor)
+        if predecessor is None:
+            self._root = successor
+            self._next_deadline = NEVER if successor is None else successor.deadline
+            return
+        if successor is None:
+            successor = sibling
+        elif sibling is not None:
+            successor.next_sibling = sibling
+            sibling.predecessor = successor
+        if successor is not None:
+            successor.predecessor = predecessor
+        if predecessor.first_child is timer:
+            predecessor.first_child = successor
+        else:
+            predecessor.next_sibling = successor
 
     def is_empty(self) -> bool:
-        return len(self._heap) == 0
+        return self._root is None
 
     def get_next_timer(self) -> Timer:
-        return self._heap[0]
+        assert self._root is not None
+        return self._root
 
     def get_next_deadline(self) -> int:
         return self._next_deadline
@@ -113,30 +145,6 @@ class Scheduler:
         self.pop_timer().fire()
 
     def pop_timer(self) -> Timer:
-        timer = self._heap[0]
+        timer = self.get_next_timer()
         self.remove_timer(timer)
         return timer
-
-    def _sift_timer(self, timer: Timer, index: i64) -> None:
-        """Put `timer` at heap position `index`, and move it up or down to restore the order."""
-        heap = self._heap
-        is_root = index == 0
-        while index:
-            parent = heap[(index - 1) >> 1]
-            if not _is_earlier(timer, parent):
-                break
-            heap[index] = parent
-            parent.heap_index, index = index, parent.heap_index
-        size = len(heap)
-        while 2 * index + 1 < size:
-            child = heap[2 * index + 1]
-            if 2 * index + 2 < size and _is_earlier(heap[2 * index + 2], child):
-                child = heap[2 * index + 2]
-            if not _is_earlier(child, timer):
-                break
-            heap[index] = child
-            child.heap_index, index = index, child.heap_index
-        heap[index] = timer
-        timer.heap_index = index
-        if is_root or not index:
-            self._next_deadline = heap[0].deadline
