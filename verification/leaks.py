@@ -26,9 +26,7 @@ def find_accounting_errors(node: EmulatedNode) -> Iterator[str]:
     for backlog_slice in agent.list_slices():
         stored_size += backlog_slice.stored_size if backlog_slice.ranges else 0
         ranges += backlog_slice.ranges
-    reserved_size = sum(
-        agent.neighbors[peer].reservations.get(number, 0) for peer, number in imports
-    )
+    reserved_size = sum(session.reservation.size for session in imports.values())
     if agent.custodian.budget.used != stored_size + reserved_size:
         yield "storage budget"
     if any(bundle_range.owner is None for bundle_range in ranges):
@@ -77,7 +75,7 @@ def find_residual_state(node: EmulatedNode) -> Iterator[str]:
         resources += [
             ("export sessions", span.exports.sessions or any(span.session_counts)),
             ("import sessions", span.imports.sessions),
-            ("reservations", neighbor.reservations),
+            ("reservations", neighbor._advertiser.reserved_size),
             ("buffered segments", span.imports.buffered),
             ("export cancellations", span.exports.cancellations.requests),
             ("import cancellations", span.imports.cancellations.requests),

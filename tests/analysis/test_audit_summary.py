@@ -11,6 +11,7 @@ from lighttime.analysis.summary import Outcomes, Restart, format_verdict
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
+from lighttime.store.memory import MemoryStore
 from tests.support import audit_cases
 from tests.support.audit_cases import (
     EARTH,
@@ -84,7 +85,7 @@ def test_refusals_name_their_cause():
 def test_random_runs_pass_with_unscripted_restarts_and_a_stop(seed):
     random = Random(seed)
     run_config = make_random_run_config(random, payload_mode="virtual")
-    simulation = Simulation(run_config)
+    simulation = Simulation(run_config, [MemoryStore() for _ in run_config.plan.nodes])
     for time in sorted(random.sample(range(2100 * SECOND), 5)):
         simulation.run_until(time)
         node = random.randrange(len(run_config.plan.nodes))

@@ -87,7 +87,6 @@ class Engine:
             context=self.context,
             span=self.span,
             queues={},
-            get_ready_time=lambda *_: NEVER,
             get_queue_key=lambda *_: NEVER,
             has_expedited=lambda _: False,
             has_refused_expedited=lambda _: False,
@@ -95,7 +94,7 @@ class Engine:
         )
         idle.back_pressure = idle.expedited = idle
         self._link = LinkScheduler(self.span.transmitters[0], idle, idle, idle)
-        self._reservations = {}
+        self._reservations = set()
         self.peer = None
         self.get_extra_delay = lambda batch: 0
         self.sent = []
@@ -135,7 +134,7 @@ class Engine:
 
     @property
     def reserved_size(self):
-        return sum(self._reservations.values())
+        return sum(reservation.size for reservation in self._reservations)
 
     def receive_batch(self, link, arrival, batch):
         self.span.receive_batch(link, arrival, batch, batch.charge <= self.free_size)
@@ -154,13 +153,15 @@ class Engine:
             case ExportCancelled():
                 event.owner.result = f"cancelled with reason {event.reason}"
             case ImportOpened():
-                self._reservations[event.session] = event.charge
+                self._reservations.add(event.reservation)
             case BundlesReceived():
-                self.deliveries.append((self.context.now / SECOND, event.session, event.indexes))
+                self.deliveries.append(
+                    (self.context.now / SECOND, event.reservation.session, event.indexes)
+                )
                 size = measure_ranges(event.indexes) * event.block.entries[0].encoded_size
-                self._reservations[event.session] -= size
+                event.reservation.size -= size
             case ImportEnded():
-                del self._reservations[event.session]
+                self._reservations.remove(event.reservation)
 
 
 def has_type(segment_type):

@@ -1,5 +1,11 @@
 """One emulated link: windows, delay and loss, applied to whole bursts."""
 
+from typing import Final
+
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
+
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.horizon import LinkHorizon
 from lighttime.emulator.loss import create_loss_model
@@ -13,6 +19,8 @@ from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ranges import find_missing, find_present
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
+
+_NO_RANGES: Final[list[int]] = []
 
 
 class ChannelOutput:
@@ -33,6 +41,33 @@ class ChannelOutput:
 def _continues_block(burst: Burst, transmission: DataTransmission) -> bool:
     """Return whether the receiver may have buffered segments from before `burst`."""
     return burst.first > 0 or (transmission.ranges[0] > 0 and not transmission.tail.reply_serial)
+
+
+@mypyc_attr(acyclic=True)
+class _PlannedFrame:
+    """The surviving segments of a frame: index ranges `segments`, or else all of `first:end`."""
+
+    def __init__(self, first: int, end: int, segments: list[int] | None, delay: int) -> None:
+        self.first = first
+        self.end = end
+        self.segments = segments
+        self.delay = delay
+        self.next: _PlannedFrame | None = None
+
+    def select_segments(self, first: int, end: int) -> "_PlannedFrame | None":
+        """Return the part within `first:end`, unless it is empty."""
+        first, end = max(first, self.first), min(end, self.end)
+        if first >= end:
+            return None
+        if self.segments is None:
+            return _PlannedFrame(first, end, None, self.delay)
+        return _plan_frame(find_present(self.segments, first, end), self.delay)
+
+
+def _plan_frame(segments: list[int], delay: int) -> _PlannedFrame | None:
+    if not segments:
+        return None
+    return _PlannedFrame(segments[0], segments[-1], segments if len(segments) > 2 else None, delay)
 
 
 class Channel(Radio):
@@ -62,14 +97,16 @@ class Channel(Radio):
         self._actual = ContactCursor(run_config.actual, link)
         self._loss = create_loss_model(run_config.settings.loss_model, run_config.seed, link)
         self._processing_delay: int = run_config.settings.processing_delay
-        self._peer_downtimes: list[tuple[int, int]] = [
+        downtimes: list[tuple[int, int]] = [
             (crash.time, crash.time + crash.downtime)
             for crash in run_config.crashes
             if crash.node == self.peer
         ]
+        self._peer_downtimes = downtimes or None
         self._burst: Burst | None = None
-        # The current burst's frames still to emit, last first: (segment index ranges, delay).
-        self._frames: list[tuple[list[int], int]] = []
+        # The linked list of the current burst's frames that are still to emit.
+        self._next_frame: _PlannedFrame | None = None
+        self._last_frame: _PlannedFrame | None = None
         self._timer = CallbackTimer(self._emit_due_frames)
 
     def start_burst(self, burst: Burst) -> None:
@@ -77,21 +114,23 @@ class Channel(Radio):
         self._emit_due_frames()
 
     def finish_burst(self, burst: Burst) -> None:
-        if self._burst is None and not self._emit_single_segment(burst):
+        if self._burst is None:
             self._plan_frames(burst)
+        else:
+            self._timer.cancel()
         self._burst = None
-        self._timer.cancel()
-        while self._frames:
-            segments, delay = self._frames.pop()
-            if segments[-1] > burst.end:
-                segments = find_present(segments, burst.first, burst.end)
-            if segments:
-                self._emit_segments(burst, segments, delay)
+        planned = self._next_frame
+        self._next_frame = self._last_frame = None
+        while planned is not None:
+            part = planned if planned.end <= burst.end else planned.select_segments(0, burst.end)
+            if part is not None:
+                self._emit_segments(burst, part)
+            planned = planned.next
         transmission = burst.transmission
         data_size = 0
         if isinstance(transmission, DataTransmission):
             data_size = transmission.measure_data(burst.first, burst.end)
-        self.busy_until = burst.get_start_time(burst.end)
+        self.busy_until = burst.end_time
         self._context.ledger.record_transmission(
             self._context.now,
             self.link,
@@ -107,21 +146,10 @@ class Channel(Radio):
         )
         self._output.record_burst(self.link, burst)
 
-    def _emit_single_segment(self, burst: Burst) -> bool:
-        """Emit or lose a burst of one segment. Return False unless it lies inside one contact."""
-        actual = self._actual
-        actual.seek(burst.start)
-        is_inside = actual.start <= burst.start and burst.get_start_time(burst.end) <= actual.end
-        if not is_inside or self._peer_downtimes:
-            return False
-        if not self._loss.find_lost_segments(actual, burst, burst.first, burst.end):
-            self._emit_segments(burst, [burst.first, burst.end], actual.delay)
-        return True
-
     def _plan_frames(self, burst: Burst) -> None:
         self._burst = burst
         actual = self._actual
-        burst_end = burst.get_start_time(burst.end)
+        burst_end = burst.end_time
         index = burst.first
         while index < burst.end:
             start = burst.get_start_time(index)
@@ -130,16 +158,17 @@ class Channel(Radio):
                 index = burst.find_segment(min(actual.start - 1, burst_end)) + 1
                 continue
             end_index = burst.end
-            if burst_end > actual.end or self._peer_downtimes:
+            if burst_end > actual.end or self._peer_downtimes is not None:
                 end_index, is_carried = self._find_boundary(burst, index, burst_end)
                 if not is_carried:
                     index = end_index
                     continue
             lost = self._loss.find_lost_segments(actual, burst, index, end_index)
-            survivors = find_missing(lost, index, end_index) if lost else [index, end_index]
-            self._add_frames(burst, survivors)
+            if not lost:
+                self._add_frames(burst, _PlannedFrame(index, end_index, None, actual.delay))
+            elif survivors := _plan_frame(find_missing(lost, index, end_index), actual.delay):
+                self._add_frames(burst, survivors)
             index = end_index
-        self._frames.reverse()
 
     def _find_boundary(self, burst: Burst, index: int, burst_end: int) -> tuple[int, bool]:
         """Return how far the conditions of segment `index` last, and whether it is carried."""
@@ -150,106 +179,119 @@ class Channel(Radio):
         actual.seek(end - 1)
         limit = min(actual.end, burst_end)
         latency = actual.delay + self._processing_delay
-        for crash_time, restart_time in self._peer_downtimes:
+        for crash_time, restart_time in self._peer_downtimes or []:
             if end + latency < crash_time:
                 limit = min(limit, crash_time - latency - 1)
             elif end + latency <= restart_time:
                 return burst.find_segment(min(limit, restart_time - latency)), False
         return burst.find_segment(limit), True
 
-    def _add_frames(self, burst: Burst, segments: list[int]) -> None:
-        if not segments:
-            return
-        delay = self._actual.delay
-        first = segments[0]
-        end = segments[-1]
+    def _add_frames(self, burst: Burst, survivors: _PlannedFrame) -> None:
+        first = survivors.first
         transmission = burst.transmission
-        cuts: list[int] = []
-        if end > first + 1 and isinstance(transmission, DataTransmission):
-            if self._output.splits_batches:
-                cuts = list(range(first + 1, end))
-            elif transmission.plain_charge or _continues_block(burst, transmission):
-                cuts.append(first + 1)
-            latency = delay + self._processing_delay
-            for time in transmission.data_format.action_times:
-                if time >= burst.start + latency:
-                    cuts.append(min(end, burst.find_segment(time - latency - 1)))
-                    cuts.append(min(end, burst.find_segment(time - latency)))
-        if not cuts:
-            self._frames.append((segments, delay))
-            return
-        cuts.sort()
-        cuts.append(end)
-        for cut in cuts:
-            if cut > first:
-                part = find_present(segments, first, cut)
+        if survivors.end > first + 1 and isinstance(transmission, DataTransmission):
+            while (cut := self._find_cut(burst, transmission, survivors, first)) < survivors.end:
+                self._append_frame(survivors.select_segments(first, cut))
                 first = cut
-                if part:
-                    self._frames.append((part, delay))
+        is_whole = first == survivors.first
+        self._append_frame(survivors if is_whole else survivors.select_segments(first, NEVER))
+
+    def _find_cut(
+        self, burst: Burst, transmission: DataTransmission, survivors: _PlannedFrame, first: int
+    ) -> int:
+        """Return the least index above `first` at which a frame of `survivors` must end."""
+        if self._output.splits_batches or (
+            first == survivors.first
+            and (transmission.plain_charge or _continues_block(burst, transmission))
+        ):
+            return first + 1
+        cut = survivors.end
+        latency = survivors.delay + self._processing_delay
+        for time in transmission.data_format.action_times:
+            if time >= burst.start + latency:
+                index = burst.find_segment(time - latency - 1)
+                if index <= first:
+                    index = burst.find_segment(time - latency)
+                if index > first:
+                    cut = min(cut, index)
+        return cut
+
+    def _append_frame(self, planned: _PlannedFrame | None) -> None:
+        if planned is not None:
+            if self._last_frame is None:
+                self._next_frame = planned
+            else:
+                self._last_frame.next = planned
+            self._last_frame = planned
 
     def _emit_due_frames(self) -> None:
         burst = self._burst
-        while burst is not None and self._frames:
-            segments, delay = self._frames[-1]
-            if segments[-1] == burst.end:
+        while burst is not None and (planned := self._next_frame) is not None:
+            if planned.end == burst.end:
                 return
-            due_time = burst.get_start_time(segments[-1] - 1)
+            due_time = burst.get_start_time(planned.end - 1)
             if due_time > burst.start:
                 due_time += 1  # a preemption at the segment's start time still withdraws it
             if due_time > self._context.now:
                 self._context.set_timer(self._timer, due_time)
                 return
-            self._frames.pop()
-            self._emit_segments(burst, segments, delay)
+            self._next_frame = planned.next
+            self._emit_segments(burst, planned)
 
-    def _emit_segments(self, burst: Burst, segments: list[int], delay: int) -> None:
+    def _emit_segments(self, burst: Burst, planned: _PlannedFrame) -> None:
         """Emit one frame, except that segments which a later one can overtake go singly."""
         now = self._context.now
-        latency = delay + self._processing_delay
-        earliest = NEVER if now == burst.start else self._overtaking.find_earliest_frame(now)
+        if now == burst.start:
+            self._emit_frame(burst, planned, 0)
+            return
+        latency = planned.delay + self._processing_delay
+        earliest = self._overtaking.find_earliest_frame(now)
         # A parallel link can take over the session while the last segment is still radiating.
         has_parallel_link = len(self._overtaking.horizons) > 1
-        if earliest >= (burst.get_start_time(segments[-1]) if has_parallel_link else now) + latency:
-            self._emit_frame(burst, segments, delay, min(earliest, now + latency))
+        if earliest >= (burst.get_start_time(planned.end) if has_parallel_link else now) + latency:
+            self._emit_frame(burst, planned, min(earliest, now + latency))
             return
-        cut = max(segments[0], burst.find_segment(earliest - latency))
-        if cut > segments[0]:
-            self._emit_frame(burst, find_present(segments, segments[0], cut), delay, earliest)
-        for index in range(cut, segments[-1]):
-            single = find_present(segments, index, index + 1)
-            if single:
-                self._emit_frame(burst, single, delay, earliest)
+        cut = max(planned.first, burst.find_segment(earliest - latency))
+        if head := planned.select_segments(0, cut):
+            self._emit_frame(burst, head, earliest)
+        for index in range(cut, planned.end):
+            if single := planned.select_segments(index, index + 1):
+                self._emit_frame(burst, single, earliest)
 
-    def _emit_frame(self, burst: Burst, segments: list[int], delay: int, earliest: int) -> None:
+    def _emit_frame(self, burst: Burst, planned: _PlannedFrame, earliest: int) -> None:
         transmission = burst.transmission
-        size = 0
-        for bound in range(0, len(segments), 2):
-            size += transmission.get_size_before(segments[bound + 1])
-            size -= transmission.get_size_before(segments[bound])
-        tail = transmission.tail if segments[-1] == transmission.count else None
-        end = burst.get_start_time(segments[-1])
+        segments, delay = planned.segments, planned.delay
+        size = transmission.get_size_before(planned.end)
+        size -= transmission.get_size_before(planned.first)
+        if segments is not None:
+            for bound in range(1, len(segments) - 1, 2):
+                size -= transmission.get_size_before(segments[bound + 1])
+                size += transmission.get_size_before(segments[bound])
+        tail = transmission.tail if planned.end == transmission.count else None
+        end = burst.get_start_time(planned.end)
         # After a preemption the last surviving segment, which is plain data, may lie in the past.
         time = max(end + delay + self._processing_delay, earliest)
+        ranges, charge = _NO_RANGES, 0
         if isinstance(transmission, DataTransmission):
-            ranges = transmission.find_data_ranges(segments)
+            ranges = transmission.ranges
+            if size < transmission.size:
+                ranges = transmission.find_data_ranges(segments or [planned.first, planned.end])
             charge = transmission.plain_charge
             if tail is not None:
                 charge = transmission.data_format.charge
                 if tail.block is None or tail.block.length > transmission.data_format.segment_size:
                     self._add_action_times(transmission.data_format, time, tail.reorder_time)
-            batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
-        else:
-            batch = Batch(transmission.session, transmission.priority, 0, [], tail)
-        first_start = burst.get_start_time(segments[0])
+        batch = Batch(transmission.session, transmission.priority, charge, ranges, tail)
+        first_start = burst.get_start_time(planned.first)
         frame = Frame(time, self.link, burst.start, first_start, end, end + delay, size, batch)
         self._output.emit_frame(self.peer, frame)
 
     def _add_action_times(self, data_format: DataFormat, time: int, reorder_time: int) -> None:
         """Note that the receiver acts on a transmission's end at `time`, or defers that."""
-        if data_format.action_times:
+        action_times = vec[i64]([time, time + reorder_time])
+        if len(data_format.action_times):
             earliest = self._overtaking.find_earliest_frame(self._context.now)
-            data_format.action_times = [
-                action_time for action_time in data_format.action_times if action_time >= earliest
-            ]
-        data_format.action_times.append(time)
-        data_format.action_times.append(time + reorder_time)
+            for action_time in data_format.action_times:
+                if action_time >= earliest:
+                    action_times = vecs.append(action_times, action_time)
+        data_format.action_times = action_times

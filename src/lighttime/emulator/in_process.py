@@ -10,11 +10,23 @@ from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 
 
+def _needs_sync(node: EmulatedNode) -> bool:
+    """Return whether the frames in `node.outbox` depend on unsynced commit points."""
+    committer = node.committer
+    return committer.needs_sync or (
+        any(carries_signal(frame) for _, frame, _ in node.outbox)
+        and committer.is_signal_blocked(committer.store.get_durable_ticket())
+    )
+
+
 class Simulation:
+    """Frames wait for syncs only if the caller supplies `stores`, as it must for `restart_node`."""
+
     def __init__(self, run_config: RunConfig, stores: list[MemoryStore] | None = None) -> None:
         self._run_config = run_config
         self.now = 0
         self.event_count = 0
+        self._syncs_frames = stores is not None
         self.stores = stores or [MemoryStore() for _ in run_config.plan.nodes]
         self.nodes = [
             EmulatedNode(run_config, index, store) for index, store in enumerate(self.stores)
@@ -61,6 +73,7 @@ class Simulation:
 
     def restart_node(self, index: int) -> None:
         """Recover a node from its store after an unscripted death at the current time."""
+        assert self._syncs_frames, "restart_node needs the `stores` argument"
         node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
         for peer in self._run_config.plan.get_neighbors(index):
             node.set_earliest_send_time(peer, self.now)
@@ -75,10 +88,7 @@ class Simulation:
     def _flush_node(self, node: EmulatedNode) -> None:
         committer = node.committer
         if node.outbox:
-            if committer.needs_sync or (
-                any(carries_signal(frame) for _, frame, _ in node.outbox)
-                and committer.is_signal_blocked(committer.store.get_durable_ticket())
-            ):
+            if self._syncs_frames and _needs_sync(node):
                 committer.write_commit(node.now, True)
             for peer, frame, data in node.outbox:
                 assert not isinstance(data, list), "only node processes send file ranges"
@@ -86,7 +96,7 @@ class Simulation:
                 self.schedule_node(peer, frame.time)
             node.outbox = []
         if committer.is_write_due():
-            committer.write_commit(node.now, False)
+            committer.write_commit(node.now, not self._syncs_frames)
 
 
 def run_in_process(run_config: RunConfig) -> list[bytes]:

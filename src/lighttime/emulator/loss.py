@@ -1,11 +1,11 @@
 """Which segments a link loses: the `loss_model` setting."""
 
 import math
-import struct
 from typing import Final
 
-from mypy_extensions import mypyc_attr
-from xxhash import xxh3_64_intdigest
+from librt.strings import BytesWriter, read_i64_be, write_i64_le
+from mypy_extensions import i64, mypyc_attr
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from lighttime.plan.constants import DAY
 from lighttime.plan.cursor import ContactCursor, compute_airtime
@@ -15,7 +15,9 @@ from lighttime.protocol.ranges import add_range
 
 REFERENCE_SEGMENT_SIZE: Final = 1400
 MAX_CELL_LENGTH: Final = DAY
-_pack_draw: Final = struct.Struct("<qq").pack
+_DRAW_MASK: Final = (1 << 52) - 1
+_NO_SEGMENTS: Final[list[int]] = []
+_compute_digest: Final = xxh3_64_digest
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)
@@ -51,39 +53,53 @@ class PoissonLoss(LossModel):
         self._mean_gap = 1.0
         self._cell_length = 1
         self._event_length = 0
+        # No loss event lies in this time range.
+        self._clear_start = 0
+        self._clear_end = 0
 
     def find_lost_segments(
         self, contact: ContactCursor, burst: Burst, first: int, end: int
     ) -> list[int]:
         if contact.loss <= 0.0:
-            return []
+            return _NO_SEGMENTS
         if contact.loss >= 1.0:
             return [first, end]
         if contact.row != self._row:
             self._configure(contact)
         start_time = burst.get_start_time(first) - self._event_length
         end_time = burst.get_start_time(end)
-        lost: list[int] = []
+        if self._clear_start <= start_time and end_time <= self._clear_end:
+            return _NO_SEGMENTS
+        lost = _NO_SEGMENTS
         cell_start = start_time - start_time % self._cell_length
         while cell_start < end_time:
-            cell_end = min(cell_start + self._cell_length, end_time)
-            time = cell_start
+            cell_end = cell_start + self._cell_length
             draw = 0
-            while True:
-                bits: int = xxh3_64_intdigest(_pack_draw(cell_start, draw), self._key) >> 12
-                time += int(min(-math.log((bits + 1) / 2.0**52) * self._mean_gap, 1e18))
-                if time >= cell_end:
-                    break
+            time = cell_start + self._draw_gap(cell_start, draw)
+            while time < min(cell_end, end_time):
                 if time >= start_time:
                     last = burst.find_segment(time + self._event_length)
+                    lost = lost or []
                     add_range(lost, burst.find_segment(time), last + 1)
                 draw += 1
-            cell_start += self._cell_length
+                time += self._draw_gap(cell_start, draw)
+            self._clear_start = end_time if lost else start_time
+            self._clear_end = min(time, cell_end)
+            cell_start = cell_end
         return lost
+
+    def _draw_gap(self, cell_start: i64, draw: i64) -> int:
+        """Return the time before loss event number `draw` of a cell."""
+        message = BytesWriter()
+        write_i64_le(message, cell_start)
+        write_i64_le(message, draw)
+        bits = read_i64_be(_compute_digest(message.getvalue(), self._key), 0) >> 12 & _DRAW_MASK
+        return i64(min(-math.log(float(bits + 1) / 2.0**52) * self._mean_gap, 1e18))
 
     def _configure(self, contact: ContactCursor) -> None:
         airtime = compute_airtime(REFERENCE_SEGMENT_SIZE, contact.rate)
         self._row = contact.row
+        self._clear_start = self._clear_end = 0
         self._event_length = (contact.burst - 1) * airtime
         self._mean_gap = airtime * contact.burst / -math.log1p(-contact.loss)
         self._cell_length = max(1, min(MAX_CELL_LENGTH, int(self._mean_gap)))

@@ -63,12 +63,14 @@ class LinkScheduler:
         """Return the earliest time, not before now, at which there is a segment to send."""
         now = self._context.now
         queue = self._queue
-        if queue.control:
+        if queue.first_control is not None:
             return now
         if queue.sender_count:
             for priority in range(CONTROL + 1):
                 if queue.find_sender(priority, self._type_bit) is not None:
                     return now
+        if not self._hop.queues:
+            return NEVER
         return max(now, self._aggregator.get_ready_time(self._transmitter))
 
     def _has_urgent_work(self, sender: DataSender) -> bool:
@@ -80,7 +82,7 @@ class LinkScheduler:
         if queue.has_urgent_control or queue.find_sender(CONTROL, self._type_bit) is not None:
             return True
         now = self._context.now
-        if queue.control:
+        if queue.first_control is not None:
             transmitter.radio.schedule.seek(now)
             if (
                 transmitter.deadline + self._round_trip.turnaround

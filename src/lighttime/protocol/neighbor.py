@@ -32,6 +32,7 @@ from lighttime.protocol.ltp.events import (
     ImportOpened,
     ImportRefused,
     RepairQueued,
+    Reservation,
     SilenceDetected,
     SilenceEnded,
 )
@@ -56,7 +57,6 @@ class Neighbor:
         self.peer = peer
         self.hop = forwarder.get_hop(peer)
         self._context = services.context
-        self.reservations: dict[int, int] = {}  # the remaining bytes, by import session
         self._status_time = -1  # creation time of the latest signal
         self._was_status_empty = True
         self.span = span = Span(self._context, peer, radios, inbound_links)
@@ -91,13 +91,13 @@ class Neighbor:
 
     def handle_event(self, event: Event) -> None:
         if isinstance(event, ImportOpened):
-            self._change_reservation(event.session, event.charge)
-            self.reservations[event.session] = event.charge
-            self._context.payloads.open_import(self.peer, event.session)
+            self._add_reserved_size(event.reservation.session, event.reservation.size)
+            self._context.payloads.open_import(self.peer, event.reservation.session)
         elif isinstance(event, BundlesReceived):
             self._receive_bundles(event)
         elif isinstance(event, ImportEnded):
-            self._end_reservation(event.session)
+            self._reduce_reservation(event.reservation, event.reservation.size)
+            self._context.payloads.close_import(self.peer, event.reservation.session)
         elif isinstance(event, ImportRefused):
             if event.priority == EXPEDITED:
                 record_expedited_refusal(self._services, self.span, event.session, event.charge)
@@ -158,7 +158,7 @@ class Neighbor:
 
     def _handle_transfer_event(self, transfer: Transfer, event: ExportEvent) -> None:
         if isinstance(event, ExportRadiated):
-            transfer.handle_radiated(event.departure)
+            transfer.start_fixed_timer(event.custody_deadline)
         elif isinstance(event, ExportCompleted):
             transfer.handle_completed(event.arrival)
             self._interruptions.handle_session_end()
@@ -177,31 +177,24 @@ class Neighbor:
         )
 
     def _receive_bundles(self, event: BundlesReceived) -> None:
-        session = event.session
-        reserved_size = self.reservations.get(session, 0)
+        reservation = event.reservation
         reception = BlockReception(
             self._services,
             self._eviction,
-            session,
+            reservation.session,
             event.block,
             event.received,
             event.indexes,
-            reserved_size > 0,
+            reservation.size > 0,
         )
-        charge = min(reserved_size, reception.charge)
-        if charge:
-            self._change_reservation(session, -charge)
-            self.reservations[session] = reserved_size - charge
+        self._reduce_reservation(reservation, min(reservation.size, reception.charge))
         expiry = reception.process_bundles()
         self.signals.schedule_signal(reception.charge, expiry, self._get_signal_limit())
 
-    def _end_reservation(self, session: int) -> None:
-        charge = self.reservations.get(session)
-        if charge is not None:
-            del self.reservations[session]
-            if charge:
-                self._change_reservation(session, -charge)
-            self._context.payloads.close_import(self.peer, session)
+    def _reduce_reservation(self, reservation: Reservation, size: int) -> None:
+        if size:
+            reservation.size -= size
+            self._add_reserved_size(reservation.session, -size)
 
     def _build_status(self, flags: int) -> bytes:
         stall = self._eviction.sent = self._eviction.current
@@ -238,7 +231,7 @@ class Neighbor:
         self.back_pressure.handle_advertisement(has_accepted and not is_deadlocked)
         services.evictor.receive_status(self._eviction, status, has_refused)
 
-    def _change_reservation(self, session: int, size: int) -> None:
+    def _add_reserved_size(self, session: int, size: int) -> None:
         self._advertiser.reserved_size += size
         self._services.custodian.budget.add_reservation(size)
         self._context.ledger.record_reservation(self._context.now, self.peer, session, size)

@@ -66,7 +66,10 @@ def radiate_during_announced_outage(patcher):
 
 @register_defect(audit_cases.make_relay_run_config, "link.rate")
 def exceed_rate(patcher):
-    patcher.call_after(Burst, "__init__", lambda self, *_: setattr(self, "rate", self.rate + 1))
+    def increase_rate(call, burst, transmission, start, rate):
+        call(burst, transmission, start, rate + 1)
+
+    patcher.wrap_function(Burst, "__init__", increase_rate)
 
 
 @register_defect(audit_cases.make_priority_run_config, "link.overlap")

@@ -139,9 +139,8 @@ class Transfer(Timer):
         )
         self.export.start(use)
 
-    def handle_radiated(self, departure: int) -> None:
-        deadline = self._table.span.policy.find_custody_deadline(departure)
-        if deadline < NEVER and not self.is_closed:
+    def start_fixed_timer(self, deadline: int) -> None:
+        if not self.is_closed:
             self._has_fixed_deadline = True
             self._table.context.set_timer(self, deadline)
 

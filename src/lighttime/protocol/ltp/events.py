@@ -1,5 +1,7 @@
 """What the LTP spans of a node report. They call nothing in the bundle layer."""
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.protocol.bp.block import Block, SignalBundle
 
 
@@ -20,11 +22,11 @@ class ExportEvent(Event):
 
 
 class ExportRadiated(ExportEvent):
-    """Every byte of the block has left once, the last at `departure`."""
+    """Every byte of the block has left once, and the timer policy has a `custody_deadline`."""
 
-    def __init__(self, peer: int, owner: object, departure: int) -> None:
+    def __init__(self, peer: int, owner: object, custody_deadline: int) -> None:
         super().__init__(peer, owner)
-        self.departure = departure
+        self.custody_deadline = custody_deadline
 
 
 class RepairQueued(ExportEvent):
@@ -47,25 +49,31 @@ class ExportCancelled(ExportEvent):
         self.reason = reason
 
 
-class ImportEvent(Event):
-    def __init__(self, peer: int, session: int) -> None:
-        super().__init__(peer)
+@mypyc_attr(acyclic=True)
+class Reservation:
+    """The storage for the block of an import session. The client reduces `size` as it stores."""
+
+    def __init__(self, session: int, size: int) -> None:
         self.session = session
+        self.size = size
+
+
+class ImportEvent(Event):
+    def __init__(self, peer: int, reservation: Reservation) -> None:
+        super().__init__(peer)
+        self.reservation = reservation
 
 
 class ImportOpened(ImportEvent):
-    """The session needs a reservation of `charge` bytes."""
-
-    def __init__(self, peer: int, session: int, charge: int) -> None:
-        super().__init__(peer, session)
-        self.charge = charge
+    """The session needs its reservation. If the size is 0, there is no such event."""
 
 
-class ImportRefused(ImportEvent):
+class ImportRefused(Event):
     """The session was cancelled, because the node had no storage for `charge` bytes."""
 
     def __init__(self, peer: int, session: int, priority: int, charge: int) -> None:
-        super().__init__(peer, session)
+        super().__init__(peer)
+        self.session = session
         self.priority = priority
         self.charge = charge
 
@@ -74,16 +82,21 @@ class BundlesReceived(ImportEvent):
     """The bundles in the index ranges `indexes` are intact in the byte ranges `received`."""
 
     def __init__(
-        self, peer: int, session: int, block: Block, received: list[int], indexes: list[int]
+        self,
+        peer: int,
+        reservation: Reservation,
+        block: Block,
+        received: list[int],
+        indexes: list[int],
     ) -> None:
-        super().__init__(peer, session)
+        super().__init__(peer, reservation)
         self.block = block
         self.received = received
         self.indexes = indexes
 
 
 class ImportEnded(ImportEvent):
-    """The session delivers no further bundles."""
+    """A session that was opened with a reservation delivers no further bundles."""
 
 
 class SignalReceived(Event):

@@ -203,8 +203,10 @@ class ExportSession(DataSender):
             is_finished = not self._red_length or not self.hop.round_trip.can_answer(departure - 1)
             if self._initial_count:
                 self._initial_count -= 1
-                if not self._initial_count:
-                    self._emit_event(ExportRadiated(self.hop.peer, self._owner, departure))
+                if not self._initial_count and self.priority != CONTROL:
+                    deadline = self.hop.policy.find_custody_deadline(departure)
+                    if deadline < NEVER:
+                        self._emit_event(ExportRadiated(self.hop.peer, self._owner, deadline))
         if self.pending:
             self.hop.queue.add_sender(self, True)
             return

@@ -4,6 +4,10 @@ from __future__ import annotations
 
 from typing import Final
 
+from librt import vecs
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from lighttime.ledger.schema import TIMER_INACTIVITY, TIMER_REPORT
 from lighttime.plan.constants import MINUTE, NEVER, SECOND
 from lighttime.protocol.bp.block import Block
@@ -12,6 +16,7 @@ from lighttime.protocol.ltp.control import CancellationTable, ControlRequest
 from lighttime.protocol.ltp.events import (
     BundlesReceived,
     ImportEnded,
+    Reservation,
     SignalReceived,
 )
 from lighttime.protocol.ltp.export_session import choose_first_serial
@@ -47,11 +52,14 @@ MAX_REPORT_TIMER_PERIOD: Final = 2 * MINUTE
 
 def merge_data(received: list[int], ranges: list[int]) -> int:
     """Add `ranges` to `received`, and return how many of their bytes it already had."""
+    if not received:
+        received += ranges
+        return 0
     redundant_size = 0
     for index in range(0, len(ranges), 2):
         start = ranges[index]
         end = ranges[index + 1]
-        if received and start < received[-1]:
+        if start < received[-1]:
             redundant_size += measure_ranges(find_present(received, start, end))
         add_range(received, start, end)
     return redundant_size
@@ -109,11 +117,13 @@ class DeferredCheckpoint(Timer):
 class ImportSession(Timer):
     """Collects one block. Its timer detects inactivity."""
 
-    def __init__(self, owner: ImportOwner, session: int, received: list[int]) -> None:
+    def __init__(self, owner: ImportOwner, reservation: Reservation, received: list[int]) -> None:
         super().__init__()
         self._owner = owner
         self.hop = owner.hop
-        self.session = session
+        self.session = session = reservation.session
+        self.reservation = reservation
+        self._is_reserved = reservation.size > 0
         self.is_delivered = False
         self.is_closed = False
         self.reports: list[Report] = []  # unacknowledged
@@ -125,8 +135,8 @@ class ImportSession(Timer):
         self._has_ended = False  # the sender has radiated the whole block
         # The sender would take a serial number of an earlier incarnation for a duplicate.
         self._first_serial = choose_first_serial(session + owner.hop.context.incarnation)
-        self._lower_bounds: list[int] = []  # of every report so far
-        self._checkpoint_serials: list[int] = []
+        self._lower_bounds = vec[i64]()  # of every report so far
+        self._checkpoint_serials = vec[i64]()
         self._primary_upper = 0
         self._has_claimed_all = False
         # Partial custody: the ranges received at a checkpoint, until their intact bundles are
@@ -225,7 +235,7 @@ class ImportSession(Timer):
     def reopen(self) -> None:
         """Prepare a closed session, whose block was delivered, to answer a repeated checkpoint."""
         self.is_closed = False
-        self._checkpoint_serials.clear()
+        self._checkpoint_serials = vec[i64]()
 
     def _has_red_part(self) -> bool:
         return covers_prefix(self._received, self._red_length)
@@ -269,7 +279,7 @@ class ImportSession(Timer):
         self._taken = intact
         if indexes:
             self.hop.context.emit_event(
-                BundlesReceived(self.hop.peer, self.session, block, self._received, indexes)
+                BundlesReceived(self.hop.peer, self.reservation, block, self._received, indexes)
             )
 
     def _deliver_block(self) -> None:
@@ -285,7 +295,8 @@ class ImportSession(Timer):
             self.hop.context.emit_event(SignalReceived(self.hop.peer, signal))
 
     def _end_reservation(self) -> None:
-        self.hop.context.emit_event(ImportEnded(self.hop.peer, self.session))
+        if self._is_reserved:
+            self.hop.context.emit_event(ImportEnded(self.hop.peer, self.reservation))
 
     def _answer_checkpoint(self, checkpoint: Segment, upper: int) -> None:
         """Send the report whose scope RFC 5326, 6.11 defines, in as many segments as needed."""
@@ -299,7 +310,7 @@ class ImportSession(Timer):
             # Late data may have completed the red part since that report.
             if self._has_claimed_all or not self._has_red_part():
                 return
-        self._checkpoint_serials.append(checkpoint_serial)
+        self._checkpoint_serials = vecs.append(self._checkpoint_serials, checkpoint_serial)
         if self._has_red_part():
             self._has_claimed_all = True
             self._send_report(checkpoint, 0, [0, self._red_length])
@@ -326,7 +337,7 @@ class ImportSession(Timer):
         serial = self._first_serial + len(self._lower_bounds)
         segment = Segment(REPORT, serial, checkpoint.serial, None, lower, claims[-1], claims)
         segment.echo = checkpoint.departure
-        self._lower_bounds.append(lower)
+        self._lower_bounds = vecs.append(self._lower_bounds, lower)
         report = Report(self, segment, serial)
         self.reports.append(report)
         report.send()

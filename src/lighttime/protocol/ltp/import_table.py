@@ -8,6 +8,7 @@ from lighttime.plan.constants import CONTROL, DAY
 from lighttime.protocol.ltp.events import (
     ImportOpened,
     ImportRefused,
+    Reservation,
     SignalReceived,
 )
 from lighttime.protocol.ltp.hop import Hop
@@ -45,6 +46,7 @@ class ImportTable(ImportOwner):
         self._buffer_session = 0  # whose data is in the input buffer, if it is in `buffered`
         # A delivered session whose report was never acknowledged is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
+        self._max_closed_session = 0  # a cancelled session is closed too
 
     def receive_batch(self, batch: Batch, arrival: int, has_storage: bool) -> int:
         """Process data segments, and return how many of their bytes were already here."""
@@ -54,14 +56,16 @@ class ImportTable(ImportOwner):
         is_active = tail is not None or batch.charge > 0
         receiver = self.sessions.get(session)
         if receiver is None:
-            if session in self._closed or session in self.cancellations.requests:
+            if session <= self._max_closed_session and (
+                session in self._closed or session in self.cancellations.requests
+            ):
                 return self._receive_late_batch(batch, arrival)
             # Every new session passes through the buffer, also if it arrives as one batch.
             if len(self.buffered) >= BUFFERED_SESSION_LIMIT and session not in self.buffered:
                 self.discard_buffered(min(self.buffered))
             is_segment = is_active and ranges[-1] - ranges[0] <= self.hop.parameters.segment_size
             if batch.priority != CONTROL and not is_segment and session != self._buffer_session:
-                if self._buffer_session in self.buffered:
+                if self.buffered and self._buffer_session in self.buffered:
                     self.discard_buffered(self._buffer_session)
                 self._buffer_session = session
             if not is_active:
@@ -115,12 +119,14 @@ class ImportTable(ImportOwner):
             self.close_session(session)
             self.cancellations.send_cancellation(session, REASON_SYSTEM)
             return None
-        received = self._take_buffered(session) if session in self.buffered else []
+        is_buffered = len(self.buffered) > 0 and session in self.buffered
+        received = self._take_buffered(session) if is_buffered else []
+        reservation = Reservation(session, batch.charge)
         if batch.charge:
-            hop.context.emit_event(ImportOpened(hop.peer, session, batch.charge))
+            hop.context.emit_event(ImportOpened(hop.peer, reservation))
         elif received:  # the client stores none of this block
             hop.context.payloads.close_import(hop.peer, session)
-        receiver = self.sessions[session] = ImportSession(self, session, received)
+        receiver = self.sessions[session] = ImportSession(self, reservation, received)
         return receiver
 
     def _can_reorder(self) -> bool:
@@ -128,6 +134,7 @@ class ImportTable(ImportOwner):
         return self.hop.round_trip.inbound.has_parallel_links or not self.hop.policy.uses_probes
 
     def _add_closed(self, session: int, unacknowledged: ImportSession | None) -> None:
+        self._max_closed_session = max(self._max_closed_session, session)
         self._closed[session] = unacknowledged
         if len(self._closed) > CLOSED_SESSION_LIMIT:
             del self._closed[next(iter(self._closed))]

@@ -87,7 +87,7 @@ class DataFormat:
         if has_pointer:
             self.fixed_size += BUNDLE_POINTER_SIZE
         # For the radio: when the receiver reads the session's state. No batch spans these times.
-        self.action_times: list[int] = []
+        self.action_times = vec[i64]()
 
 
 class DataTransmission(Transmission):
@@ -220,11 +220,20 @@ class Burst:
         self.first = transmission.sent_count
         self.end = transmission.count
         self._position = transmission.get_size_before(self.first)
+        self.end_time = start + compute_airtime(transmission.size - self._position, rate)
+
+    def truncate_segments(self, end: int) -> None:
+        """Omit the segments from index `end` on."""
+        if end < self.end:
+            self.end_time = self.get_start_time(end)
+            self.end = end
 
     def get_start_time(self, index: int) -> int:
         """Return when segment `index` starts, which is when the one before it ends."""
         if index == self.first:
             return self.start
+        if index == self.end:
+            return self.end_time
         size = self.transmission.get_size_before(index) - self._position
         return self.start + compute_airtime(size, self.rate)
 

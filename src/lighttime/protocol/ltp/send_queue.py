@@ -18,6 +18,7 @@ class ControlTransmission(Transmission):
     ) -> None:
         super().__init__(session, CONTROL, use, segment, size)
         self.request = request
+        self.next: ControlTransmission | None = None  # in the queue
 
 
 class DataSender(Timer):
@@ -46,8 +47,9 @@ class SendQueue:
         self.context = context
         self._peer = peer
         self.needs_service = False
-        self.control: list[ControlTransmission] = []
-        self.has_urgent_control = False  # one of `control` may not wait for the end of a burst
+        self.first_control: ControlTransmission | None = None
+        self._last_control: ControlTransmission | None = None
+        self.has_urgent_control = False  # a control segment may not wait for the end of a burst
         self.sender_count = 0
         self._senders: list[list[DataSender]] = [[], [], [], []]
 
@@ -58,22 +60,26 @@ class SendQueue:
             self.context.due_peers = vecs.append(self.context.due_peers, self._peer)
 
     def add_control(self, transmission: ControlTransmission, is_urgent: bool) -> None:
-        self.control.append(transmission)
+        if self._last_control is None:
+            self.first_control = transmission
+        else:
+            self._last_control.next = transmission
+        self._last_control = transmission
         self.has_urgent_control = self.has_urgent_control or is_urgent
         self.request_service()
 
     def find_control(self) -> ControlTransmission | None:
         """Return the first control segment, after dropping those whose request has closed."""
-        while self.control:
-            request = self.control[0].request
-            if request is None or not request.is_closed:
-                return self.control[0]
-            self.remove_first_control()
-        return None
+        while (control := self.first_control) is not None:
+            if control.request is None or not control.request.is_closed:
+                break
+            self.remove_first_control(control)
+        return control
 
-    def remove_first_control(self) -> None:
-        self.control.pop(0)
-        if not self.control:
+    def remove_first_control(self, control: ControlTransmission) -> None:
+        self.first_control = control.next
+        if control.next is None:
+            self._last_control = None
             self.has_urgent_control = False
 
     def add_sender(self, sender: DataSender, is_resumed: bool) -> None:

@@ -31,7 +31,7 @@ from lighttime.protocol.timers import CallbackTimer
 LAST_REPLY_TIMEOUT: Final = 10 * MINUTE
 
 
-class Span:
+class Span(Hop):
     """Sessions in both directions with `peer`, and the transmitters of all links to it.
 
     It reports through `context.events`, and adds `peer` to `context.due_peers` if it has new work.
@@ -44,17 +44,9 @@ class Span:
         radios: list[Radio],
         inbound_links: list[int],
     ) -> None:
-        self.context = context
-        self.peer = peer
-        self._hop = hop = Hop(context, peer, radios, inbound_links)
-        self.queue = hop.queue
-        self.parameters = hop.parameters
-        self.round_trip = hop.round_trip
-        self.policy = hop.policy
-        self.prober = hop.prober
-        self.transmitters = hop.transmitters
-        self.exports = ExportTable(hop)
-        self.imports = ImportTable(hop)
+        super().__init__(context, peer, radios, inbound_links)
+        self.exports = ExportTable(self)
+        self.imports = ImportTable(self)
         self.session_counts = self.exports.counts  # open exports by priority
         self._schedules = [radio.schedule for radio in radios]
         self._stall_timer = CallbackTimer(self._close_stalled)
@@ -132,11 +124,10 @@ class Span:
             self.imports.close_unanswerable()
 
     def _receive_control(self, session: int, segment_type: int, segment: Segment) -> None:
-        hop = self._hop
         if segment_type == REPORT:
             serial: int = segment.serial
-            size = measure_header(hop.engine, session) + measure_sdnv(serial)
-            self._send_ack(session, Segment(REPORT_ACK, serial), size, not hop.policy.uses_probes)
+            size = measure_header(self.engine, session) + measure_sdnv(serial)
+            self._send_ack(session, Segment(REPORT_ACK, serial), size, not self.policy.uses_probes)
             export = self.exports.sessions.get(session)
             if export is not None:
                 export.receive_report(segment)
@@ -147,11 +138,11 @@ class Span:
             if receiver is not None:
                 receiver.receive_report_ack(segment.serial)
         elif segment_type == CANCEL_BY_SENDER:
-            size = measure_header(hop.peer_engine, session)
+            size = measure_header(self.peer_engine, session)
             self._send_ack(session, Segment(CANCEL_BY_SENDER_ACK), size, True)
             self.imports.close_session(session)
         elif segment_type == CANCEL_BY_RECEIVER:
-            size = measure_header(hop.engine, session)
+            size = measure_header(self.engine, session)
             self._send_ack(session, Segment(CANCEL_BY_RECEIVER_ACK), size, True)
             if session in self.exports.sessions:
                 self.exports.sessions[session].handle_cancellation(segment.serial)
@@ -162,4 +153,4 @@ class Span:
 
     def _send_ack(self, session: int, segment: Segment, size: int, is_urgent: bool) -> None:
         transmission = ControlTransmission(session, USE_CONTROL, segment, size, None)
-        self._hop.queue.add_control(transmission, is_urgent)
+        self.queue.add_control(transmission, is_urgent)

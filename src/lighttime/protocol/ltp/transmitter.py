@@ -45,7 +45,7 @@ class Transmitter(Timer):
         """End the current burst with the segment that is being radiated."""
         burst = self._burst
         if burst is not None:
-            burst.end = min(burst.end, burst.find_segment(self._context.now - 1) + 1)
+            burst.truncate_segments(burst.find_segment(self._context.now - 1) + 1)
             self.cancel()
             self._finish_burst(burst)
             self._queue.request_service()
@@ -54,7 +54,7 @@ class Transmitter(Timer):
         """Radiate the queue's first control segment. Return False if it does not fit."""
         if not self._start_burst(transmission, None):
             return False
-        self._queue.remove_first_control()
+        self._queue.remove_first_control(transmission)
         if transmission.request is not None:
             transmission.request.start_timer(self.radio.busy_until)
         return True
@@ -68,13 +68,14 @@ class Transmitter(Timer):
         schedule = self.radio.schedule
         schedule.seek(now)
         burst = Burst(transmission, now, schedule.rate)
-        end_time = burst.get_start_time(burst.end)
-        if end_time > min(schedule.end, now + MAX_BURST_TIME):
+        if burst.end_time > min(schedule.end, now + MAX_BURST_TIME):
             limit = max(burst.first + 1, burst.find_segment(now + MAX_BURST_TIME))
-            burst.end = min(limit, burst.find_segment(min(schedule.end, end_time)))
+            burst.truncate_segments(
+                min(limit, burst.find_segment(min(schedule.end, burst.end_time)))
+            )
             if burst.end == burst.first:
                 return False
-            end_time = burst.get_start_time(burst.end)
+        end_time = burst.end_time
         transmission.tail.departure = end_time
         transmission.tail.excess_delay = self._round_trip.inbound.excess_delay
         self.sender = sender
