@@ -6,11 +6,12 @@ from random import Random
 import numpy as np
 import pytest
 
-from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, SECOND
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.cost_kernel import estimate_cost
-from lighttime.protocol.routing.cost_tables import CostTables
+from lighttime.protocol.routing.cost_tables import NO_TABLE, CostTables
 from lighttime.protocol.routing.kernel import search_route
+from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 from lighttime.protocol.routing.search import RouteSearch, get_first_hop_key, get_node_key
 from lighttime.scenario.generators.stress import generate_stress
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
@@ -23,14 +24,14 @@ def make_search(plan):
     return RouteSearch(graph.build_graph_tables(plan, plan.contacts.rate), SECOND)
 
 
-def draw_plan(random):
+def draw_plan(random, delays=(0, 1, 40)):
     """Draw one-way and parallel links on which a later contact can arrive earlier."""
     contacts = []
     pairs = list(itertools.permutations(NODE_NAMES, 2))
     for ends, link_type in random.sample(list(itertools.product(pairs, "xy")), 18):
         times = sorted(random.sample(range(200), 2 * random.randint(1, 3)))
         for start, end in zip(times[::2], times[1::2], strict=True):
-            rate, delay = random.choice((800, 8000)), random.choice((0, 1, 40))
+            rate, delay = random.choice((800, 8000)), random.choice(delays)
             contacts.append((*ends, start, end, rate, delay, 0.0, link_type))
     return make_scenario(contacts, nodes=NODE_NAMES).plan
 
@@ -58,7 +59,7 @@ def enumerate_routes(plan, path, rows, time, size, ready_times):
 def test_search_finds_the_earliest_arrival_with_the_fewest_hops(seed):
     random = Random(seed)
     for _ in range(30):
-        plan = draw_plan(random)
+        plan = draw_plan(random, (0, 1, 40) if seed % 2 else (0, 11, 11, 12, 12, 40))
         search = make_search(plan)
         time, size = random.randrange(100) * SECOND, random.choice((0, 1000))
         keys = random.sample(range(-12, len(plan.contacts.start)), random.choice((0, 8)))
@@ -126,6 +127,24 @@ def test_cost_tables_change_no_earliest_arrival_or_hop_count(min_entry_count):
             arrival, rows = guided.find_route(*arguments)
             expected_arrival, expected_rows = unguided.find_route(*arguments)
             assert (arrival, len(rows)) == (expected_arrival, len(expected_rows))
+
+
+@pytest.mark.parametrize(("exit_node", "has_shortcut"), [("a", False), ("b", True)])
+def test_search_enters_another_region_only_if_that_can_improve_on_an_exit(exit_node, has_shortcut):
+    """The workspace has fewer labels than the chain of remote nodes needs."""
+    chain = [f"r{index}" for index in range(20)]
+    contacts = [("a", "b", 900, 999), ("b", "c", 0, 999), ("a", chain[0], 0, 999, 8000, 40)]
+    contacts += [(*pair, 0, 999) for pair in itertools.pairwise(chain)]
+    contacts.append((chain[-1], exit_node, 0, 999, 8000, 40))
+    plan = make_scenario(contacts, nodes=["a", "b", "c", *chain]).plan
+    tables = graph.build_graph_tables(plan, plan.contacts.rate)
+    arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound")]
+    arrays.append(np.empty((2, 0), np.int64))
+    inputs = (*map(graph.view_read_only, arrays), np.empty((0, 2), np.int64), NO_TABLE)
+    workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
+    result = search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
+    assert result == ((0, WORKSPACE_FULL) if has_shortcut else (904 * SECOND, 2))
+    assert make_search(plan).find_route(0, 2, 0)[0] == (122 if has_shortcut else 904) * SECOND
 
 
 def test_ties_prefer_the_latest_termination_then_the_lowest_next_hop():

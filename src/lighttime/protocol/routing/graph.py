@@ -29,7 +29,8 @@ TYPE_BIT: Final = 2
 
 # Fields of the "nodes" table. After the nodes, it has a column for each region, a set of nodes that
 # low-delay links connect, and one for the last offset. A region's inbound windows are the union of
-# those from each other region.
+# those from each other region. Its outbound rows have only a PEER: each *exit*, a node outside the
+# region that has a link from it. Tables of earlier releases have no such rows.
 LINK_OFFSET: Final = 0
 NUMBER_RANK: Final = 1  # rank of the ipn node number
 STORAGE: Final = 2
@@ -91,7 +92,10 @@ def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     timeline = windows[: SKIP + 1].T.copy()
     timeline[:, WINDOW] = np.arange(len(timeline))
     timeline[:, PEER] = receivers
-    outbound, outbound_offsets = _sort_timeline(timeline, senders, column_count)
+    exits, exit_regions = _list_region_exits(plan, regions)
+    outbound, outbound_offsets = _sort_timeline(
+        np.vstack((timeline, exits)), np.append(senders, exit_regions), column_count
+    )
     timeline[:, PEER] = senders
     merged, merged_receivers = _merge_region_windows(timeline, regions[senders], regions[receivers])
     timeline, receivers = np.vstack((timeline, merged)), np.append(receivers, merged_receivers)
@@ -130,6 +134,15 @@ def _find_regions(plan: Plan, windows: IntArray) -> IntArray:
         np.minimum.at(roots, roots[ends].max(axis=0), roots[ends].min(axis=0))
         roots = roots[roots]
     return np.asarray(len(plan.nodes) + np.unique(roots, return_inverse=True)[1])
+
+
+def _list_region_exits(plan: Plan, regions: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the regions' outbound rows, and the region of each."""
+    senders, receivers = regions[plan.link_source], plan.link_destination
+    pairs = np.unique(np.array([senders, receivers])[:, senders != regions[receivers]], axis=1)
+    exits = np.zeros((pairs.shape[1], SKIP + 1), dtype=np.int64)
+    exits[:, PEER] = pairs[1]
+    return exits, pairs[0]
 
 
 def _merge_region_windows(

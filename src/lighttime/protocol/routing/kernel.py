@@ -15,11 +15,13 @@ from lighttime.protocol.routing.graph import (
     FULL_TIME,
     IS_TRANSIT,
     LINK,
+    LINK_OFFSET,
     MIN_HOP_COST,
     NUMBER_RANK,
     OUTBOUND_OFFSET,
     PEER,
     RATE,
+    RECEIVER,
     REGION,
     SKIP,
     SPARE_VOLUME,
@@ -60,8 +62,10 @@ _NEXT_SETTLED: Final = 10  # of the same node
 
 @compile_borrowing_kernel
 def _get_ready_time(ready_times: IntArray, key: int) -> int:
+    if not len(ready_times) or not ready_times[0, 0] <= key <= ready_times[-1, 0]:
+        return 0
     index = find_first_above(ready_times, np.int64(0), len(ready_times), key) - 1  # type: ignore[arg-type]
-    return int(ready_times[index, 1]) if index >= 0 and ready_times[index, 0] == key else 0
+    return int(ready_times[index, 1]) if ready_times[index, 0] == key else 0
 
 
 @compile_borrowing_kernel
@@ -70,6 +74,25 @@ def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> b
     while label >= 0 and (labels[label, _ARRIVAL] > arrival or labels[label, _PENALTY] > penalty):
         label = labels[label, _NEXT_SETTLED]
     return label >= 0
+
+
+@compile_borrowing_kernel
+def _are_dominated(
+    peers: IntArray,
+    ready_times: IntArray,
+    labels: IntArray,
+    node_labels: IntArray,
+    arrival: int,
+    penalty: int,
+) -> bool:
+    """Return whether all permitted `peers` are settled with at most `arrival` and `penalty`."""
+    for peer in peers:
+        if (
+            not _is_dominated(labels, node_labels[2 * peer], arrival, penalty)
+            and _get_ready_time(ready_times, -1 - 2 * peer) < NEVER
+        ):
+            return False
+    return len(peers) > 0
 
 
 @compile_borrowing_kernel
@@ -98,7 +121,8 @@ def search_route(
     The search is A* over the labels that are not dominated in (arrival, penalty), guided by
     `cost_table`. A label scans its node's windows in time order, and returns to the heap whenever
     waiting longer costs more than another label. Ties prefer the earliest arrival at each node,
-    then the latest termination, then the lowest next hop.
+    then the latest termination, then the lowest next hop. A label is dropped once it can improve on
+    no neighbor of its node or, outside the destination's region, on no exit of its region.
 
     The rows of `ready_times` are (key, earliest departure), by ascending key; `search.py` defines
     the keys. A non-empty `forecast` limits the route to spare volume and storage. `node_labels`
@@ -139,6 +163,15 @@ def search_route(
             cursor = find_first_above(outbound, first_row, end_row, time)
             open_row = cursor - 1
         elif _is_dominated(labels, node_labels[2 * node], labels[label, _READY_TIME], penalty - 1):
+            continue
+        ready_time, region = max(time, labels[label, _READY_TIME]), nodes[REGION, node]
+        peers = links[RECEIVER, nodes[LINK_OFFSET, node] : nodes[LINK_OFFSET, node + 1]]
+        exits = outbound[nodes[OUTBOUND_OFFSET, region] : nodes[OUTBOUND_OFFSET, region + 1], PEER]
+        min_penalty = penalty + hop_cost
+        if _are_dominated(peers, ready_times, labels, node_labels, ready_time, min_penalty) or (
+            region != nodes[REGION, destination]
+            and _are_dominated(exits, ready_times, labels, node_labels, ready_time, min_penalty)
+        ):
             continue
         last_departure = deadline
         if has_forecast and label:

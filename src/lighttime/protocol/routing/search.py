@@ -14,7 +14,8 @@ from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDT
 _NO_FORECAST: Final = np.empty((2, 0), dtype=np.int64)
 _NO_RESTRICTIONS: Final = np.empty((0, 2), dtype=np.int64)
 # The kernel holds the interpreter lock, so all searches of a process can use one workspace.
-_WORKSPACE: Final = np.empty((4096, WORKSPACE_WIDTH), dtype=np.int64)
+# Only the rows that a search has used take memory.
+_WORKSPACE: Final = np.empty((32768, WORKSPACE_WIDTH), dtype=np.int64)
 
 
 def get_node_key(node: int) -> int:
