@@ -48,6 +48,7 @@ from lighttime.emulator.context import (
 )
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
+from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 
 MAX_ERROR_COUNT: Final = 3
@@ -321,5 +322,6 @@ if __name__ == "__main__":
     os.chdir("/")
     warm_up()
     get_checksum_seed()
+    remap_code_to_huge_pages()
     if encoded_request := sys.stdin.buffer.read():
         supervise_host(msgspec.msgpack.decode(encoded_request, type=SupervisorRequest))
