@@ -198,3 +198,23 @@ def test_recomputed_ledger_rows_are_compared_with_the_stored_ones_and_not_writte
     prefix.read_stored_rows([encode_rows("aRbcdefRRgh")])
     with pytest.raises(LedgerMismatchError):
         prefix.remove_stored_rows(encode_rows("x"))
+
+
+def test_connection_closes_only_after_its_messages_are_logged_and_reopens_on_demand():
+    with start_line() as host:
+        sender, log = host.syncs[0], host.syncs[1].inbox.log
+        emit_frame(sender, 22)
+        sender.send_numbered_messages()
+        report_times(host, 20, 0, 0)
+        message_size = log.buffered_size
+        for logged_time, expected_processes in [(22 * SECOND, [1]), (22 * SECOND + 1, [])]:
+            host.table.logged_times[1] = logged_time
+            sender.outbox.drop_logged_messages()
+            sender.outbox._connection_limit = 0
+            sender.outbox.close_idle_connections()
+            assert list(sender.outbox.sender.connections) == expected_processes
+
+        emit_frame(sender, 23)
+        sender.send_numbered_messages()
+        report_times(host, 21, 22, 22)
+        assert log.buffered_size == 2 * message_size

@@ -160,6 +160,7 @@ class UnpacedLoop:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
             self._sync.outbox.drop_logged_messages()
+            self._sync.outbox.close_idle_connections()
             self._commits.write_commit(False)
         if self._checkpoints.is_due(self._sync.node):
             self._write_log()

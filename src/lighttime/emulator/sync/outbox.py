@@ -11,6 +11,7 @@ from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.local_sockets import LocalSender
 
 _MIN_TRIM_COUNT: Final = 256
+_MIN_CONNECTION_LIMIT: Final = 24
 _ACCEPT_DELAY_SECONDS: Final = 0.001
 
 
@@ -34,6 +35,7 @@ class Outbox:
         self._routes = routes
         self._logged_times: memoryview = sleeper.table.logged_times.data
         self._trim_count = _MIN_TRIM_COUNT
+        self._connection_limit = _MIN_CONNECTION_LIMIT
 
     def send_message(self, receiver: int, active_time: int, parts: tuple[MessagePart, ...]) -> None:
         process = self._routes[receiver]
@@ -59,6 +61,19 @@ class Outbox:
                 retained.append(message)
         self.retained = retained
         self._trim_count = _MIN_TRIM_COUNT + 2 * len(retained)
+
+    def close_idle_connections(self) -> None:
+        """If many connections are open, close those whose messages have all been logged.
+
+        Every message so far must have been retained, or a new connection could overtake it.
+        """
+        connections = self.sender.connections
+        if len(connections) > self._connection_limit:
+            active_processes = {self._routes[message.receiver] for message in self.retained}
+            for process, connection in list(connections.items()):
+                if process not in active_processes and not connection.unsent_size:
+                    connection.abort(None)
+            self._connection_limit = _MIN_CONNECTION_LIMIT + 2 * len(connections)
 
     def resend_lost_messages(self) -> None:
         """Send the retained messages that no open connection has carried.
