@@ -1,6 +1,5 @@
 """The life of a node process, from fork to exit."""
 
-import ctypes
 import fcntl
 import logging
 import os
@@ -25,6 +24,7 @@ from lighttime.emulator.context import (
     WAITING_FOR_STORE,
     NodeContext,
 )
+from lighttime.emulator.descriptors import PEAK_DESCRIPTOR_FACTOR, count_required_descriptors
 from lighttime.emulator.ledger_prefix import LedgerMismatchError, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
@@ -46,15 +46,14 @@ from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
 from lighttime.plan.constants import NEVER
 from lighttime.plan.garbage_collection import set_node_thresholds
+from lighttime.plan.memory import limit_freed_memory, retain_freed_memory
 from lighttime.protocol.custody import record_index
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.protocol.routing import factory
 from lighttime.transport.event_loop import EventLoop
 
-# glibc's M_TRIM_THRESHOLD and M_MMAP_THRESHOLD, with values above the size of a block.
-_MALLOC_OPTIONS: Final = {-1: 16 << 20, -3: 8 << 20}
-_BASE_DESCRIPTOR_COUNT: Final = 64
-_DESCRIPTORS_PER_NEIGHBOR: Final = 4  # two sockets, and a pipe for payloads
+# From this many nodes on, memory matters more than the page faults of large buffers.
+_MIN_LARGE_NODE_COUNT: Final = 100
 _THREAD_POLL_SECONDS: Final = 0.001
 # A count instead of a deadline, which would expire while the process is paused.
 _MAX_THREAD_POLL_COUNT: Final = 10_000
@@ -91,17 +90,10 @@ def _reserve_descriptors(context: NodeContext) -> None:
     Afterwards, Linux blocks for about 25 ms whenever the table grows, and all nodes would wait.
     """
     neighbor_count = len(context.run_config.plan.get_neighbors(context.node))
-    count = _BASE_DESCRIPTOR_COUNT + _DESCRIPTORS_PER_NEIGHBOR * neighbor_count
+    count = PEAK_DESCRIPTOR_FACTOR * count_required_descriptors(neighbor_count)
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     # It stays open, so that a fork gets a table of the same size.
     fcntl.fcntl(0, fcntl.F_DUPFD_CLOEXEC, min(count, limit - 1))
-
-
-def retain_freed_memory() -> None:
-    """Make malloc reuse payload buffers instead of mapping new pages for each one."""
-    with suppress(AttributeError):  # the C library is not glibc
-        for option, value in _MALLOC_OPTIONS.items():
-            ctypes.CDLL(None).mallopt(option, value)
 
 
 def _serve_applications(context: NodeContext, node_loop: NodeLoop) -> TcpclService | None:
@@ -247,6 +239,8 @@ def run_node(context: NodeContext) -> None:
         _disable_wakeup_preemption()
     if context.run_config.payload_mode == "real":
         retain_freed_memory()
+    elif len(context.routes) >= _MIN_LARGE_NODE_COUNT:
+        limit_freed_memory()
     checkpoints = Checkpoints(context)
     was_started = context.table.reached_times[context.node] > 0
     sync = _create_synchronizer(context, checkpoints)

@@ -8,11 +8,12 @@ from typing import Final
 GC_THRESHOLDS: Final = (20_000, 20, 100)
 # The new objects that all node processes of a run may have before they collect.
 _MAX_YOUNG_COUNT: Final = 4_000_000
+_OLD_THRESHOLDS: Final = (4, 4)
 
 
 def set_node_thresholds(node_count: int) -> None:
-    """Let the nodes of a small run collect more rarely: a collection traverses their backlogs."""
-    gc.set_threshold(max(GC_THRESHOLDS[0], _MAX_YOUNG_COUNT // node_count), *GC_THRESHOLDS[1:])
+    """Bound the garbage of all nodes. In a small run, rare collections traverse backlogs less."""
+    gc.set_threshold(_MAX_YOUNG_COUNT // node_count, *_OLD_THRESHOLDS)
 
 
 def reduce_garbage_collection() -> None:

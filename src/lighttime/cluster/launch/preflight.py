@@ -12,6 +12,7 @@ import numpy as np
 
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import Machine
+from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import EXPEDITED, HOUR, MINUTE, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
@@ -21,7 +22,6 @@ from lighttime.scenario.run_config import PayloadMode
 from lighttime.solvers.traffic_profile import sample_traffic
 
 _TIME_STEP_COUNT: Final = 256
-_BASE_DESCRIPTOR_COUNT: Final = 24
 # Freed space that a node of a small run cannot reuse yet, because its disk lags behind its events.
 _UNSYNCED_DISK: Final = 1_000_000_000
 _MAX_SMALL_NODE_COUNT: Final = 32
@@ -159,7 +159,7 @@ class ResourceModel:
         )
         neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
         return ResourceEstimate(
-            descriptor_count=_BASE_DESCRIPTOR_COUNT + 2 * neighbor_count,
+            descriptor_count=count_required_descriptors(neighbor_count),
             task_count=2 * count + 3,
             min_memory_bytes=_MIN_NODE_MEMORY * count,
             expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,

@@ -10,12 +10,13 @@ from lighttime.emulator.context import CoordinatorContext, NodeContext
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.node_process import retain_freed_memory, run_node
+from lighttime.emulator.node_process import run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
 from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
+from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
