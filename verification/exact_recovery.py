@@ -43,6 +43,7 @@ CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
+CHECKPOINT_PERIODS_PER_NODE_S = [0.015, 0.03, 0.06, 1000]
 
 
 class FaultyRun:
@@ -321,7 +322,8 @@ def run_trial(scenario_directory, expected, seed, fault_count, directory):
     host_count = random.choice([0, 0, 2, 3])
     payload_mode = random.choice(["real", "virtual"])
     names = 2 * NODE_FAULTS + SERVICE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS * bool(host_count)
-    os.environ[PERIOD_VARIABLE] = random.choice(["0.1", "0.3", "1", "1000"])
+    period = random.choice(CHECKPOINT_PERIODS_PER_NODE_S) * len(expected["nodes"])
+    os.environ[PERIOD_VARIABLE] = str(period)
     directory.mkdir()
     with Testbed(directory) as testbed:
         run = FaultyRun(testbed, scenario_directory, host_count, random, "--payload", payload_mode)
