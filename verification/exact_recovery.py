@@ -120,7 +120,6 @@ class FaultyRun:
             lock.signal_holder(number)
 
     def kill_process(self, node=None):
-        """Kill a node's process, but not the fork that writes its checkpoint."""
         node = self.choose_node() if node is None else node
         (status,) = self.find_state(node).read_statuses([node])
         with contextlib.suppress(ProcessLookupError):
@@ -213,8 +212,7 @@ class FaultyRun:
             self.daemons[index].cut_power()
         host.kill_processes()
         for path in host.state.frame_directory.glob("*"):
-            with contextlib.suppress(FileNotFoundError):  # a checkpoint's writer has renamed it
-                os.truncate(path, choose_size(path, path.stat().st_size))
+            os.truncate(path, choose_size(path, path.stat().st_size))
         if self.daemons:
             self.restart_daemon(index)
         self.kill_launcher()

@@ -1,5 +1,6 @@
 """A node that is restored from its pickle continues exactly as the original would."""
 
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -63,8 +64,8 @@ def run_with_restores(run_config, times):
         simulation.run_until(time)
         for index, node in enumerate(simulation.nodes):
             external = {"store": simulation.stores[index]}
-            node.payloads.detach_transfers()
-            restored = decode_state(encode_state(node, shared, external), shared, external)
+            data = node.payloads.encode_detached(partial(encode_state, node, shared, external))
+            restored = decode_state(data, shared, external)
             reorder_sets(restored, [*shared.objects.values(), *external.values()])
             simulation.nodes[index] = restored
     simulation.run_until(run_config.plan.end)

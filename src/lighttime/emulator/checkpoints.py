@@ -1,21 +1,19 @@
 """Checkpoints of a node in an unpaced run, which bound the time to recompute it.
 
-A short-lived fork pickles the node into a file beside its frame log, and nothing waits for a disk.
-A restart therefore verifies each checkpoint against the files that have survived. Without a valid
-one, it replays the whole frame log.
+A node pickles itself into a file beside its frame log, and does not wait for the disk. A restart
+therefore verifies each checkpoint against the files that have survived. Without a valid one, it
+replays the whole frame log.
 """
 
 import contextlib
-import gc
 import hashlib
 import logging
 import os
-import signal
 import sys
 import time
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
-from typing import Final, NamedTuple, NoReturn
+from typing import Final, NamedTuple
 
 import zstandard
 
@@ -31,8 +29,6 @@ from lighttime.emulator.state_pickle import (
 )
 from lighttime.emulator.sync.frame_log import FrameLog, LogPosition
 from lighttime.emulator.sync.synchronizer import SavedState, Synchronizer
-from lighttime.plan.file_system import replace_file
-from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Store
@@ -43,10 +39,11 @@ from lighttime.store.ledger_archive import read_ledger_chunks
 BASE_PERIOD_SECONDS: Final = 30.0
 NODES_PER_CORE_AND_PERIOD: Final = 32
 PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
+_MAX_TIME_SHARE: Final = 0.03
+_NEGLIGIBLE_SECONDS: Final = 0.2  # so that a short period of a test applies as given
 _TAG_SIZE: Final = 32
 _COMPRESSION_LEVEL: Final = 1
 _POLL_SECONDS: Final = 0.01
-_UNSUPPORTED_STATUS: Final = 3  # the writer's exit status if no later attempt would succeed
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -106,37 +103,36 @@ class Checkpoints:
         self._paths = list_checkpoint_paths(context.frame_directory, context.node)
         remote_count = context.routes.count(context.table.coordinator)
         self._period = compute_period(len(context.routes) - remote_count)
-        self._due_time = self._compute_due_time()
+        self._schedule_checkpoint(0)
         self._plan_time = 0  # of the last checkpoint
-        self._writer_pid = 0
         self.restored_position: LogPosition | None = None  # in the frame log
 
     def is_due(self, node: EmulatedNode) -> bool:
-        if self._writer_pid:
-            self._reap_writer(os.WNOHANG)
-        is_running = node.has_started and not node.has_crashed and node.now > self._plan_time
-        if self._shared is None or time.time() < self._due_time or self._writer_pid:
+        if self._shared is None or time.time() < self._due_time:
             return False
-        self._due_time = self._compute_due_time()
-        return is_running
+        self._schedule_checkpoint(0)
+        return node.has_started and not node.has_crashed and node.now > self._plan_time
 
-    def start_writer(self, sync: Synchronizer) -> None:
+    def write_checkpoint(self, sync: Synchronizer) -> None:
         """The frame log must have all received frames, and all emitted ones must have been sent."""
+        start_time = time.thread_time()
         self._plan_time = sync.node.now
-        # The table is shared, so the fork would read later times, and depend on later syncs.
-        logged_times = self._context.table.logged_times.copy()
-        with contextlib.suppress(OSError):  # no memory or process is available
-            self._writer_pid = os.fork()
-            if not self._writer_pid:
-                self._run_writer(sync, logged_times)
-
-    def stop_writer(self) -> None:
-        if self._writer_pid and not self._reap_writer(os.WNOHANG):
-            os.kill(self._writer_pid, signal.SIGKILL)
-            self._reap_writer(0)
+        try:
+            data = self._encode_checkpoint(sync)
+        except Exception as error:  # the run can continue without them
+            is_defect = not isinstance(error, PluginStateError)
+            _logger.warning("writing no checkpoints: %s", error, exc_info=is_defect)
+            self._shared = None
+            return
+        latest_path, previous_path = self._paths
+        with contextlib.suppress(OSError):  # the disk is full
+            if latest_path.exists():
+                previous_path.unlink(missing_ok=True)
+                latest_path.rename(previous_path)
+            latest_path.write_bytes(_compute_tag(data) + data)
+        self._schedule_checkpoint(time.thread_time() - start_time)
 
     def delete_files(self) -> None:
-        self.stop_writer()
         for path in self._paths:
             path.unlink(missing_ok=True)
 
@@ -163,52 +159,21 @@ class Checkpoints:
             return sync
         return None
 
-    def _compute_due_time(self) -> float:
-        return (time.time() / self._period + 1.5) // 1 * self._period
+    def _schedule_checkpoint(self, cpu_seconds: float) -> None:
+        """A node whose last checkpoint took many `cpu_seconds` uses a multiple of the period."""
+        period = self._period
+        while cpu_seconds > max(period * _MAX_TIME_SHARE, _NEGLIGIBLE_SECONDS):
+            period *= 2
+        self._due_time = (time.time() / period + 1.5) // 1 * period
 
-    def _reap_writer(self, options: int) -> bool:
-        """Return whether the writer has exited. After a scripted crash, it is not a child."""
-        with contextlib.suppress(ChildProcessError):
-            pid, status = os.waitpid(self._writer_pid, options)
-            if not pid:
-                return False
-            if os.waitstatus_to_exitcode(status) == _UNSUPPORTED_STATUS:
-                self._shared = None
-        self._writer_pid = 0
-        return True
-
-    def _run_writer(self, sync: Synchronizer, logged_times: IntArray) -> NoReturn:
-        exit_status = _UNSUPPORTED_STATUS
-        try:
-            gc.disable()
-            os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the node's sockets and locks end with it
-            data = self._encode_checkpoint(sync, logged_times)
-            exit_status = 0
-            latest_path, previous_path = self._paths
-            temporary_path = latest_path.with_suffix(".tmp")
-            with (
-                contextlib.suppress(OSError),  # the disk is full
-                replace_file(latest_path, sync=False, temporary_path=temporary_path),
-            ):
-                temporary_path.write_bytes(_compute_tag(data) + data)
-                if latest_path.exists():
-                    latest_path.replace(previous_path)
-        except PluginStateError as error:
-            _logger.warning("writing no checkpoints: %s", error)
-        except Exception:
-            _logger.exception("writing no checkpoints")
-        finally:
-            os._exit(exit_status)
-
-    def _encode_checkpoint(self, sync: Synchronizer, logged_times: IntArray) -> bytes:
+    def _encode_checkpoint(self, sync: Synchronizer) -> bytes:
         log, store = sync.inbox.log, sync.node.committer.store
         assert log is not None and self._shared is not None
-        sync.node.payloads.detach_transfers()
-        state = sync.export_state()
-        required_times = {receiver: logged_times.item(receiver) for receiver in state[1]}
-        checkpoint = _Checkpoint(state, log.position, required_times, store.list_used_extents())
-        data = encode_state(checkpoint, self._shared, {"store": store, "log": log})
-        return zstandard.compress(data, _COMPRESSION_LEVEL)
+        state, table = sync.export_state(), self._context.table
+        logged_times = {receiver: table.logged_times.item(receiver) for receiver in state[1]}
+        checkpoint = _Checkpoint(state, log.position, logged_times, store.list_used_extents())
+        encode = partial(encode_state, checkpoint, self._shared, {"store": store, "log": log})
+        return zstandard.compress(sync.node.payloads.encode_detached(encode), _COMPRESSION_LEVEL)
 
     def _read_checkpoint(
         self, path: Path, shared: SharedObjects, store: Store, log: FrameLog

@@ -262,6 +262,4 @@ def run_node(context: NodeContext) -> None:
         if isinstance(error, LedgerMismatchError):
             discard_store(context)
         raise
-    finally:
-        checkpoints.stop_writer()
     context.status[STATUS_PHASE] = PHASE_CLOSED

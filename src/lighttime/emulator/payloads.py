@@ -161,12 +161,19 @@ class Payloads(PayloadPort):
                     located.append((header, location))
         self._regenerate_locations(located)
 
-    def detach_transfers(self) -> None:
-        """In the fork that writes a checkpoint, drop the threads, buffers and unsent frames."""
-        self.mover = None
-        self._generated = self._create_generator()
-        for outbound in [*self._outbound.values(), *self._closed_outbound]:
+    def encode_detached(self, encode: Callable[[], bytes]) -> bytes:
+        """Call `encode` without the threads, buffers and unsent frames, which a restore lacks."""
+        outbounds = [*self._outbound.values(), *self._closed_outbound]
+        saved = self.mover, self._generated, [outbound.file_ranges for outbound in outbounds]
+        self.mover, self._generated = None, self._create_generator()
+        for outbound in outbounds:
             outbound.file_ranges = []
+        try:
+            return encode()
+        finally:
+            self.mover, self._generated, file_ranges = saved
+            for outbound, ranges in zip(outbounds, file_ranges, strict=True):
+                outbound.file_ranges = ranges
 
     def finish_recomputing(self, holds: list[Hold]) -> None:
         """Clear `is_recomputing`, and write the payloads of `holds` and of the open exports."""

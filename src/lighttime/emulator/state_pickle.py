@@ -9,7 +9,8 @@ import ctypes
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterable
+from collections import ChainMap
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import is_dataclass
 from functools import cache, partial
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -217,9 +218,10 @@ def _has_plain_attributes(object_class: Any) -> bool:
 class _Pickler(pickle.Pickler):
     """Writes attributes after their instance, so that a linked list needs no recursion."""
 
-    def __init__(self, file: io.BytesIO, keys: dict[int, str]) -> None:
+    def __init__(self, file: io.BytesIO, keys: dict[int, str], external: dict[str, object]) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self._keys = keys
+        self._keys = keys  # a copy would write to the shared pages of all its entries
+        self._external_keys = {id(value): key for key, value in external.items()}
         self._reducers: dict[type, Callable[[Any], Any]] = {}
         self._pending: list[object] = []
         self._names: dict[tuple[str, ...], tuple[str, ...]] = {}
@@ -230,9 +232,11 @@ class _Pickler(pickle.Pickler):
             instances, self._pending = self._pending, []
             self.dump(list(map(self._get_attributes, instances)))
         self.dump([])
+        self._reducers.clear()  # they refer to this pickler, whose memo would await a collection
 
     def persistent_id(self, value: object) -> str | None:
-        return self._keys.get(id(value))
+        identity = id(value)
+        return self._keys.get(identity) or self._external_keys.get(identity)
 
     def reducer_override(self, value: object) -> Any:
         reducer = self._reducers.get(type(value))
@@ -263,7 +267,7 @@ class _Pickler(pickle.Pickler):
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, data: bytes, objects: dict[str, object]) -> None:
+    def __init__(self, data: bytes, objects: Mapping[str, object]) -> None:
         super().__init__(io.BytesIO(data))
         self._objects = objects
 
@@ -274,14 +278,13 @@ class _Unpickler(pickle.Unpickler):
 def encode_state(root: object, shared: SharedObjects, external: dict[str, object]) -> bytes:
     """Pickle `root`. `decode_state` substitutes its own `external` objects of the same names."""
     file = io.BytesIO()
-    external_keys = {id(value): key for key, value in external.items()}
-    _Pickler(file, shared.keys | external_keys).dump_graph(root)
+    _Pickler(file, shared.keys, external).dump_graph(root)
     return file.getvalue()
 
 
 def decode_state(data: bytes, shared: SharedObjects, external: dict[str, object]) -> Any:
     """Return the `root` of `encode_state`. It executes `data`, which must be authenticated."""
-    unpickler = _Unpickler(data, shared.objects | external)
+    unpickler = _Unpickler(data, ChainMap(external, shared.objects))
     root = unpickler.load()
     while records := unpickler.load():
         for instance, names, *values in records:

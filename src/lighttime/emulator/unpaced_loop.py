@@ -165,7 +165,7 @@ class UnpacedLoop:
         if self._checkpoints.is_due(self._sync.node):
             self._write_log()
             self._sync.outbox.drop_logged_messages()
-            self._checkpoints.start_writer(self._sync)
+            self._checkpoints.write_checkpoint(self._sync)
         if self._commits.release_synced_commits():
             self._is_sync_requested = False
         is_urgent = self._is_sync_requested or self._sync.node.has_crashed
