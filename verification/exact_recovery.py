@@ -146,12 +146,13 @@ class FaultyRun:
     def corrupt_checkpoints(self):
         node = self.choose_node()
         self.wait_for_checkpoint(node)
-        with self.keep_node_dead(node):
-            for path in self.list_checkpoints(node)[: self.random.randint(1, 2)]:
-                with contextlib.suppress(FileNotFoundError):
-                    data = bytearray(path.read_bytes() or b"\0")
-                    data[self.random.randrange(len(data))] ^= 1
-                    path.write_bytes(data)
+        self.signal_nodes([node], signal.SIGSTOP)
+        for path in self.list_checkpoints(node)[: self.random.randint(1, 2)]:
+            with contextlib.suppress(FileNotFoundError):
+                data = bytearray(path.read_bytes() or b"\0")
+                data[self.random.randrange(len(data))] ^= 1
+                path.write_bytes(data)
+        self.signal_nodes([node], signal.SIGKILL)
 
     def kill_node(self):
         self.signal_nodes([self.choose_node()], signal.SIGKILL)
