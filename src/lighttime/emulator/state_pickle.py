@@ -1,10 +1,9 @@
 """Pickles a node's object graph, whether or not mypyc has compiled its classes.
 
-Classes need no code for it. Their attributes must not be closures, open files or `Final`, and no
-result may depend on the iteration order of a set. A class can define `__reduce__` instead.
+Classes need no code for it. Their attributes must not be closures, open files, `Final`, or a `vec`
+of other items than `i64`; such a class needs `__reduce__`. No result may depend on a set's order.
 """
 
-import builtins
 import ctypes
 import io
 import pickle
@@ -17,10 +16,10 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, Final
 
 import msgspec
-import mypy_extensions
 import numpy as np
 from librt.strings import BytesWriter
 from librt.vecs import vec
+from mypy_extensions import i64
 from numpy.typing import NDArray
 
 from lighttime.emulator.pattern import get_pad
@@ -35,6 +34,7 @@ _UNSHARED_TYPES: Final = (
     int,
     float,
     str,
+    type,
     type(None),
     FunctionType,
     BuiltinFunctionType,
@@ -60,16 +60,6 @@ _get_type_slot: Final = ctypes.PYFUNCTYPE(
 )(("PyType_GetSlot", ctypes.pythonapi))
 
 
-def _list_state_globals() -> list[tuple[str, object]]:
-    return [
-        (f"{module_name}:{name}", value)
-        for module_name, module in sorted(sys.modules.items())
-        if module_name.startswith(_STATE_MODULES)
-        for name, value in vars(module).items()
-        if not name.startswith("__")
-    ]
-
-
 def _list_members(value: object) -> Iterable[tuple[object, object]]:
     if isinstance(value, np.ndarray | memoryview):
         return [("base", _get_base(value))]
@@ -90,9 +80,11 @@ class SharedObjects:
         self.keys: dict[int, str] = {}  # by the identity of the object
         self._add_members("input", run_config)
         self._add_object("pad", get_pad())
-        for key, value in _list_state_globals():
-            if not isinstance(value, type):
-                self._add_object(key, value)
+        for module_name, module in sorted(sys.modules.items()):
+            if module_name.startswith(_STATE_MODULES):
+                for name, value in vars(module).items():
+                    if not name.startswith("__"):
+                        self._add_object(f"{module_name}:{name}", value)
 
     def _add_object(self, key: str, value: object) -> bool:
         """Return whether `value` is new."""
@@ -175,23 +167,8 @@ def _create_writer(data: bytes) -> BytesWriter:
     return writer
 
 
-@cache
-def _get_vector_type(name: str) -> Any:
-    """Return the type whose `name` is "vec[ITEM]". A `vec` reveals its item type only by name."""
-    item_name = name.removeprefix("vec[").removesuffix("]")
-    classes = {value for _, value in _list_state_globals() if isinstance(value, type)}
-    (item_type,) = [value for value in classes if value.__name__ == item_name] or [
-        getattr(mypy_extensions, item_name, None) or getattr(builtins, item_name)
-    ]
-    return vec[item_type]  # type: ignore[valid-type, misc]
-
-
-def _create_vector(type_name: str, items: list[object]) -> object:
-    return _get_vector_type(type_name)(items)
-
-
-def _reduce_vector(vector: Any) -> tuple[Any, ...]:
-    return _create_vector, (sys.intern(repr(vector[:0]).removesuffix("([])")), list(vector))
+def _create_vector(items: list[int]) -> vec[i64]:
+    return vec[i64](items)
 
 
 def _check_package(module_name: str | None, value: object) -> None:
@@ -250,8 +227,8 @@ class _Pickler(pickle.Pickler):
             return _reduce_buffer
         if object_class is BytesWriter:
             return lambda writer: (_create_writer, (writer.getvalue(),))
-        if object_class.__name__.partition("[")[0] == "vec":
-            return _reduce_vector
+        if object_class is type(vec[i64]()):
+            return lambda vector: (_create_vector, (list(vector),))
         if _has_plain_attributes(object_class):
             return partial(self._defer_attributes, (_allocate_object, (object_class,)))
         return _reduce_by_default

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import zstandard
+from librt.strings import BytesWriter
 from xxhash import xxh3_64_intdigest
 
 from lighttime.emulator.sync.frame_message import split_descriptors
@@ -65,7 +66,7 @@ class FrameLog:
         self._descriptor: int = open_or_create_file(path)
         self._size = os.fstat(self._descriptor).st_size
         self._start = LogPosition(0, xxh3_64_intdigest(label.encode(), get_checksum_seed()))
-        self._buffer: list[bytes] = []
+        self._buffer = BytesWriter()
         self._latest_time = 0
         self.buffered_size = 0
         self.end_time = 0
@@ -102,22 +103,22 @@ class FrameLog:
             yield Chunk(end_time, latest_time, data, LogPosition(offset, checksum))
 
     def append_descriptor(self, descriptor: bytes, latest_time: int) -> None:
-        self._buffer.append(descriptor)
+        self._buffer.write(descriptor)
         self.buffered_size += len(descriptor)
         self._latest_time = max(self._latest_time, latest_time)
 
     def write_chunk(self, end_time: int) -> None:
         """Write the appended descriptors. They survive a kill, but not yet a power loss."""
-        if not self._buffer and end_time <= self.end_time:
+        if not self.buffered_size and end_time <= self.end_time:
             return
         self.end_time = max(self.end_time, end_time)
-        data = zstandard.compress(b"".join(self._buffer), _COMPRESSION_LEVEL)
+        data = zstandard.compress(self._buffer.getvalue(), _COMPRESSION_LEVEL)
         record = _CHUNK_HEADER.pack(len(data), self.end_time, self._latest_time) + data
         checksum = xxh3_64_intdigest(record, self.position.checksum)
         write_range(self._descriptor, self._size, record + _CHECKSUM.pack(checksum))
         self._size += len(record) + _CHECKSUM.size
         self.position = LogPosition(self._size, checksum)
-        self._buffer = []
+        self._buffer = BytesWriter()
         self.buffered_size = self._latest_time = 0
 
     def sync_chunks(self) -> None:

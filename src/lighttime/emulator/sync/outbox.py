@@ -3,6 +3,8 @@
 import time
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.table import HAS_INPUT
 from lighttime.store.interface import MessagePart
@@ -15,6 +17,7 @@ _MIN_CONNECTION_LIMIT: Final = 24
 _ACCEPT_DELAY_SECONDS: Final = 0.001
 
 
+@mypyc_attr(acyclic=True)
 class RetainedMessage:
     def __init__(self, receiver: int, active_time: int, latest_time: int, descriptor: bytes):
         self.receiver = receiver
