@@ -2,10 +2,13 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from lighttime.protocol.routing import interface
+from lighttime.protocol.routing.quotas import QuotaTable
+from lighttime.protocol.routing.search import RouteSearch
 from tests.protocol.test_routers import FAST, NODES, SINK, SLOW, SOURCE, TWO_PATHS
 from tests.support.class_plans import ClassPlanner, count_allocated, get_next_hop, list_allocations
 from tests.support.scenarios import both_ways, make_run_config
@@ -77,18 +80,19 @@ def test_previous_hop_is_used_only_without_a_timely_alternative(size):
 
 
 @SIZES
-def test_loop_damping_delays_bulk_but_not_expedited_bundles(size):
+@pytest.mark.parametrize(("priority", "expected"), [(BULK, -1), (EXPEDITED, FAST)])
+def test_loop_damping_delays_bulk_but_not_expedited_bundles(size, priority, expected):
     planner = create_planner(TWO_PATHS[::2], SECOND)
-    fields = {"size": size, "previous_hop": FAST, "depth": 13}
-    bulk = planner.add_bundles(**fields)
-    assert get_next_hop(bulk) == -1
-    assert get_next_hop(planner.add_bundles(priority=EXPEDITED, **fields)) == FAST
+    assert get_next_hop(planner.add_bundles(1, size, priority, depth=500)) == FAST
+    returned = planner.add_bundles(1, size, priority, depth=504)
+    assert get_next_hop(returned) == expected
     planner.advance_clock(60 * SECOND)
-    assert get_next_hop(bulk) == FAST
+    assert get_next_hop(returned) == FAST
 
 
 def test_damping_never_costs_a_contact():
     planner = create_planner(TWO_PATHS[::2], SECOND)
+    planner.add_bundles(depth=8)
     bundles = planner.add_bundles(depth=500)
     planner.advance_clock(71 * SECOND)
     assert get_next_hop(bundles) == FAST
@@ -113,6 +117,49 @@ def test_silent_neighbor_is_avoided_until_it_is_expected_to_answer(size):
     assert get_next_hop(planner.add_bundles(size=size)) == FAST
 
 
+def create_silent_sink_planner(witnesses):
+    """All three senders have passes with "sink". That of "source" is silent until 5,000 s."""
+    contacts = [
+        *[("source", relay, 0, 9000) for relay in ("fast", "slow")],
+        *[("source", "sink", start, start + 100) for start in (3000, 6000)],
+        *[("fast", "sink", start, start + 100) for start in (1000, 2500)],
+        ("slow", "sink", 8000, 8100),
+    ]
+    planner = create_planner(contacts)
+    planner.set_silence(SINK, 5000)
+    for sender in witnesses:
+        planner.receive_outage(sender, SINK, 500)
+    return planner
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "depth", "expiry", "expected"),
+    [
+        ([FAST, SLOW], 8, 9000, SINK),
+        ([FAST, SLOW], 8, 4000, SINK),  # its own pass during the silence is the last timely one
+        ([FAST, SLOW], 8, 2000, FAST),  # it has no timely pass
+        ([FAST, SLOW], 0, 9000, FAST),
+        ([FAST], 8, 9000, FAST),
+    ],
+)
+def test_diverted_bundles_wait_beside_a_node_that_is_silent_for_three_senders(
+    witnesses, depth, expiry, expected
+):
+    planner = create_silent_sink_planner(witnesses)
+    assert get_next_hop(planner.add_bundles(depth=depth, expiry=expiry * SECOND)) == expected
+
+
+@pytest.mark.parametrize(("time", "has_answered"), [(100, True), (2001, False)])
+def test_presumed_failure_ends_with_an_answer_or_with_its_evidence(time, has_answered):
+    planner = create_silent_sink_planner([FAST, SLOW])
+    bundles = planner.add_bundles(depth=8)
+    planner.advance_clock(time * SECOND)
+    if has_answered:
+        planner.receive_outage(SLOW, SINK, 0)
+        planner.advance_clock(time * SECOND)
+    assert get_next_hop(bundles) == FAST
+
+
 @SIZES
 def test_only_the_class_that_is_full_avoids_a_neighbor(size):
     traffic_class = create_planner().add_bundles().holding.traffic_class
@@ -128,6 +175,14 @@ def test_route_is_not_reused_through_a_relay_that_cannot_store_the_charge():
     assert get_next_hop(small) == FAST
     assert large.encoded_size < 10_200 < large.holding.charge
     assert get_next_hop(large) == SLOW
+
+
+def test_route_avoids_a_relay_whose_input_buffers_leave_too_little_storage():
+    planner = create_planner(
+        [(*contact[:4], 10**9) for contact in TWO_PATHS], storage={"fast": 10**6}
+    )
+    assert get_next_hop(planner.add_bundles(size=980_000)) == FAST
+    assert get_next_hop(planner.add_bundles(size=995_000)) == SLOW
 
 
 def test_backlog_takes_half_of_a_small_relay_and_then_another_route():
@@ -186,3 +241,15 @@ def test_independent_decisions_revisit_no_node(priority):
             assert route.next_hop not in path
             path.append(route.next_hop)
             now = max(now, route.hops[0].start) + SECOND * 101 // 100
+
+
+def test_sent_bytes_are_charged_to_the_earliest_quota_of_their_next_hop():
+    tables = make_run_config(TWO_PATHS, nodes=NODES).routing_tables
+    rows = [(SOURCE, SINK, end, 0, end, window, 100) for end, window in [(1, 1), (2, 0), (3, 0)]]
+    table = QuotaTable(np.array(rows).T, SOURCE, RouteSearch(tables, SECOND))
+    table.list_quotas(0, SINK)[0].charge_size(0, 60)
+    assert [(quota.end, quota.size) for quota in table.list_quotas(0, SINK)] == [
+        (3, 100),
+        (2, 40),
+        (1, 100),
+    ]

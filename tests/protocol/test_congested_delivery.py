@@ -76,10 +76,16 @@ def test_bundles_for_an_ending_downlink_overtake_older_ones():
 
 
 @pytest.mark.parametrize(
-    ("uplink_delay", "downlink_delay", "expected"), [(0, 0, 500), (300, 30, 280)]
+    ("uplink_delay", "downlink_delay", "storage", "expected"),
+    [
+        (0, 0, 300_000, 500),
+        (300, 30, 290_000, 250),
+        (300, 30, 310_000, 280),
+        (300, 30, 400_000, 360),
+    ],
 )
 def test_small_relay_forwards_many_times_its_storage_in_one_contact(
-    uplink_delay, downlink_delay, expected
+    uplink_delay, downlink_delay, storage, expected
 ):
     contacts = [
         *both_ways("rover", "relay", 100, 3000, 1_000_000, uplink_delay),
@@ -87,6 +93,6 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
     ]
     flows = [make_flow("rover", "earth", count=500, size=10_000, interval=0.1)]
     run_config = make_run_config(
-        contacts, flows, storage={"relay": 300_000}, payload_mode="virtual"
+        contacts, flows, storage={"relay": storage}, payload_mode="virtual"
     )
     assert run_and_audit(run_config).delivered >= expected

@@ -66,7 +66,14 @@ def test_backlog_fills_each_path_and_the_rest_is_held_in_one_decision():
     decisions = [harness.route_bundles(5000) for _ in range(3)]
     expected = [(FAST, 9), (SLOW, 97), (-1, 5000)]
     assert [(decision.next_hop, decision.count) for decision in decisions] == expected
-    assert decisions[-1].valid_until < NEVER
+    assert decisions[-1].valid_until == NEVER  # no booking is refunded
+
+
+def test_bundle_that_is_late_behind_a_backlog_is_retried():
+    harness = RouterHarness("sabr", TWO_PATHS[::2])
+    harness.neighbors[FAST].backlog[BULK] = 200_000
+    hold = harness.route_bundles()
+    assert (hold.next_hop, hold.valid_until < NEVER) == (-1, True)
 
 
 def test_downstream_volume_limits_a_route():
@@ -121,16 +128,19 @@ def test_previous_hop_is_used_only_without_a_timely_alternative(algorithm):
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 def test_repeated_backtracking_is_delayed_but_not_blocked(algorithm):
     harness = RouterHarness(algorithm, TWO_PATHS[::2])
-    hold = harness.route_bundles(now=SECOND, previous_hop=FAST, depth=8)
+    assert harness.route_bundles(now=SECOND, previous_hop=FAST, depth=8).next_hop == FAST
+    hold = harness.route_bundles(now=SECOND, previous_hop=FAST, depth=12)
     assert hold.next_hop == -1
     assert hold.arrival < NEVER  # so that an interrupted block is still rerouted
-    assert harness.route_bundles(now=hold.valid_until, previous_hop=FAST, depth=8).next_hop == FAST
+    assert harness.route_bundles(now=hold.valid_until, previous_hop=FAST, depth=12).next_hop == FAST
 
 
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 def test_damping_never_costs_a_contact(algorithm):
     harness = RouterHarness(algorithm, TWO_PATHS[::2])
+    harness.route_bundles(now=SECOND, size=100, depth=8)
     hold = harness.route_bundles(now=SECOND, depth=500)
+    assert hold.next_hop == -1
     assert harness.route_bundles(now=hold.valid_until, depth=500).next_hop == FAST
     assert harness.route_bundles(now=71 * SECOND, depth=500).next_hop == FAST
 
@@ -183,7 +193,8 @@ def test_only_transit_nodes_forward(algorithm):
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 def test_loop_damping_holds_bulk_but_not_expedited_bundles(algorithm):
     harness = RouterHarness(algorithm, TWO_PATHS[::2])
-    fields = {"now": SECOND, "previous_hop": FAST, "depth": 8}
+    harness.route_bundles(now=SECOND, size=100, depth=8)
+    fields = {"now": SECOND, "previous_hop": FAST, "depth": 12}
     assert harness.route_bundles(**fields).next_hop == -1
     assert harness.route_bundles(priority=EXPEDITED, **fields).next_hop == FAST
 

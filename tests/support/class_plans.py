@@ -10,6 +10,7 @@ from lighttime.protocol.bp.header import Header, make_stream
 from lighttime.protocol.context import Context
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.forwarding.planned_queue import PlannedQueue
+from lighttime.protocol.routing.outages import Outage
 from tests.support.agent_pair import NoPayloads
 
 
@@ -28,6 +29,11 @@ class ClassPlanner:
         forwarder = self._agent.forwarder
         self.get_state(peer).unavailable_until = seconds * SECOND
         forwarder.handle_silence(forwarder.get_hop(peer))
+
+    def receive_outage(self, sender, receiver, seconds):
+        """Receive the report that a hop is presumed down until plan time `seconds`."""
+        outage = Outage(sender, receiver, self._context.now, seconds * SECOND)
+        self._agent.forwarder.handle_outage(outage)
 
     def add_bundles(
         self, count=1, size=10_000, priority=BULK, expiry=NEVER - 1, previous_hop=-1, depth=0

@@ -1,5 +1,6 @@
 """A quick estimate of whether sources compete for relays, which decides whether quotas pay off."""
 
+from heapq import heappop, heappush
 from typing import Final
 
 import numpy as np
@@ -24,10 +25,12 @@ def estimate_contention(plan: Plan, flows: list[Flow], search: RouteSearch) -> f
     volumes = compute_window_volumes(search.windows)
     load, relayed_load = np.zeros(len(volumes)), np.zeros(len(volumes))
     depleted: dict[int, int] = {}
+    depleted_ends: list[tuple[int, int]] = []  # a heap of (end, window)
     storage_changes = []
     for time, index in _sample_submissions(flows):
         flow = flows[index]
-        depleted = {window: NEVER for window in depleted if search.windows.item(END, window) > time}
+        while depleted_ends and depleted_ends[0][0] <= time:
+            depleted.pop(heappop(depleted_ends)[1], None)
         arrival, route = search.find_route(
             flow.source.node, flow.destination.node, time, ready_times=depleted
         )
@@ -38,6 +41,7 @@ def estimate_contention(plan: Plan, flows: list[Flow], search: RouteSearch) -> f
             load[window] += sample_size
             if load[window] >= volumes[window]:
                 depleted[window] = NEVER
+                heappush(depleted_ends, (search.windows.item(END, window), window))
             if hop:
                 relayed_load[window] += sample_size
                 relay = search.get_receiver(route[hop - 1])
@@ -47,7 +51,7 @@ def estimate_contention(plan: Plan, flows: list[Flow], search: RouteSearch) -> f
     stored = [0.0] * len(plan.nodes)
     for _, change, relay in sorted(storage_changes):
         stored[relay] += change
-        if change > 0 and stored[relay] > _MAX_UTILIZATION * plan.nodes[relay].storage_bytes:
+        if change > 0 and stored[relay] > _MAX_UTILIZATION * plan.nodes[relay].bundle_capacity:
             excess += change
     return excess / offered
 

@@ -5,6 +5,7 @@ traffic first, then by ascending load.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import chain
 from typing import Final
 
@@ -37,6 +38,9 @@ from lighttime.solvers.schedule import build_schedule
 # Larger plans get no quotas, and further destinations none once the arcs add up to the limit.
 _MAX_WINDOW_COUNT: Final = 40_000
 _MAX_TOTAL_ARC_COUNT: Final = 200_000
+# The solver's time grows faster than the vertex count, and a finer graph delivers no more.
+_VERTICES_PER_WINDOW: Final = 4
+_MIN_VERTEX_COUNT: Final = 1500
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_GRID_COUNT: Final = 150
 _MIN_SUBMISSIONS_PER_FLOW: Final = 10
@@ -60,20 +64,24 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     if estimate_contention(plan, [*chain(*commodities)], search) < _MIN_CONTENTION:
         return {}
     delay = settings.processing_delay
-    vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+    count = min(max(_VERTICES_PER_WINDOW * windows.shape[1], _MIN_VERTEX_COUNT), _MAX_VERTEX_COUNT)
+    vertices = choose_vertices(plan, windows, delay, count, _MAX_GRID_COUNT)
     # One bundle is the headroom, and one is for rounding a flow up to whole bundles.
     charge = 2 * find_largest_bundle(plan, settings.max_bundle_size)
-    budgets = [StorageBudget(node.storage_bytes, charge).shared_limit for node in plan.nodes]
+    budgets = [StorageBudget(node.bundle_capacity, charge).shared_limit for node in plan.nodes]
     graph = expand_plan(plan, windows, delay, vertices, budgets)
 
     groups = _order_commodities(commodities, _MAX_TOTAL_ARC_COUNT // (len(graph.capacity) + 1))
     capacity = _limit_by_round_trips(plan, graph, search)
-    if not _solve_commodities(plan, graph, groups, capacity // _MIN_HEADROOM)[1]:
+    solutions = _solve_commodities(plan, graph, groups, capacity // _MIN_HEADROOM)
+    if not any(is_truncated for _, _, is_truncated in solutions):
         return {}
     residual = graph.capacity.copy()
-    loads, truncated_flows = _solve_commodities(plan, graph, groups, residual)
-    if not loads:
-        return {}
+    loads: dict[int, IntArray] = {}  # by destination
+    truncated_flows: list[Flow] = []
+    for flows, load, is_truncated in _solve_commodities(plan, graph, groups, residual):
+        loads[flows[0].destination.node] = load
+        truncated_flows += flows * is_truncated
     fills_store = not residual[graph.window == STORAGE_ARC].all()
     if fills_store or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows):
         result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
@@ -122,7 +130,7 @@ def _is_fluid(plan: Plan, settings: Settings) -> bool:
 def _limit_by_round_trips(plan: Plan, graph: TimeExpandedGraph, search: RouteSearch) -> IntArray:
     """Return the arcs' capacities if a window carries its receiver's store once per round trip."""
     windows = search.windows
-    budgets = np.array([node.storage_bytes for node in plan.nodes])[plan.link_destination]
+    budgets = np.array([node.bundle_capacity for node in plan.nodes])[plan.link_destination]
     round_trips = (windows[END] - windows[START]) / (2 * (windows[DELAY] + search.processing_delay))
     limits = budgets[windows[LINK]] * (1 + round_trips)
     shares = (limits / compute_window_volumes(windows).clip(1)).clip(max=1)[graph.window]
@@ -132,24 +140,18 @@ def _limit_by_round_trips(plan: Plan, graph: TimeExpandedGraph, search: RouteSea
 
 def _solve_commodities(
     plan: Plan, graph: TimeExpandedGraph, groups: list[list[Flow]], residual: IntArray
-) -> tuple[dict[int, IntArray], list[Flow]]:
+) -> Iterator[tuple[list[Flow], IntArray, bool]]:
     """Subtract each group's load from `residual`.
 
-    Return the loads by destination, and the flows whose group does not fit; both omit expedited
-    traffic.
+    Yield each group that is not expedited, with its load and whether it exceeds the capacity.
     """
     receivers = np.where(graph.window == STORAGE_ARC, -1, graph.vertices.get_nodes(graph.head))
-    loads: dict[int, IntArray] = {}
-    truncated_flows: list[Flow] = []
     for flows in groups:
-        destination = flows[0].destination.node
         load = _solve_min_cost_flow(graph, residual, flows, plan.end)
         residual -= load
         if flows[0].priority != EXPEDITED:
-            loads[destination] = load
-            if load[receivers == destination].sum() < count_offered_bytes(flows):
-                truncated_flows += flows
-    return loads, truncated_flows
+            delivered_size = load[receivers == flows[0].destination.node].sum()
+            yield flows, load, bool(delivered_size < count_offered_bytes(flows))
 
 
 def _order_commodities(commodities: list[list[Flow]], max_count: int) -> list[list[Flow]]:

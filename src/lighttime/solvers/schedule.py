@@ -105,7 +105,7 @@ def _can_model(plan: Plan, settings: Settings, flows: list[Flow]) -> bool:
         live_count = flow.count_submissions(flow.start + flow.lifetime)
         live_bytes[flow.source.node] += live_count * flow.size
     return not plan.policies and all(
-        size <= plan.nodes[node].storage_bytes for node, size in live_bytes.items()
+        size <= plan.nodes[node].bundle_capacity for node, size in live_bytes.items()
     )
 
 
@@ -141,7 +141,7 @@ def _pace_arcs(
     is_transmission = graph.window != STORAGE_ARC
     indexes = graph.window[is_transmission]
     loads = np.bincount(indexes, (graph.capacity - residual)[is_transmission])[indexes]
-    budgets = np.array([node.storage_bytes for node in plan.nodes])
+    budgets = np.array([node.bundle_capacity for node in plan.nodes])
     is_paced = loads > budgets[plan.link_destination[windows[LINK, indexes]]]
     return np.asarray(is_paced * find_release_times(graph, residual, windows))
 

@@ -32,12 +32,8 @@ from lighttime.protocol.forwarding.planned_queue import (
 )
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import ClassPlan
-from lighttime.protocol.routing.holds import (
-    DAMPING_DEPTH,
-    DAMPING_PERIOD,
-    MAX_DAMPING_EXPONENT,
-    get_loop_depth,
-)
+from lighttime.protocol.routing.graph import STORAGE
+from lighttime.protocol.routing.holds import DAMPING_DEPTH, LoopDamper, find_release_time
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
 from lighttime.protocol.routing.route import Volume
@@ -70,7 +66,8 @@ class ClassForwarder(Forwarder):
         router.clock = self.context
         self.outages = router.outages
         self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
-        self._budgets = sorted(routing.plan.storage_budgets)
+        capacities = routing.tables["nodes"][STORAGE, : len(routing.plan.nodes)]
+        self._capacities: list[int] = sorted(set(capacities.tolist()))
         self._prune_count = _MIN_PRUNE_COUNT
         self._schedule = PlanSchedule(0)
         self._wake_up = _WakeUp()
@@ -79,7 +76,7 @@ class ClassForwarder(Forwarder):
         self._unroutable = self._get_lapse(NEVER).held  # until a plan update
         self._deferred = RangeList(STATE_NO_ROUTE, -1)
         self._deferral_end = NEVER
-        self._loop_depth = get_loop_depth(routing.plan)
+        self._damper = LoopDamper()
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -236,11 +233,11 @@ class ClassForwarder(Forwarder):
 
     def _get_key(self, bundle_range: BundleRange, visited: int, may_return: bool) -> int:
         """Return a key that is equal for bundles which may use the same links and relays."""
-        holding, budgets = bundle_range.holding, self._budgets
+        holding, capacities = bundle_range.holding, self._capacities
         key = holding.traffic_class << 16 | (visited + 1) << 1 | int(may_return)
-        variant = self._balanced.policies.get_index(holding.header) * (len(budgets) + 1)
-        if holding.charge > budgets[0]:
-            variant += bisect_left(budgets, holding.charge)
+        variant = self._balanced.policies.get_index(holding.header) * (len(capacities) + 1)
+        if holding.charge > capacities[0]:
+            variant += bisect_left(capacities, holding.charge)
         return key | variant << 40
 
     def _get_queue(self, bundle_range: BundleRange, is_returning: bool) -> PlannedQueue:
@@ -252,7 +249,7 @@ class ClassForwarder(Forwarder):
             if len(self._queues) >= self._prune_count:
                 self._prune_queues()
             index, holding = self._allocate_index(), bundle_range.holding
-            queue = PlannedQueue(index, holding, self._schedule, visited, may_return)
+            queue = PlannedQueue(index, key, holding, self._schedule, visited, may_return)
             self._queues[key] = queue
         return queue
 
@@ -279,19 +276,18 @@ class ClassForwarder(Forwarder):
 
     def _damp_loop(self, bundle_range: BundleRange) -> bool:
         """Hold a range that is in a routing loop, and return whether it is."""
-        excess_depth = bundle_range.depth - self._loop_depth
-        if excess_depth < 0 or bundle_range.holding.priority == EXPEDITED:
+        now, holding, expiry = self.context.now, bundle_range.holding, bundle_range.expiry
+        excess_depth = self._damper.measure_excess_depth(
+            now, holding.stream, holding.priority, bundle_range.depth
+        )
+        if not excess_depth:
             return False
-        now = self.context.now
-        period = DAMPING_PERIOD << min(excess_depth // 2, MAX_DAMPING_EXPONENT)
-        if 8 * period > bundle_range.expiry - now:
-            return False
-        finder = RouteFinder(self._balanced, now, bundle_range, -1, min(NEVER, bundle_range.expiry))
+        finder = RouteFinder(self._balanced, now, bundle_range, -1, min(NEVER, expiry))
         route = finder.find_unloaded_route(bundle_range, True)
-        if route is None:
+        if route is None or route.next_hop == holding.destination:
             return False
         limit = route.find_departure_limit(bundle_range.get_size())
-        time = min(round_up(now + 1, period), limit - 2 * DAMPING_PERIOD)
+        time = find_release_time(now, excess_depth, min(limit - now, expiry - route.arrival))
         if time <= now:
             return False
         bundle_range.move_to(self._get_lapse(time).held)
@@ -347,7 +343,7 @@ class ClassForwarder(Forwarder):
     def _plan_due_queues(self) -> None:
         now = self.context.now
         while self._schedule.get_next_deadline() <= now:
-            queue = self._schedule.pop_queue()
+            queue = self._queues[self._schedule.pop_key()]
             if queue.size and (queue.plan_time <= now or queue.find_review_time() <= now):
                 self._plan_queue(queue)
             elif queue.size:
@@ -395,9 +391,9 @@ class ClassForwarder(Forwarder):
             if assignment.allocation.is_booked:
                 self._owners[assignment.allocation] = queue
             self._check_fallbacks(assignment)
-            for avoided_hop in queue.avoided_hops:
+            for receiver in queue.avoided_nodes:
                 if assignment.hop.peer != queue.destination:
-                    self.outages.report_outage(avoided_hop, assignment.hop.peer)
+                    self.outages.report_outages(now, receiver, assignment.hop.peer)
             assignment.hop.add_assignment(assignment, min(queue.size, assignment.size), flush_time)
         queue.schedule_review()
         for volume in router.loads.displaced:

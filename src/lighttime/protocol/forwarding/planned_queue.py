@@ -20,9 +20,11 @@ _MIN_REUSE_TIME: Final = 5 * SECOND
 
 
 class _Review(Timer):
-    def __init__(self, queue: PlannedQueue) -> None:
+    """Names its queue by the forwarder's `key`; a reference would form a cycle."""
+
+    def __init__(self, key: int) -> None:
         super().__init__()
-        self.queue = queue
+        self.key = key
 
 
 class PlanSchedule(Scheduler):
@@ -33,10 +35,10 @@ class PlanSchedule(Scheduler):
         self.returning: list[BundleRange] = []  # their route leads through `revisited`
         self.unroutable: list[BundleRange] = []  # whose ledger record is due
 
-    def pop_queue(self) -> PlannedQueue:
+    def pop_key(self) -> int:
         review = self.pop_timer()
         assert isinstance(review, _Review)
-        return review.queue
+        return review.key
 
 
 class PlannedQueue(ClassQueue):
@@ -46,7 +48,13 @@ class PlannedQueue(ClassQueue):
     """
 
     def __init__(
-        self, index: int, holding: Holding, schedule: PlanSchedule, visited: int, may_return: bool
+        self,
+        index: int,
+        key: int,
+        holding: Holding,
+        schedule: PlanSchedule,
+        visited: int,
+        may_return: bool,
     ) -> None:
         super().__init__(index, holding)
         self.schedule = schedule
@@ -60,7 +68,7 @@ class PlannedQueue(ClassQueue):
         self.extension_end = 0  # until when new bundles can join it
         self.departure_limit = 0
         self.flush_deadline = 0
-        self.avoided_hops: list[tuple[int, int]] = []  # for their outages
+        self.avoided_nodes: list[int] = []  # for the outages of hops into them
         self.spare_size = 0
         self.min_slack = 0
         self.is_overloaded = False
@@ -68,7 +76,7 @@ class PlannedQueue(ClassQueue):
         self.is_truncated = False
         self.full_hops: list[int] = []
         self._valid_until = NEVER
-        self._review = _Review(self)
+        self._review = _Review(key)
 
     def get_key(self, bundle_range: BundleRange) -> int:
         return bundle_range.get_first_expiry()
@@ -103,7 +111,7 @@ class PlannedQueue(ClassQueue):
         self._valid_until = plan.valid_until
         first = assignments[0].allocation
         route = first.route
-        self.avoided_hops = plan.finder.avoided_hops
+        self.avoided_nodes = plan.finder.avoided_nodes
         self.departure_limit = first.departure_limit
         queue_delay = route.hops[0].departure - route.hops[0].ready_time
         airtime = route.compute_airtime(min(self.size, first.size)) * len(route.hops)
@@ -115,12 +123,12 @@ class PlannedQueue(ClassQueue):
             self.extension_end = min(self.extension_end, reuse_end)
 
     def depends_on(self, sender: int, receiver: int) -> bool:
-        """Return whether the plan uses or avoids the hop from `sender` to `receiver`."""
+        """Return whether the plan uses the hop from `sender`, or avoids any, into `receiver`."""
         for assignment in self.planned:
             for hop in assignment.allocation.route.hops:
                 if hop.receiver == receiver and hop.sender == sender:
                     return True
-        return (sender, receiver) in self.avoided_hops
+        return receiver in self.avoided_nodes
 
     def request_plan(self, time: int, reason: int) -> None:
         if time < self.plan_time or (self.size and self._review.deadline > time):
@@ -233,7 +241,7 @@ class RouteAssignment(Assignment):
         allocation.size = self.size
         allocation.sent_size += size
         if allocation.route.quota is not None:
-            allocation.route.quota.size -= size
+            allocation.route.quota.charge_size(now, size)
         if not self.size:
             self.cancel()
             if queue.size:

@@ -35,13 +35,25 @@ class BalancedRouter(Router):
             else self.search
         )
         self.policies = PolicyRestrictions(plan, self.search)
-        self.quotas = QuotaTable(tables.get("quotas"), node)
+        self.quotas = QuotaTable(tables.get("quotas"), node, self.search)
         self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads()
         # For bulk and normal bundles, for expedited ones, and for those without slack.
         hop_costs = tables["hop_costs"].tolist() if "hop_costs" in tables else _NO_HOP_COSTS
         self.hop_costs: list[int] = [*hop_costs, MIN_HOP_COST]
         self.outages = OutageTable()
+        self._plan = plan
+        self._inbound_keys: dict[int, dict[int, list[int]]] = {}  # by receiver
+
+    def get_inbound_keys(self, receiver: int) -> dict[int, list[int]]:
+        """Return the search's keys of the links into `receiver`, by sender."""
+        keys = self._inbound_keys.get(receiver)
+        if keys is None:
+            keys = self._inbound_keys[receiver] = {}
+            for link in self._plan.get_inbound_links(receiver):
+                sender: int = self._plan.link_source.item(link)
+                keys.setdefault(sender, []).append(self.search.get_link_key(link))
+        return keys
 
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
         lookahead = 0 if self.clock is None else time - self.clock.now

@@ -32,6 +32,7 @@ class CachedRoute:
         self.arrival = arrival  # of the first bundle
         self.arrival_step = 0  # between consecutive bundles
         self.capacity = 0  # in bundles
+        self.may_improve = False  # a backlog, which can shrink, has constrained its search
 
     def find_departure_limit(self) -> int:
         """Return from when the first bundle misses a window."""
@@ -97,10 +98,6 @@ class RouteCache:
         route = self._routes[key] = self._search_route(now, request, deadline, excluded)
         return route
 
-    def has_limiting_windows(self) -> bool:
-        """Return whether bookings or backlog, and not the plan alone, constrain the search."""
-        return len(self._limiting) > 0
-
     def _prune_routes(self, min_search_time: int) -> None:
         routes = self._routes.items()
         self._routes = {key: route for key, route in routes if route.search_time >= min_search_time}
@@ -139,8 +136,10 @@ class RouteCache:
         # A detour around a queue ends when that queue has drained.
         for window in self._limiting:
             ready_time = ready_times[window.index]
-            if ready_time > max(now, window.start) and window.index not in indexes:
-                route.expiry = min(route.expiry, ready_time)
+            if max(now, window.start) < ready_time < NEVER:
+                route.may_improve = True
+                if window.index not in indexes:
+                    route.expiry = min(route.expiry, ready_time)
         return route
 
     def _mark_limiting(self, windows: list[Window]) -> None:

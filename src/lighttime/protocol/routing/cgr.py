@@ -1,7 +1,10 @@
 """Contact graph routing. Its volume model makes it `cgr` or `sabr` (CCSDS 734.3)."""
 
+from typing import Final
+
+from lighttime.plan.constants import MINUTE, NEVER
 from lighttime.protocol.routing.cache import CachedRoute, RouteCache
-from lighttime.protocol.routing.holds import HoldRule
+from lighttime.protocol.routing.holds import LoopDamper, find_release_time
 from lighttime.protocol.routing.interface import (
     BASIS_EARLIEST,
     BASIS_NEIGHBOR_FULL,
@@ -13,6 +16,10 @@ from lighttime.protocol.routing.interface import (
 )
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.protocol.routing.volume import SabrModel, VolumeModel
+from lighttime.protocol.timers import round_up
+
+_MIN_RETRY_PERIOD: Final = MINUTE
+_RETRIES_PER_LIFETIME: Final = 4
 
 
 class ContactGraphRouter(Router):
@@ -27,7 +34,8 @@ class ContactGraphRouter(Router):
         search = RouteSearch(tables, settings.processing_delay)
         model = SabrModel(search, node, neighbors) if self._is_sabr else VolumeModel(search)
         self._cache = RouteCache(search, model, node)
-        self._holds = HoldRule(plan, self._cache)
+        self._damper = LoopDamper()
+        self._plan_end: int = plan.end
         self._neighbors = neighbors
 
     def route(self, now: int, request: RouteRequest) -> Decision:
@@ -63,10 +71,15 @@ class ContactGraphRouter(Router):
     def _decide_route(self, now: int, request: RouteRequest, is_booked: bool) -> Decision:
         route, basis = self._select_route(now, request)
         if not route.is_timely(request):
-            return self._holds.hold_late_bundles(now, request, route.arrival)
-        hold = self._holds.damp_loop(now, request, route)
-        if hold is not None:
-            return hold
+            return self._hold_late_bundles(now, request, route)
+        excess_depth = self._damper.measure_excess_depth(
+            now, request.stream, request.priority, request.depth
+        )
+        if excess_depth and route.next_hop != request.destination:
+            slack = min(route.find_departure_limit() - now, request.expiry - route.arrival)
+            release_time = find_release_time(now, excess_depth, slack)
+            if release_time > max(now, route.windows[0].start):
+                return Decision(-1, request.count, release_time, route.arrival, route.contacts)
         count, model = route.count_timely_bundles(request), self._cache.model
         if is_booked:
             size = count * model.compute_consumption(request.size)
@@ -76,3 +89,16 @@ class ContactGraphRouter(Router):
         decision = Decision(route.next_hop, count, end, route.arrival, route.contacts)
         decision.basis = basis
         return decision
+
+    def _hold_late_bundles(self, now: int, request: RouteRequest, route: CachedRoute) -> Decision:
+        """Return one decision for all the leading bundles that are late on `route`."""
+        count, arrival = request.count, route.arrival
+        if request.expiry_step > 0 and arrival < NEVER:
+            count = max(1, min(count, -((request.expiry - arrival) // request.expiry_step)))
+        retry_time = NEVER
+        if route.may_improve:
+            # Periods are powers of two, so that the retries of a large backlog coincide.
+            remaining = min(request.expiry, self._plan_end) - now
+            period = max(_MIN_RETRY_PERIOD, remaining // _RETRIES_PER_LIFETIME)
+            retry_time = round_up(now + 1, 1 << period.bit_length())
+        return Decision(-1, count, retry_time, NEVER, [])

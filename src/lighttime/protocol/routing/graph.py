@@ -106,7 +106,7 @@ def index_windows(plan: Plan, windows: IntArray) -> dict[str, IntArray]:
     nodes = np.zeros((REGION + 1, column_count), dtype=np.int64)
     nodes[LINK_OFFSET, : node_count + 1] = plan.link_offsets
     nodes[NUMBER_RANK, :node_count] = [ranks[node.number] for node in plan.nodes]
-    nodes[STORAGE, :node_count] = [node.storage_bytes for node in plan.nodes]
+    nodes[STORAGE, :node_count] = [node.bundle_capacity for node in plan.nodes]
     nodes[IS_TRANSIT, :node_count] = [node.transit for node in plan.nodes]
     nodes[IS_TRANSIT, node_count:] = True
     nodes[OUTBOUND_OFFSET], nodes[INBOUND_OFFSET] = outbound_offsets, inbound_offsets

@@ -8,6 +8,7 @@ from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, SE
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.graph import END, LINK, MIN_HOP_COST, START, WINDOW_OFFSET
+from lighttime.protocol.routing.holds import DAMPING_DEPTH
 from lighttime.protocol.routing.interface import (
     BASIS_CHEAPEST,
     BASIS_DEADLINE,
@@ -52,7 +53,7 @@ class RouteFinder:
         self.cost_index = 1 if holding.priority == EXPEDITED else 0
         self.basis = BASIS_CHEAPEST  # the reason for the latest route
         self.valid_until = NEVER  # when the first outage that it avoids ends
-        self.avoided_hops: list[tuple[int, int]] = []  # (sender, receiver) of those outages
+        self.avoided_nodes: list[int] = []  # the receivers of those outages
         self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
         self.ready_times = self.forbidden.copy()
         self._link_mask = holding.link_mask
@@ -61,6 +62,10 @@ class RouteFinder:
         self._checked_windows: list[int] = []  # that have a fallback
         self._avoided_keys: list[int] = []  # of `ready_times`: fragile windows
         self._is_cautious = True  # it avoids them
+        # Shallower bundles have not yet tried other hops, which may work.
+        self._presumes_failures = head.depth >= DAMPING_DEPTH
+        self._failed_nodes: list[int] = []  # neighbors that are presumed down for all senders
+        self._awaits_recovery = False  # it disregards this node's own outages toward them
         if visited >= 0:
             self.ready_times[get_node_key(visited)] = NEVER
             self.basis = BASIS_VISITED
@@ -71,6 +76,13 @@ class RouteFinder:
     def find_route(self, bundle: BundleRange, expiry: int) -> Route | None:
         """Return the best route behind this node's bookings. It may arrive after `expiry`."""
         route = self._find_cheapest(bundle, expiry)
+        is_late = route is None or route.arrival > expiry
+        if is_late and self._failed_nodes and not self._awaits_recovery:
+            self._awaits_recovery = True
+            for node in self._failed_nodes:
+                for key in self.router.get_inbound_keys(node)[self.router.node]:
+                    self.ready_times[key] = self.forbidden.get(key, 0)
+            route = self._find_cheapest(bundle, expiry)
         if self._avoided_keys and (route is None or route.arrival > expiry):
             self._is_cautious = False  # the backlog needs all routes
             for key in self._avoided_keys:
@@ -83,7 +95,7 @@ class RouteFinder:
 
     def allow_return(self, bundle: BundleRange, route: Route | None) -> Route | None:
         """Return `route` or, after an outage, a much earlier one through `visited`."""
-        if self._visited < 0 or not self.avoided_hops:
+        if self._visited < 0 or not self.avoided_nodes:
             return route
         key = get_node_key(self._visited)
         remaining_time = min(bundle.expiry, self.router.plan_end) - self.now
@@ -101,16 +113,51 @@ class RouteFinder:
         outages, is_new = self.router.outages, False
         if outages.is_empty():
             return False
+        time = max(time, self.now)
         for hop in route.hops:
-            resume_time = outages.get_resume_time(hop.sender, hop.receiver)
-            if resume_time > max(
-                max(time, self.now), max(hop.start, ready_times.get(hop.link_key, 0))
-            ):
-                ready_times[hop.link_key], is_new = resume_time, True
-                self.valid_until = min(self.valid_until, resume_time)
-                if (hop.sender, hop.receiver) not in self.avoided_hops:
-                    self.avoided_hops.append((hop.sender, hop.receiver))
+            resume_time = self._get_resume_time(hop.sender, hop.receiver)
+            if resume_time > max(time, max(hop.start, ready_times.get(hop.link_key, 0))):
+                self._avoid_node(hop.receiver, ready_times)
+                is_new = True
         return is_new
+
+    def _get_resume_time(self, sender: int, receiver: int) -> int:
+        """Return from when the hop is presumed usable.
+
+        Only this node's own hop leads into a neighbor that has failed. Bundles would otherwise
+        follow its planned contacts from one sender to the next.
+        """
+        router = self.router
+        outages = router.outages
+        if (
+            self._presumes_failures
+            and receiver not in self._failed_nodes
+            and outages.has_outage(router.node, receiver)
+        ):
+            sender_count = len(router.get_inbound_keys(receiver))
+            end = outages.find_failure_end(router.node, receiver, sender_count)
+            if end > self.now:
+                self._failed_nodes.append(receiver)
+                self.valid_until = min(self.valid_until, end)
+        if receiver in self._failed_nodes:
+            if sender != router.node:
+                return NEVER
+            if self._awaits_recovery:
+                return 0
+        return outages.get_resume_time(sender, receiver)
+
+    def _avoid_node(self, receiver: int, ready_times: dict[int, int]) -> None:
+        """Add all outages of the hops into `receiver`, to save a search for each."""
+        keys = self.router.get_inbound_keys(receiver)
+        senders = [outage.sender for outage in self.router.outages.list_outages(receiver)]
+        for sender in list(keys) if receiver in self._failed_nodes else senders:
+            resume_time = self._get_resume_time(sender, receiver)
+            if resume_time > self.now:
+                self.valid_until = min(self.valid_until, resume_time)
+                for key in keys.get(sender, []):
+                    ready_times[key] = max(resume_time, ready_times.get(key, 0))
+        if receiver not in self.avoided_nodes:
+            self.avoided_nodes.append(receiver)
 
     def find_unloaded_route(self, bundle: BundleRange, may_return: bool) -> Route | None:
         """Return a route on which `bundle` is timely if nothing delays it, or else the earliest.
