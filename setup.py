@@ -142,6 +142,8 @@ if is_compiled and can_compile():
         debug_level="0",
         group_name="lighttime_compiled",
     )
+    # The first extension has all the code, which `plan/huge_pages.py` remaps in pages of 2 MiB.
+    extensions[0].extra_link_args.append("-Wl,-z,max-page-size=0x200000")
 
 commands = {"build": BuildWithKernels, "build_ext": ParallelBuild} if is_compiled else {}
 setup(ext_modules=extensions, cmdclass=commands)

@@ -2,7 +2,7 @@ import os
 import subprocess
 import sys
 
-from lighttime.plan.huge_pages import HUGE_PAGES_VARIABLE, list_code_pages
+from lighttime.plan.huge_pages import HUGE_PAGES_VARIABLE, find_code_pages
 
 MAPS = b"""\
 00400000-0041f000 r--p 00000000 fe:00 1 /usr/bin/python3.11
@@ -21,11 +21,14 @@ REMAP_SCRIPT = """
 import ctypes, pathlib
 from lighttime.plan import huge_pages
 def list_pages():
-    return huge_pages.list_code_pages(pathlib.Path("/proc/self/maps").read_bytes(), 2 << 20)
-contents = {address: ctypes.string_at(address, 2 << 20) for address in list_pages()}
+    return huge_pages.find_code_pages(pathlib.Path("/proc/self/maps").read_bytes(), 2 << 20)
+pages = list_pages()
+def read_code():
+    return [ctypes.string_at(part.start, len(part)) for parts in pages.values() for part in parts]
+code = read_code()
 huge_pages.remap_code_to_huge_pages()
-assert contents == {address: ctypes.string_at(address, 2 << 20) for address in contents}
-print(len(contents), len(list_pages()))
+assert read_code() == code
+print(len(pages), len(list_pages()))
 """
 
 
@@ -36,8 +39,10 @@ def count_file_backed_pages(variable_value):
     return tuple(map(int, output.split()))
 
 
-def test_code_pages_exclude_writable_data_gaps_and_other_libraries():
-    assert list_code_pages(MAPS, 0x200000) == [0x400000, 0x600000, 0x10200000, 0x10400000]
+def test_code_pages_exclude_writable_data_and_other_libraries():
+    pages = find_code_pages(MAPS, 0x200000)
+    assert list(pages) == [0x400000, 0x600000, 0x10200000, 0x10400000, 0x20000000]
+    assert pages[0x20000000] == [range(0x20000000, 0x20100000), range(0x20180000, 0x20200000)]
 
 
 def test_remapping_preserves_the_code_and_can_be_disabled():

@@ -7,40 +7,39 @@ import ctypes
 import mmap
 import os
 import re
+from collections import Counter
 from pathlib import Path
 from typing import Final
 
 # With the value 0, code stays mapped from its files, which `perf` needs to resolve symbols.
 HUGE_PAGES_VARIABLE: Final = "LIGHTTIME_HUGE_PAGES"
 _PAGE_SIZE_PATH: Final = Path("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size")
-# A readable, private and not writable mapping of the interpreter or of the compiled modules.
+# A read-only or inaccessible mapping of the interpreter or of the compiled modules.
 _MAPPING_PATTERN: Final = re.compile(
-    rb"^(\w+)-(\w+) r-(.)p .*/(?:libpython|python|lighttime_compiled)[^/\n]*$", re.MULTILINE
+    rb"^(\w+)-(\w+) (.)-(.)p .*/(?:libpython|python|lighttime_compiled)[^/\n]*$", re.MULTILINE
 )
 _MREMAP_FIXED: Final = 3  # with MREMAP_MAYMOVE, which it requires
 _MADV_HUGEPAGE: Final = 14
 
 
-def list_code_pages(maps: bytes, page_size: int) -> list[int]:
-    """Return the addresses of the huge pages that have code and only read-only data.
+def find_code_pages(maps: bytes, page_size: int) -> dict[int, list[range]]:
+    """Return the readable ranges of each huge page that has code and no writable or foreign data.
 
-    `maps` is the content of /proc/self/maps.
+    `maps` is the content of /proc/self/maps. The keys are the pages' addresses.
     """
-    read_only_ranges: list[list[int]] = []
-    code_pages: set[int] = set()
-    for match in _MAPPING_PATTERN.finditer(maps):
-        start, end = int(match[1], 16), int(match[2], 16)
-        if read_only_ranges and read_only_ranges[-1][1] == start:
-            read_only_ranges[-1][1] = end
-        else:
-            read_only_ranges.append([start, end])
-        if match[3] == b"x":
-            code_pages.update(range(start - start % page_size, end, page_size))
-    return [
-        address
-        for address in sorted(code_pages)
-        if any(start <= address <= end - page_size for start, end in read_only_ranges)
-    ]
+    covered_sizes: Counter[int] = Counter()
+    readable_ranges: dict[int, list[range]] = {}
+    code_pages = []
+    for start_text, end_text, read_flag, execute_flag in _MAPPING_PATTERN.findall(maps):
+        start, end = int(start_text, 16), int(end_text, 16)
+        for page in range(start - start % page_size, end, page_size):
+            part = range(max(start, page), min(end, page + page_size))
+            covered_sizes[page] += len(part)
+            if read_flag == b"r":
+                readable_ranges.setdefault(page, []).append(part)
+                if execute_flag == b"x":
+                    code_pages.append(page)
+    return {page: readable_ranges[page] for page in code_pages if covered_sizes[page] == page_size}
 
 
 def remap_code_to_huge_pages() -> None:
@@ -51,7 +50,7 @@ def remap_code_to_huge_pages() -> None:
     size = ctypes.c_size_t(page_size)
     libc = ctypes.CDLL(None)
     libc.mmap.restype = ctypes.c_ssize_t
-    for address in list_code_pages(Path("/proc/self/maps").read_bytes(), page_size):
+    for page, parts in find_code_pages(Path("/proc/self/maps").read_bytes(), page_size).items():
         # The part outside the aligned page is never written, so it takes no memory.
         start = libc.mmap(
             None,
@@ -61,10 +60,12 @@ def remap_code_to_huge_pages() -> None:
             -1,
             ctypes.c_long(0),
         )
-        copy = ctypes.c_void_p(start + -start % page_size)
+        copy_address = start + -start % page_size
+        copy = ctypes.c_void_p(copy_address)
         if start == -1 or libc.madvise(copy, size, _MADV_HUGEPAGE):
             return
-        ctypes.memmove(copy, address, page_size)
+        for part in parts:
+            ctypes.memmove(copy_address + part.start - page, part.start, len(part))
         if libc.mprotect(copy, size, mmap.PROT_READ | mmap.PROT_EXEC):
             return
-        libc.mremap(copy, size, size, _MREMAP_FIXED, ctypes.c_void_p(address))
+        libc.mremap(copy, size, size, _MREMAP_FIXED, ctypes.c_void_p(page))
