@@ -74,7 +74,10 @@ class TrafficForecast:
                 (previous_hop, next_hop, size)
             )
         groups: dict[tuple[int, int, int], list[Flow]] = {}
-        is_candidate = np.isin(table.sources, columns[-1]) & np.isin(table.destinations, columns[1])
+        node_count = len(plan.nodes)
+        is_candidate = np.isin(
+            table.sources * node_count + table.destinations, columns[-1] * node_count + columns[1]
+        )
         for index in np.flatnonzero(is_candidate).tolist():
             flow = plan.flows[index]
             key = (flow.source.node, flow.destination.node, flow.priority)
