@@ -115,10 +115,12 @@ def run_command(
         if run_directory is None:
             run_directory = choose_run_directory(scenario.name)
             typer.echo(f"Run directory: {run_directory}", err=True)
+        run_configs = [run_config]  # the launcher takes the last reference, and frees the arrays
+        del scenario, run_config
         launch_and_report(
             Launcher(run_directory, start_time=start_time, spare_supervisor=supervisor),
             lambda launcher: launcher.start_run(
-                run_config, hosts_file, in_process=in_process, preflight=preflight
+                run_configs.pop(), hosts_file, in_process=in_process, preflight=preflight
             ),
             require_delivery,
         )

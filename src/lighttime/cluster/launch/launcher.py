@@ -37,6 +37,7 @@ from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.memory import release_free_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.cluster_key import read_key
 
@@ -92,6 +93,8 @@ class Launcher:
             manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
             manifest = msgspec.structs.replace(manifest, in_process=in_process)
             self._create_run_directory(resources, run_config, manifest)
+            del run_config, model  # hundreds of megabytes, which the run reads from its directory
+            release_free_memory()
             self._complete_run(resources, lambda manifest: manifest)
 
     def resume_run(self, hosts_file: HostsFile | None = None, run_id: str | None = None) -> None:

@@ -1,5 +1,6 @@
 """Forks many processes on several cores, because a fork takes milliseconds of its caller's time."""
 
+import gc
 import mmap
 import os
 from collections.abc import Callable, Sequence
@@ -19,6 +20,8 @@ def fork_processes(mains: Sequence[Callable[[], NoReturn]]) -> list[int]:
         for index in range(start, len(mains), step):
             pids[index] = os.fork() or mains[index]()
 
+    if mains:
+        gc.freeze()  # a child's collections would copy the pages of the objects that they traverse
     parent_count = min(len(os.sched_getaffinity(0)), len(mains) // _MIN_FORKS_PER_CORE) or 1
     parent_pids = []
     for start in range(1, parent_count):

@@ -140,7 +140,6 @@ class Supervisor:
         """Keep the children running. Return True if the run is over, else False."""
         state = self._state
         gc.collect()
-        gc.freeze()
         snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
         try:
             while state.active_path.exists() and not state.read_failure():
