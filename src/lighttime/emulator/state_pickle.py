@@ -8,8 +8,7 @@ import ctypes
 import io
 import pickle
 import sys
-from collections import ChainMap
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import is_dataclass
 from functools import cache, partial
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -40,6 +39,8 @@ _UNSHARED_TYPES: Final = (
     BuiltinFunctionType,
     ModuleType,
 )
+_CONTAINER_TYPES: Final = (list, dict, set, frozenset, tuple, bytes, bytearray)
+_LOOKUP_KEY: Final = "lookup"
 _ALLOCATOR_NAME: Final = "__internal_mypyc_setup"
 _TP_METHODS_SLOT: Final = 64
 
@@ -78,6 +79,7 @@ class SharedObjects:
     def __init__(self, run_config: RunConfig) -> None:
         self.objects: dict[str, object] = {}
         self.keys: dict[int, str] = {}  # by the identity of the object
+        self.containers: dict[str, object] = {}  # those of `objects` that have a built-in type
         self._add_members("input", run_config)
         self._add_object("pad", get_pad())
         for module_name, module in sorted(sys.modules.items()):
@@ -92,6 +94,8 @@ class SharedObjects:
             return False
         self.objects[key] = value
         self.keys[id(value)] = key
+        if type(value) in _CONTAINER_TYPES:
+            self.containers[ascii(key)] = value
         return True
 
     def _add_members(self, key: str, value: object) -> None:
@@ -195,13 +199,21 @@ def _has_plain_attributes(object_class: Any) -> bool:
 class _Pickler(pickle.Pickler):
     """Writes attributes after their instance, so that a linked list needs no recursion."""
 
-    def __init__(self, file: io.BytesIO, keys: dict[int, str], external: dict[str, object]) -> None:
+    def __init__(
+        self, file: io.BytesIO, shared: SharedObjects, external: dict[str, object]
+    ) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self._keys = keys  # a copy would write to the shared pages of all its entries
-        self._external_keys = {id(value): key for key, value in external.items()}
+        self._keys = shared.keys
         self._reducers: dict[type, Callable[[Any], Any]] = {}
         self._pending: list[object] = []
         self._names: dict[tuple[str, ...], tuple[str, ...]] = {}
+        # `persistent_id` would be called for every integer, and double the time. These objects are
+        # instead put into both memos, because `reducer_override` is not called for containers.
+        self._find_shared = shared.objects.__getitem__
+        known = {_LOOKUP_KEY: self._find_shared} | shared.containers | external
+        self.memo = {id(value): (index, value) for index, value in enumerate(known.values())}
+        for key in known:
+            file.write(pickle.PERSID + f"{key}\n".encode() + pickle.MEMOIZE + pickle.POP)
 
     def dump_graph(self, root: object) -> None:
         self.dump(root)
@@ -211,11 +223,9 @@ class _Pickler(pickle.Pickler):
         self.dump([])
         self._reducers.clear()  # they refer to this pickler, whose memo would await a collection
 
-    def persistent_id(self, value: object) -> str | None:
-        identity = id(value)
-        return self._keys.get(identity) or self._external_keys.get(identity)
-
     def reducer_override(self, value: object) -> Any:
+        if id(value) in self._keys:
+            return self._find_shared, (self._keys[id(value)],)
         reducer = self._reducers.get(type(value))
         if reducer is None:
             reducer = self._reducers[type(value)] = self._select_reducer(type(value))
@@ -244,7 +254,7 @@ class _Pickler(pickle.Pickler):
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, data: bytes, objects: Mapping[str, object]) -> None:
+    def __init__(self, data: bytes, objects: dict[str, object]) -> None:
         super().__init__(io.BytesIO(data))
         self._objects = objects
 
@@ -255,13 +265,15 @@ class _Unpickler(pickle.Unpickler):
 def encode_state(root: object, shared: SharedObjects, external: dict[str, object]) -> bytes:
     """Pickle `root`. `decode_state` substitutes its own `external` objects of the same names."""
     file = io.BytesIO()
-    _Pickler(file, shared.keys, external).dump_graph(root)
+    _Pickler(file, shared, external).dump_graph(root)
     return file.getvalue()
 
 
 def decode_state(data: bytes, shared: SharedObjects, external: dict[str, object]) -> Any:
     """Return the `root` of `encode_state`. It executes `data`, which must be authenticated."""
-    unpickler = _Unpickler(data, ChainMap(external, shared.objects))
+    unpickler = _Unpickler(
+        data, {_LOOKUP_KEY: shared.objects.__getitem__} | shared.containers | external
+    )
     root = unpickler.load()
     while records := unpickler.load():
         for instance, names, *values in records:

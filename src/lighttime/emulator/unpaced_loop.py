@@ -156,15 +156,14 @@ class UnpacedLoop:
         self._table.logged_times[self._sync.node.index] = self._log.end_time
 
     def _run_periodic_tasks(self, now: int) -> None:
-        if now >= self._commit_deadline:
+        is_checkpoint_due = self._checkpoints.is_due(self._sync.node)
+        if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
             self._commits.write_commit(False)
-        if self._checkpoints.is_due(self._sync.node):
-            self._write_log()
-            self._sync.outbox.drop_logged_messages()
+        if is_checkpoint_due:
             self._checkpoints.write_checkpoint(self._sync)
         if self._commits.release_synced_commits():
             self._is_sync_requested = False
