@@ -5,7 +5,6 @@ together, with the same result as one by one. They are handed to routing togethe
 could first be transmitted.
 """
 
-from bisect import bisect_right
 from heapq import heapify, heappop, heappush, heapreplace
 from operator import attrgetter
 from typing import Final
@@ -18,6 +17,7 @@ from lighttime.emulator.flow_submissions import (
     PeriodicSubmissions,
     find_sharing_limit,
 )
+from lighttime.emulator.int_column import IntColumn
 from lighttime.emulator.payloads import Payloads
 from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
@@ -54,15 +54,16 @@ class OutboundWindows:
         volume = compute_volume(MAX_DEFERRED_AIRTIME, int(rates.min()) if len(rates) else 0)
         self.dispatch_size = min(MAX_DISPATCH_SIZE, max(MIN_DISPATCH_SIZE, volume))
         joints = np.flatnonzero(starts[1:] == ends[:-1])
-        self._starts = np.append(np.sort(np.delete(starts, joints + 1)), NEVER).data
-        self._ends = np.append(np.sort(np.delete(ends, joints)), NEVER).data
+        self._starts = IntColumn(np.append(np.sort(np.delete(starts, joints + 1)), NEVER))
+        self._ends = IntColumn(np.append(np.sort(np.delete(ends, joints)), NEVER))
 
     def find_dispatch_time(self, created: int, period: int) -> int:
-        opened = bisect_right(self._starts, created)
-        closed = bisect_right(self._ends, created)
+        opened = self._starts.count_until(created)
+        closed = self._ends.count_until(created)
         if opened == closed:
-            return self._starts[opened]
-        return max(created, min(round_up(created, period), self._ends[closed] - WINDOW_END_GUARD))
+            return self._starts.get_value(opened)
+        end: int = self._ends.get_value(closed)
+        return max(created, min(round_up(created, period), end - WINDOW_END_GUARD))
 
 
 def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions:

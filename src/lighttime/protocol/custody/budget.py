@@ -39,8 +39,9 @@ class Allotment:
         return max(0, self.sizes.get(storage_class, 0) - usage)
 
     def add_usage(self, storage_class: int, usage: int, size: int) -> None:
-        unused_size = self.sizes.get(storage_class, 0) - usage
-        self.unused_size += max(0, unused_size - size) - max(0, unused_size)
+        if self.sizes:
+            unused_size = self.sizes.get(storage_class, 0) - usage
+            self.unused_size += max(0, unused_size - size) - max(0, unused_size)
 
 
 class StorageBudget:
@@ -148,10 +149,10 @@ class StorageBudget:
             # A blocked class would not free a loan before its lender needs the storage.
             divisor = 1 if self._blocked_counts.get(storage_class, 0) else LENDING_DIVISOR
             kept_size += self.reserve + (shares.unused_size - share - kept_size) // divisor
-        space = min(space, max(credit, share, free_size - kept_size))
+        space = min(space, max(max(credit, share), free_size - kept_size))
         if not used and charge <= self.capacity:
             return max(space, charge)
-        return max(0, space, min(floor if usage else max(floor, charge), floor_space))
+        return max(max(0, space), min(floor if usage else max(floor, charge), floor_space))
 
     def count_submittable(self, is_expedited: bool, charge: int, bundle_charge: int) -> int:
         """Return how many submissions fit, each of `charge` bytes in bundles of `bundle_charge`.

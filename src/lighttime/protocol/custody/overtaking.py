@@ -57,10 +57,10 @@ class ExpeditedTransfers:
         )
 
     def record_arrival(self, session: int) -> None:
-        if self._resend_masks.pop(session, 0):
+        if self._resend_masks and self._resend_masks.pop(session, 0):
             self._span.request_service()
 
     def close_transfer(self, session: int) -> None:
-        if session in self._sessions:
+        if self._sessions and session in self._sessions:
             del self._sessions[session]
             self.record_arrival(session)

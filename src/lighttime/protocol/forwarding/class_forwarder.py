@@ -23,7 +23,7 @@ from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarding.forwarder import MIN_SLACK_PERIODS, Forwarder, record_queueing
+from lighttime.protocol.forwarding.forwarder import Forwarder, record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, HopQueue
 from lighttime.protocol.forwarding.planned_queue import (
     PlannedQueue,
@@ -269,7 +269,7 @@ class ClassForwarder(Forwarder):
         arrival = max(time, queue.planned[0].arrival)
         return (
             time <= queue.flush_deadline
-            and arrival + MIN_SLACK_PERIODS * self._period < bundle_range.expiry
+            and arrival + self._min_slack < bundle_range.expiry
             and self._deferred.size + bundle_range.get_size()
             <= min(_MAX_DEFERRED_SIZE, self._custodian.budget.get_free_size() // 8)
         )

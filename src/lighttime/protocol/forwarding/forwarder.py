@@ -79,6 +79,7 @@ class Forwarder:
         self._delivery = delivery
         self._states = routing.neighbors
         self._period: int = routing.settings.ltp.aggregation_time
+        self._min_slack = MIN_SLACK_PERIODS * self._period
         self._pending: dict[int, RangeList] = {}  # by QUEUED_* reason
         self._lapses: dict[int, Lapse] = {}  # by time
         self._due_lapses: list[Lapse] = []
@@ -256,7 +257,7 @@ class Forwarder:
         now = self.context.now
         # Flushing at multiples of the period makes coupled nodes work in the same rounds.
         time = round_up(now, self._period)
-        is_urgent = time > deadline or slack < MIN_SLACK_PERIODS * self._period
+        is_urgent = time > deadline or slack < self._min_slack
         return now if is_urgent or queue.priority == EXPEDITED else time
 
     def _record_arrival(
