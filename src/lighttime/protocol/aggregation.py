@@ -16,6 +16,7 @@ from lighttime.protocol.ltp.transmitter import Transmitter
 
 # A bundle arrives with the end of its block, which may take 1/n of its slack.
 SLACK_DIVISOR: Final = 4
+_MAX_LIMITING_SLACK: Final = SLACK_DIVISOR * MAX_BLOCK_AIRTIME
 TYPICAL_HEADER_SIZE: Final = 24
 # Contact time beyond this does not limit a block.
 MAX_LOOKAHEAD: Final = HOUR
@@ -138,8 +139,10 @@ class Aggregator:
         segment_size = self._span.parameters.segment_size
         contact_volume = compute_volume(min(schedule.end - now, MAX_LOOKAHEAD), schedule.rate)
         volume = compute_volume(min(schedule.window_end - now, MAX_LOOKAHEAD), schedule.rate)
-        volume = (volume - MAX_HEADER_SIZE) * segment_size // (segment_size + TYPICAL_HEADER_SIZE)
-        remaining_size = min(self._get_block_size(transmitter), volume)
+        remaining_size = self._get_block_size(transmitter)
+        volume = min(volume - MAX_HEADER_SIZE, 2 * remaining_size)  # keeps the product unboxed
+        volume = volume * segment_size // (segment_size + TYPICAL_HEADER_SIZE)
+        remaining_size = min(remaining_size, volume)
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
         while (found := self._find_next(heap)) is not None and (selected or not self._expired.size):
@@ -149,7 +152,7 @@ class Aggregator:
             if decision is not None and decision.max_block_size:
                 remaining_size = min(remaining_size, decision.max_block_size)
             slack = assignment.measure_slack(now, bundle_range)
-            if 0 <= slack < SLACK_DIVISOR * MAX_BLOCK_AIRTIME:
+            if 0 <= slack < _MAX_LIMITING_SLACK:
                 slack_size = compute_volume(slack // SLACK_DIVISOR, schedule.rate)
                 remaining_size = min(remaining_size, slack_size)
             is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage

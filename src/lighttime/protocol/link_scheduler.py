@@ -97,8 +97,10 @@ class LinkScheduler:
             if self._aggregator.get_queue_key(other_priority, self._transmitter) < sender.key:
                 return True
             other = queue.find_sender(other_priority, self._type_bit)
-            if other is not None and other.key < min(
-                sender.key, now + (transmitter.deadline - now) * NEGLIGIBLE_WAIT_DIVISOR
+            if (
+                other is not None
+                and other.key < sender.key
+                and (other.key - now) // NEGLIGIBLE_WAIT_DIVISOR < transmitter.deadline - now
             ):
                 return True
         return False

@@ -43,6 +43,7 @@ class SignalAggregator(Timer):
         self._span = span
         self._relay = relay
         self._delay = span.parameters.signal_delay
+        self._guard_time = 3 * span.round_trip.turnaround
         self._max_best_effort_size: int = (
             span.context.plan.nodes[span.peer].storage_bytes // BEST_EFFORT_STORAGE_DIVISOR
         )
@@ -81,17 +82,16 @@ class SignalAggregator(Timer):
             return
         deadline = round_up(now, self._delay)
         round_trip = self._span.round_trip
-        guard_time = 3 * round_trip.turnaround
         if self._unsignalled_size >= size_limit:
             self.request_signal(0)
-        elif expiry < deadline + round_trip.inbound.get_delay() + guard_time:
+        elif expiry < deadline + round_trip.inbound.get_delay() + self._guard_time:
             # A late signal would make the sender report an expiry.
             self.request_signal(0)
         elif deadline < self.deadline:
             start, end = round_trip.outbound.find_window(now)
             if deadline < start <= now + self._relay.max_direct_wait:
                 deadline = start
-            self._context.advance_timer(self, min(deadline, end - guard_time))
+            self._context.advance_timer(self, min(deadline, end - self._guard_time))
 
     def request_signal(self, flags: int) -> None:
         """Send a reliable signal with the STATUS_* `flags` at the current time."""

@@ -56,10 +56,15 @@ class SentRange:
         self, holding: Holding, first: int, depth: int, first_id: int, end_id: int
     ) -> None:
         self.holding = holding
+        self.first = first
+        self.count = end_id - first_id
         self.depth = depth
         self.first_id = first_id
         self.end_id = end_id
         self.custody_offset = first_id - first  # custody identifier less sequence number
+
+    def select_part(self, first_id: int, end_id: int) -> SentRange:
+        return SentRange(self.holding, first_id - self.custody_offset, self.depth, first_id, end_id)
 
 
 class Transfer(Timer):
@@ -196,7 +201,7 @@ class Transfer(Timer):
             missing = find_missing(intact, sent.first_id - base, sent.end_id - base)
             for bound in range(0, len(missing), 2):
                 missing_ranges += self._select_ranges(
-                    sent, base + missing[bound], base + missing[bound + 1]
+                    sent.select_part(base + missing[bound], base + missing[bound + 1])
                 )
         for bundle_range in missing_ranges:
             if bundle_range.owner is self.ranges:
@@ -239,9 +244,9 @@ class Transfer(Timer):
             identifiers = find_present(unsignalled, first_id, end_id)
             self._unsignalled = find_present(unsignalled, -1, first_id)
             self._unsignalled += find_present(unsignalled, end_id, NEVER)
-        for sent, first, end in self._split_identifiers(identifiers):
-            self._release_credit(sent, first, end)
-            self._dispose_bundles(sent, first, end, is_accepted)
+        for sent in self._split_identifiers(identifiers):
+            self._release_credit(sent)
+            self._dispose_bundles(sent, is_accepted)
         if not self._unsignalled and not self.ranges.size:
             if self.export is not None:
                 self.export.close()
@@ -275,9 +280,12 @@ class Transfer(Timer):
         arrival = self._arrival if self.export is None else self.export.get_arrival()
         return self._omission_time > arrival + self._table.span.round_trip.turnaround
 
-    def _split_identifiers(self, identifiers: list[int]) -> list[tuple[SentRange, int, int]]:
+    def _split_identifiers(self, identifiers: list[int]) -> list[SentRange]:
         """Return the parts of the ranges `identifiers` that lie in one entry each."""
-        parts: list[tuple[SentRange, int, int]] = []
+        end_id = self._sent[-1].end_id
+        if identifiers and identifiers[0] == self.custody_id and identifiers[1] == end_id:
+            return self._sent
+        parts: list[SentRange] = []
         index = 0
         for bound in range(0, len(identifiers), 2):
             first_id, end_id = identifiers[bound], identifiers[bound + 1]
@@ -286,21 +294,19 @@ class Transfer(Timer):
                 if sent.end_id <= first_id:
                     index += 1
                 else:
-                    parts.append((sent, first_id, min(end_id, sent.end_id)))
+                    parts.append(sent.select_part(first_id, min(end_id, sent.end_id)))
                     first_id = sent.end_id
         return parts
 
-    def _select_ranges(self, sent: SentRange, first_id: int, end_id: int) -> list[BundleRange]:
+    def _select_ranges(self, sent: SentRange) -> list[BundleRange]:
         holding = sent.holding
         if not holding.is_registered:  # its bundles have left, and may have come back since
             holding = self._table.custodian.holdings.get(holding.packed_header, holding)
-        return holding.select_ranges(first_id - sent.custody_offset, end_id - sent.custody_offset)
+        return holding.select_ranges(sent.first, sent.first + sent.count)
 
-    def _dispose_bundles(
-        self, sent: SentRange, first_id: int, end_id: int, is_accepted: bool
-    ) -> None:
+    def _dispose_bundles(self, sent: SentRange, is_accepted: bool) -> None:
         table = self._table
-        for bundle_range in self._select_ranges(sent, first_id, end_id):
+        for bundle_range in self._select_ranges(sent):
             if not is_accepted:
                 table.expedited.record_refusal(bundle_range)
                 # After a timeout, the range is queued or in a later transfer.
@@ -351,13 +357,12 @@ class Transfer(Timer):
 
     def _end_flight(self, identifiers: list[int]) -> None:
         """Stop counting the bundles in the ranges `identifiers` against the peer's credit."""
-        if identifiers:
-            for sent, first_id, end_id in self._split_identifiers(identifiers):
-                self._release_credit(sent, first_id, end_id)
+        for sent in self._split_identifiers(identifiers):
+            self._release_credit(sent)
 
-    def _release_credit(self, sent: SentRange, first_id: int, end_id: int) -> None:
+    def _release_credit(self, sent: SentRange) -> None:
         if self._is_in_flight:
-            charge = sent.holding.measure_charge(first_id - sent.custody_offset, end_id - first_id)
+            charge = sent.holding.measure_charge(sent.first, sent.count)
             self._table.back_pressure.credit.add_in_flight(sent.holding.traffic_class, -charge)
 
     def _close(self) -> None:

@@ -23,6 +23,7 @@ _OFFSET: Final = 2
 _LENGTH: Final = 3
 _SIZE: Final = 4
 _STRETCH_WIDTH: Final = 5
+_TYPICAL_STRETCH_COUNT: Final = 5
 
 
 def measure_sdnv(value: int) -> int:
@@ -139,18 +140,26 @@ class DataTransmission(Transmission):
         if segments[1] - segments[0] == self.count:
             return self.ranges
         ranges: list[int] = []
+        range_start = range_end = 0
         stretches = self._get_stretches()
         for bound in range(0, len(segments), 2):
             first = segments[bound]
             end = segments[bound + 1]
             row = _find_stretch(stretches, _INDEX, first)
             while first < end:
-                length = stretches[row + _LENGTH]
-                offset = stretches[row + _OFFSET] + (first - stretches[row + _INDEX]) * length
+                length: int = stretches[row + _LENGTH]
+                offset: int = stretches[row + _OFFSET] + (first - stretches[row + _INDEX]) * length
                 row += _STRETCH_WIDTH
-                stop = min(end, stretches[row + _INDEX]) if row < len(stretches) else end
-                add_range(ranges, offset, offset + (stop - first) * length)
+                stop = end
+                if row < len(stretches) and stretches[row + _INDEX] < end:
+                    stop = stretches[row + _INDEX]
+                if offset != range_end:
+                    if range_end:
+                        add_range(ranges, range_start, range_end)
+                    range_start = offset
+                range_end = offset + (stop - first) * length
                 first = stop
+        add_range(ranges, range_start, range_end)
         return ranges
 
     def measure_data(self, first: int, end: int) -> int:
@@ -160,6 +169,7 @@ class DataTransmission(Transmission):
 
     def _get_stretches(self) -> vec[i64]:
         if len(self._stretches) == 0:
+            self._stretches = vec[i64](capacity=_TYPICAL_STRETCH_COUNT * _STRETCH_WIDTH)
             self._measure_stretches(True)
         return self._stretches
 
@@ -180,8 +190,9 @@ class DataTransmission(Transmission):
                 count = min((end - offset) // length, same_size_count)
                 size = fixed_size + offset_size + measure_sdnv(length) + length
                 if keeps_rows:
-                    row = vec[i64]([index, position, offset, length, size])
-                    self._stretches = vecs.extend(self._stretches, row)
+                    stretches = vecs.append(vecs.append(self._stretches, index), position)
+                    stretches = vecs.append(vecs.append(stretches, offset), length)
+                    self._stretches = vecs.append(stretches, size)
                 index += count
                 position += count * size
                 offset += count * length
