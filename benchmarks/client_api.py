@@ -13,7 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -32,13 +32,17 @@ from lighttime.scenario.writer import format_scenario, write_files
 COMMAND = [sys.executable, "-m", "lighttime"]
 LATENCY_ROUTES = {"rover1": "station1", "orbiter1": "station1", "station1": "rover1"}
 SUBMIT_INTERVAL_SECONDS = 0.02
+START_TIMEOUT_SECONDS = 900  # includes `--fast-forward`
+MAX_AWAITED_NODE_COUNT = 10
 WORKLOADS = [(200, 50_000), (64_000, 4000), (100_000_000, 3)]  # (payload size, count)
 
 
 @contextlib.contextmanager
-def start_run(directory: Path, scenario: Scenario, speed: int) -> Iterator[Client]:
+def start_run(
+    directory: Path, scenario: Scenario, speed: int, run_options: Sequence[str] = ()
+) -> Iterator[Client]:
     write_files(directory / "scenario", format_scenario(scenario))
-    arguments = ["run", "scenario", "--out", "run", "--speed", str(speed)]
+    arguments = ["run", "scenario", "--out", "run", "--speed", str(speed), *run_options]
     process = subprocess.Popen(
         [*COMMAND, *arguments],
         cwd=directory,
@@ -47,8 +51,8 @@ def start_run(directory: Path, scenario: Scenario, speed: int) -> Iterator[Clien
         text=True,
     )
     try:
-        with Client(directory / "run") as client:
-            for node in scenario.plan.nodes:
+        with Client(directory / "run", timeout=START_TIMEOUT_SECONDS) as client:
+            for node in scenario.plan.nodes[:MAX_AWAITED_NODE_COUNT]:
                 client.open_receiver(node.name).close()
             yield client
     finally:

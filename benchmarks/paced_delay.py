@@ -1,14 +1,18 @@
-"""Wall-clock error of the deep-space delays of a paced Halcyon run with real payloads.
+"""Wall-clock error of the deep-space delays of a paced run, by default of Halcyon.
 
-    python benchmarks/paced_delay.py [--speed 60] [--seconds 180] [--seed 0]
+    python benchmarks/paced_delay.py [--speed 60] [--seconds 180] [--scenario PATH] [--kill]
+        [RUN OPTIONS]
 
 This process is the outside observer. It times expedited probes across open deep-space hops with its
 own clock, from the call of `submit` to the return of `receive`, and compares that with the planned
 light time. The error therefore includes admission, `processing_delay` and all fsyncs. The figures
-of the run's own summary follow.
+of the run's own summary follow. `--kill` kills the node with the most CPU time halfway through the
+probes; the largest lag is then the stall.
 """
 
 import argparse
+import os
+import signal
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,8 +24,10 @@ from client_api import start_run
 
 from lighttime.analysis.summary import read_summary
 from lighttime.client import Client
+from lighttime.cluster.launch.status import get_run_status
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.scenario.generators.halcyon import generate_halcyon
+from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 
 PROBE_INTERVAL_SECONDS = 0.047
@@ -34,28 +40,31 @@ RETRANSMITTED_ERROR = 1.9
 
 def send_probes(
     client: Client, scenario: Scenario, speed: int, seconds: float
-) -> list[tuple[float, float]]:
-    """Return each probe's submission time and expected delay, in wall seconds."""
+) -> list[tuple[float, float, float]]:
+    """Return each probe's submission time, expected delay and submit latency, in wall seconds."""
     plan, contacts = scenario.plan, scenario.actual
     random = Random(0)
     name = plan.nodes[0].name
     plan_seconds = client.submit(name, name, b"").creation_time
     origin = time.monotonic() - plan_seconds / speed
+    deep_space_rows = np.flatnonzero(contacts.delay >= MINUTE)
+    starts, ends = contacts.start[deep_space_rows], contacts.end[deep_space_rows]
     probes = []
-    while (elapsed := time.monotonic() - origin) < seconds:
-        rows = np.flatnonzero(
-            (contacts.delay >= MINUTE)
-            & (contacts.start <= elapsed * speed * SECOND)
-            & (contacts.end > (elapsed + CONTACT_GUARD_SECONDS) * speed * SECOND)
-        )
+    while (elapsed := time.monotonic() - origin) < plan_seconds / speed + seconds:
+        rows = deep_space_rows[
+            (starts <= elapsed * speed * SECOND)
+            & (ends > (elapsed + CONTACT_GUARD_SECONDS) * speed * SECOND)
+        ]
         if len(rows):
             row = random.choice(rows.tolist())
             link = contacts.link[row]
             source = plan.nodes[plan.link_source[link]].name
             destination = f"{plan.nodes[plan.link_destination[link]].name}:{PROBE_SERVICE}"
             payload = str(len(probes)).encode()
-            probes.append((time.monotonic(), contacts.delay[row] / SECOND / speed))
+            start_time = time.monotonic()
             client.submit(source, destination, payload, priority="expedited")
+            latency = time.monotonic() - start_time
+            probes.append((start_time, contacts.delay[row] / SECOND / speed, latency))
         time.sleep(PROBE_INTERVAL_SECONDS)
     return probes
 
@@ -71,19 +80,43 @@ def receive_probes(client: Client, node: str, deadline: float) -> dict[int, floa
     return arrivals
 
 
+def read_cpu_ticks(pid: int) -> int:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
+def kill_busiest_node(client: Client, delay_seconds: float) -> None:
+    time.sleep(delay_seconds)
+    nodes = [node for node in get_run_status(client.run_directory).nodes if node.pid]
+    node = max(nodes, key=lambda node: read_cpu_ticks(node.pid))
+    os.kill(node.pid, signal.SIGKILL)
+    print(f"killed {node.name}")
+
+
 def print_errors(label: str, count: int, p50: float, p99: float, maximum: float) -> None:
     print(f"{label}: {count} delays, error p50 {p50:.3%}, p99 {p99:.3%}, max {maximum:.3%}")
 
 
-def report_delays(directory: Path, speed: int, seconds: float, seed: int) -> None:
-    scenario = generate_halcyon(seed)
-    nodes = scenario.plan.nodes
-    max_delay = int(scenario.plan.contacts.delay.max()) / SECOND / speed
-    with start_run(directory, scenario, speed) as client, ThreadPoolExecutor(len(nodes)) as pool:
+def report_delays(directory: Path, options: argparse.Namespace, run_options: list[str]) -> None:
+    speed, seconds = options.speed, options.seconds
+    scenario = load_scenario(options.scenario) if options.scenario else generate_halcyon(0)
+    plan = scenario.plan
+    links = plan.contacts.link[plan.contacts.delay >= MINUTE]
+    nodes = [plan.nodes[index] for index in np.unique(plan.link_destination[links])]
+    max_delay = int(plan.contacts.delay.max()) / SECOND / speed
+    with (
+        start_run(directory, scenario, speed, run_options) as client,
+        ThreadPoolExecutor(len(nodes) + 1) as pool,
+    ):
         deadline = time.monotonic() + seconds + 2 * max_delay
         futures = [pool.submit(receive_probes, client, node.name, deadline) for node in nodes]
+        kill = pool.submit(kill_busiest_node, client, seconds / 2) if options.kill else None
         probes = send_probes(client, scenario, speed, seconds)
         arrivals = [item for future in futures for item in future.result().items()]
+        if kill is not None:
+            kill.result()
+    p50, p99, maximum = np.percentile([probe[2] for probe in probes], [50, 99, 100]) * 1000
+    print(f"submit latency: p50 {p50:.1f}, p99 {p99:.1f}, max {maximum:.1f} ms")
     errors = np.abs([(end - probes[index][0]) / probes[index][1] - 1 for index, end in arrivals])
     errors = errors[errors < RETRANSMITTED_ERROR]
     print_errors("observer", len(errors), *np.percentile(errors, [50, 99, 100]))
@@ -96,7 +129,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--speed", type=int, default=60)
     parser.add_argument("--seconds", type=float, default=180, help="wall time with probes")
-    parser.add_argument("--seed", type=int, default=0)
-    arguments = parser.parse_args()
+    parser.add_argument("--scenario", type=Path)
+    parser.add_argument("--kill", action="store_true")
     with tempfile.TemporaryDirectory() as temporary_directory:
-        report_delays(Path(temporary_directory), **vars(arguments))
+        report_delays(Path(temporary_directory), *parser.parse_known_args())
