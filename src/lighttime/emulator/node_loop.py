@@ -40,7 +40,7 @@ class NodeLoop:
         self._sync = sync
         self._status = status
         self._plan_end: int = run_config.plan.end
-        self._pacer = Pacer(run_config.speed, len(run_config.plan.nodes))
+        self._pacer = Pacer(run_config.speed, context.node, len(run_config.plan.nodes))
         self._earliest_send_time = 0
         self._held_messages: deque[tuple[int, OutboundMessage]] = deque()  # with their tickets
         self._held_size = 0
@@ -249,8 +249,7 @@ class NodeLoop:
             return
         committer = self.node.committer
         time: int = self._status.row[STATUS_PLAN_TIME]
-        period = self._pacer.get_clock_commit_period(time - self.node.now)
-        if time >= committer.paced_time + period:
+        if self._pacer.request_clock_commit(time, time - self.node.now):
             committer.paced_time = time
             committer.write_commit(self.node.now, False)
 

@@ -24,13 +24,17 @@ LAG_COMMIT_DIVISOR: Final = 50
 
 
 class Pacer:
-    def __init__(self, speed: float, node_count: int) -> None:
+    """The periods of each `node` have their own phase, so that idle nodes wake and sync in turn."""
+
+    def __init__(self, speed: float, node: int, node_count: int) -> None:
         self._speed = speed
         wall_period = max(MIN_ADMISSION_PERIOD, node_count * ADMISSION_PERIOD_PER_NODE)
         self._period = self._idle_period = max(1, int(wall_period * speed))
         self._active_period = max(
             min(self._period, ACTIVE_ADMISSION_PERIOD), self._period // MAX_ADMISSION_DIVISOR
         )
+        self._phase = self._idle_period * node // node_count
+        self._clock_commit_time: int | None = None
         self._active_until = 0
         self._committed_lag = 0
         self.origin = 0  # `time.monotonic_ns()` at plan time 0; 0 until the run starts
@@ -42,8 +46,8 @@ class Pacer:
             self.wall_time = int((time.monotonic_ns() - self.origin) * self._speed)
             is_active = self.wall_time < self._active_until
             self._period = self._active_period if is_active else self._idle_period
-            admission_time = round_up(self.wall_time + self._period, self._period)
-            self.admission_time = max(self.admission_time, admission_time)
+            admission_time = round_up(self.wall_time + self._period + self._phase, self._period)
+            self.admission_time = max(self.admission_time, admission_time - self._phase)
 
     def record_client_activity(self) -> None:
         self._active_until = self.wall_time + int(CLIENT_ACTIVITY_TIMEOUT * self._speed)
@@ -67,8 +71,15 @@ class Pacer:
             self._committed_lag = lag
         return is_due
 
-    def get_clock_commit_period(self, idle_time: int) -> int:
-        return max(CLOCK_COMMIT_PERIODS * self._idle_period, idle_time // IDLE_TIME_DIVISOR)
+    def request_clock_commit(self, plan_time: int, idle_time: int) -> bool:
+        """Return whether `plan_time` must be stored; if so, it counts as stored from now on."""
+        if self._clock_commit_time is None:
+            self._clock_commit_time = plan_time - CLOCK_COMMIT_PERIODS * self._phase
+        period = max(CLOCK_COMMIT_PERIODS * self._idle_period, idle_time // IDLE_TIME_DIVISOR)
+        is_due = plan_time >= self._clock_commit_time + period
+        if is_due:
+            self._clock_commit_time = plan_time
+        return is_due
 
     def get_timeout(self, event_time: int) -> float:
         """Return the seconds until `event_time` is due or the admission time advances."""
