@@ -10,6 +10,7 @@ from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, NORMAL, SECOND
 from lighttime.protocol.bp.header import Header, make_stream
+from lighttime.protocol.custody.custodian import MAX_CACHED_HOLDING_COUNT
 from lighttime.protocol.custody.division import share_fairly
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
@@ -230,3 +231,12 @@ def test_full_sources_on_long_links_deliver_within_the_lifetime():
     backlog = {"count": 98, "size": 99_744, "priority": BULK, "lifetime": 18_000}
     flows = [make_flow("b", "d", **backlog), make_flow("c", "a", **backlog)]
     run_to_full_delivery(make_virtual_config(contacts, flows, storage=dict.fromkeys("bc", 10**7)))
+
+
+def test_relay_caches_a_limited_number_of_empty_holdings():
+    contacts = both_ways("a", "b", 0, 100, 1e8) + both_ways("b", "c", 0, 100, 1e8)
+    flows = [make_flow("a", "c", count=2, interval=30)] * (MAX_CACHED_HOLDING_COUNT + 10)
+    simulation = Simulation(make_virtual_config(contacts, flows))
+    simulation.run_until(100 * SECOND)
+    assert simulation.nodes[2].agent.delivery.delivered_count == 2 * len(flows)
+    assert len(simulation.nodes[1].agent.custodian.holdings) == MAX_CACHED_HOLDING_COUNT

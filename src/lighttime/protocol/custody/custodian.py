@@ -21,6 +21,7 @@ from lighttime.protocol.timers import round_up
 # Expired bundles are collected periodically, so that their reports aggregate.
 MAX_EXPIRY_PERIOD: Final = MINUTE
 MIN_EXPIRY_PERIOD: Final = SECOND
+MAX_CACHED_HOLDING_COUNT: Final = 512  # a satellite relays thousands of flows, each of them rarely
 
 
 class Custodian:
@@ -79,8 +80,9 @@ class Custodian:
         return holding
 
     def discard_if_empty(self, holding: Holding) -> None:
-        # Only the header of a periodic flow is used again.
-        if not holding.ranges and not holding.interval and holding.is_registered:
+        if holding.interval and len(self.holdings) <= MAX_CACHED_HOLDING_COUNT:
+            return  # only the header of a periodic flow is used again
+        if not holding.ranges and holding.is_registered:
             holding.is_registered = False
             del self.holdings[holding.packed_header]
 
