@@ -40,6 +40,11 @@ def test_timeout_removes_the_run(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
+def test_run_is_too_slow_once_it_would_need_twice_its_timeout():
+    shares = (0.01, 0.2), (0.1, 0.3), (0.2, 0.3)
+    assert [processes.is_too_slow(*pair) for pair in shares] == [False, True, False]
+
+
 def test_expired_duplicate_is_no_miss(tmp_path):
     contacts = both_ways("a", "b", 0, 900)
     flow = make_flow("a", "b", lifetime=500)

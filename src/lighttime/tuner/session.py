@@ -122,9 +122,11 @@ class TuningSession:
             if misses:
                 gain = f"on time, where the start {describe_first_misses(misses)}"
             self._adopt_changes([MeasuredChange(merge_changes(corrections), gain)])
-        if not (corrections and misses):
-            with self._reserve_seconds(self._estimate_reserved_seconds() if corrections else 0):
-                self._adopt_changes(search.compare_corrections(samples))
+        reserved_seconds = self._estimate_reserved_seconds() if corrections else 0
+        if corrections and self._runner.process_driver:
+            reserved_seconds = self._runner.remaining_seconds  # compare only what is in the log
+        with self._reserve_seconds(reserved_seconds):
+            self._adopt_changes(search.compare_corrections(samples))
 
     def _list_validation_trials(self, purpose: str) -> list[Trial]:
         samples = self._draw_samples(f"{purpose} validation", validation.VALIDATION_SAMPLE_COUNT)

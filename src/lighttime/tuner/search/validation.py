@@ -85,7 +85,9 @@ class Validation:
         count, failure_count = self.finished_count, len(self.failed_samples)
         delivery = "everything" if self.permits_late else "everything on time"
         if not count:
-            return "no unseen sample finished within the budget."
+            return (
+                "no unseen sample finished within the budget, so the chance of a miss is unknown."
+            )
         if len(self.samples) == 1:
             return (
                 f"the replay {'did NOT deliver' if failure_count else 'delivered'} {delivery}. "

@@ -21,6 +21,10 @@ from lighttime.tuner.trials.digests import compute_context_digest
 
 # The first runs of the scenario itself, with and without corrections. Either can confirm a result.
 KEPT_RUN_NAMES: Final = (".kept-run-1", ".kept-run-2")
+# A timer storm replays many times slower, and may miss nothing for days. A run that is to stop at a
+# miss ends after the first share of its timeout if, at its speed so far, it needs the second.
+MIN_TIME_SHARE: Final = 0.25
+MAX_PROJECTED_TIME_SHARE: Final = 2
 _KEY_NAME: Final = "tuning.key"
 
 
@@ -53,6 +57,11 @@ class _MissWatcher:
             self.launcher.request_stop()
 
 
+def is_too_slow(traffic_share: float, time_share: float) -> bool:
+    """Return whether a run at `traffic_share` after `time_share` of its timeout cannot finish."""
+    return time_share > max(MIN_TIME_SHARE, MAX_PROJECTED_TIME_SHARE * traffic_share)
+
+
 def run_on_processes(
     run_config: RunConfig,
     run_directory: Path,
@@ -63,14 +72,18 @@ def run_on_processes(
 ) -> bool:
     """Replace `run_directory` by an audited run. Remove it and return False after `seconds`."""
     shutil.rmtree(run_directory, ignore_errors=True)
-    deadline = time.monotonic() + seconds
+    start_time = time.monotonic()
 
     def check_status(status: RunStatus) -> None:
         if status.state in ("starting", "running", "stalled"):
-            if time.monotonic() > deadline:
+            elapsed_seconds = time.monotonic() - start_time
+            if elapsed_seconds > seconds:
                 raise _RunTimeoutError
             if stops_at_miss:
                 watcher.poll_nodes()
+                progress = status.plan_time_s / max(1, status.traffic_end_s)
+                if watcher.stop_time == NEVER and is_too_slow(progress, elapsed_seconds / seconds):
+                    raise _RunTimeoutError
 
     watcher = _MissWatcher(Launcher(run_directory, check_status, on_warning))
     try:
