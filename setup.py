@@ -5,6 +5,7 @@ installs are not compiled, nor are builds with LIGHTTIME_COMPILE=0.
 """
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -97,6 +98,20 @@ def can_compile() -> bool:
     return shutil.which(compiler.split()[0]) is not None and header.exists()
 
 
+def remove_acyclic_trashcans(path: Path) -> None:
+    """Remove CPython's trashcan from the deallocators of `acyclic` classes in the C file `path`.
+
+    At a nesting depth of 50, it links the object through its GC header. These objects have none,
+    so the code that mypyc 2.5 generates overwrites the preceding 16 bytes of the heap.
+    """
+
+    def patch_deallocator(match: re.Match[str]) -> str:
+        is_tracked = "PyObject_GC_UnTrack" in match[0]
+        return match[0] if is_tracked else re.sub(r".*CPy_TRASHCAN_.*\n", "", match[0])
+
+    path.write_text(re.sub(r"(?ms)^\w+_dealloc\(.*?^}", patch_deallocator, path.read_text()))
+
+
 class ParallelBuild(build_ext):
     """Compiles the C files of each extension on all cores."""
 
@@ -142,6 +157,8 @@ if is_compiled and can_compile():
         debug_level="0",
         group_name="lighttime_compiled",
     )
+    for source in extensions[0].sources:
+        remove_acyclic_trashcans(Path(source))
     # The first extension has all the code, which `plan/huge_pages.py` remaps in pages of 2 MiB.
     extensions[0].extra_link_args.append("-Wl,-z,max-page-size=0x200000")
 
