@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Iterable
 from dataclasses import is_dataclass
 from functools import cache, partial
+from itertools import islice
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, Final
 
@@ -43,6 +44,7 @@ _CONTAINER_TYPES: Final = (list, dict, set, frozenset, tuple, bytes, bytearray)
 _LOOKUP_KEY: Final = "lookup"
 _ALLOCATOR_NAME: Final = "__internal_mypyc_setup"
 _TP_METHODS_SLOT: Final = 64
+_BATCH_SIZE: Final = 64  # instances whose attributes are extracted at once
 
 
 class PluginStateError(Exception):
@@ -219,7 +221,12 @@ class _Pickler(pickle.Pickler):
         self.dump(root)
         while self._pending:
             instances, self._pending = self._pending, []
-            self.dump(list(map(self._get_attributes, instances)))
+            for start in range(0, len(instances), _BATCH_SIZE):
+                records: list[object] = []
+                for instance in instances[start : start + _BATCH_SIZE]:
+                    records += self._get_attributes(instance)
+                self.dump(records)
+                records.clear()  # the memo would keep the boxed integers of all instances
         self.dump([])
         self._reducers.clear()  # they refer to this pickler, whose memo would await a collection
 
@@ -276,6 +283,9 @@ def decode_state(data: bytes, shared: SharedObjects, external: dict[str, object]
     )
     root = unpickler.load()
     while records := unpickler.load():
-        for instance, names, *values in records:
-            _set_attributes(instance, dict(zip(names, values, strict=True)))
+        fields = iter(records)
+        for instance in fields:
+            names = next(fields)
+            _set_attributes(instance, dict(zip(names, islice(fields, len(names)), strict=True)))
+        records.clear()
     return root
