@@ -9,6 +9,7 @@ from lighttime.analysis.trial.outcome import FirstMisses
 from lighttime.analysis.trial.recorded import scan_ledger
 from lighttime.ledger import schema
 from lighttime.plan.arrays import expand_counts
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import IntArray
 
 INTERVAL_COUNT: Final = 64  # per plan
@@ -35,46 +36,48 @@ def _select_misses(rows: IntArray) -> IntArray:
     """Return the `rows` that `LedgerWriter.miss_count` counts."""
     is_refused = _get_column(rows, schema.REFUSE, "reason") == schema.REFUSED_STORAGE
     is_unforwarded = _get_column(rows, schema.EXPIRE, "is_unforwarded") == 1
-    return rows.compress(np.where(rows[:, 1] == schema.REFUSE, is_refused, is_unforwarded), axis=0)
+    kinds = rows[:, 1]
+    is_miss = (kinds == schema.REFUSE) & is_refused | (kinds == schema.EXPIRE) & is_unforwarded
+    return rows.compress(is_miss, axis=0)
 
 
-def _list_submissions(rows: IntArray, flow_count: int) -> IntArray:
-    """Return a key for each submission of a flow in `rows`, of any kind about submissions."""
+def _list_submissions(rows: IntArray, flow_count: int) -> tuple[IntArray, IntArray]:
+    """Return the index in `rows`, and a key, of each submission of a flow that they name."""
     stream, first, count = rows[:, 2:5].T
     indexes, offsets = expand_counts(count * (stream < flow_count))
-    return np.asarray((stream[indexes] << _SEQUENCE_BITS) + first[indexes] + offsets)
+    return indexes, (stream[indexes] << _SEQUENCE_BITS) + first[indexes] + offsets
 
 
 def find_first_misses(run: FinishedRun) -> FirstMisses | None:
-    """Measure `run` up to the end of the interval of its first refusal or expiry.
+    """Measure `run` up to the end of the first interval in which it misses a submission.
 
-    Return None if no submission is missed by then; an expired copy may be a duplicate.
+    Return None if it completed no such interval; an expired copy may be a duplicate.
     """
-    flow_count, parts = len(run.plan.flows), list[IntArray]()
-    kinds = schema.REFUSE, schema.EXPIRE
-    scan_ledger(run, kinds, lambda _, rows: parts.append(_select_misses(rows)))
-    if not any(map(len, parts)):
-        return None
-    misses = np.concatenate(parts)
-    end = find_interval_end(run.plan.end, int(misses[:, 0].min()))
-    misses = misses[misses[:, 0] < end]
-    deliveries: list[IntArray] = []
-    airtime = np.zeros(schema.USE_CONTROL_RESEND + 1, np.int64)  # by use
+    flow_count, length = len(run.plan.flows), find_interval_end(run.plan.end, 0)
+    candidates, deliveries = [np.empty((0, schema.ROW_WIDTH), np.int64)], [np.empty(0, np.int64)]
+    airtime = np.zeros((INTERVAL_COUNT + 1, schema.USE_CONTROL_RESEND + 1), np.int64)
 
     def add_rows(_: int, rows: IntArray) -> None:
-        rows = rows[rows[:, 0] < end]
-        deliveries.append(_list_submissions(rows[rows[:, 1] == schema.DELIVER], flow_count))
+        candidates.append(_select_misses(rows))
+        deliveries.append(_list_submissions(rows[rows[:, 1] == schema.DELIVER], flow_count)[1])
         bursts = rows[rows[:, 1] == schema.TRANSMIT]
         use, start, stop = (_get_column(bursts, schema.TRANSMIT, name) for name in _BURST_FIELDS)
-        np.add.at(airtime, use, stop - start)
+        np.add.at(airtime, (bursts[:, 0] // length, use), stop - start)
 
-    scan_ledger(run, (schema.DELIVER, schema.TRANSMIT), add_rows)
-    is_expired = misses[:, 1] == schema.EXPIRE
-    is_blocked = _get_column(misses, schema.EXPIRE, "state") == schema.STATE_NEIGHBOR_FULL
+    scan_ledger(run, (schema.REFUSE, schema.EXPIRE, schema.DELIVER, schema.TRANSMIT), add_rows)
+    rows = np.concatenate(candidates)
+    indexes, keys = _list_submissions(rows, flow_count)
+    is_missed = ~np.isin(keys, np.concatenate(deliveries))
+    rows, keys = rows[indexes[is_missed]], keys[is_missed]
+    end = find_interval_end(run.plan.end, int(rows[:, 0].min(initial=NEVER)))
+    if not len(rows) or (run.summary.is_stopped and end > run.summary.plan_time_s * SECOND):
+        return None
+    is_expired = rows[:, 1] == schema.EXPIRE
+    is_blocked = _get_column(rows, schema.EXPIRE, "state") == schema.STATE_NEIGHBOR_FULL
     refused_count, expired_count, blocked_count = (
-        len(np.setdiff1d(_list_submissions(misses[mask], flow_count), np.concatenate(deliveries)))
+        len(np.unique(keys[mask & (rows[:, 0] < end)]))
         for mask in (~is_expired, is_expired, is_expired & is_blocked)
     )
-    share = float(airtime[[*_RESEND_USES]].sum() / max(1, airtime.sum()))
-    result = FirstMisses(min(end, run.plan.end), refused_count, expired_count, blocked_count, share)
-    return result if result.missed_count else None
+    airtime_by_use = airtime[: end // length].sum(axis=0)
+    share = float(airtime_by_use[[*_RESEND_USES]].sum() / max(1, airtime_by_use.sum()))
+    return FirstMisses(min(end, run.plan.end), refused_count, expired_count, blocked_count, share)
