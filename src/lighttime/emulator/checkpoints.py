@@ -29,6 +29,7 @@ from lighttime.emulator.state_pickle import (
 )
 from lighttime.emulator.sync.frame_log import FrameLog, LogPosition
 from lighttime.emulator.sync.synchronizer import SavedState, Synchronizer
+from lighttime.plan.memory import release_free_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Store
@@ -130,6 +131,7 @@ class Checkpoints:
                 previous_path.unlink(missing_ok=True)
                 latest_path.rename(previous_path)
             latest_path.write_bytes(_compute_tag(data) + data)
+        release_free_memory()
         self._schedule_checkpoint(time.thread_time() - start_time)
 
     def delete_files(self) -> None:
