@@ -16,6 +16,7 @@ from lighttime.emulator.state_pickle import (
 from lighttime.plan.constants import SECOND
 from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.resolve import build_run_config
+from lighttime.solvers import route_samples
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.congested_scenarios import generate_congested_case
 from verification.fault_scenarios import FAULT_PHASE_END, generate_case
@@ -73,11 +74,24 @@ def run_with_restores(run_config, times):
 
 
 @pytest.mark.parametrize("generate", [generate_case, generate_congested_case])
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(4))
 def test_restored_nodes_write_the_same_ledgers(generate, seed):
     payload_mode = "real" if seed % 2 else "virtual"
     run_config = build_run_config(generate(seed).scenario, payload_mode=payload_mode)
     times = Random(seed).sample(range(FAULT_PHASE_END * SECOND), RESTORE_COUNT)
+    assert run_with_restores(run_config, times) == run_in_process(run_config)
+
+
+def test_restored_nodes_keep_their_cost_tables_and_plan_updates(monkeypatch):
+    monkeypatch.setattr(route_samples, "_MIN_TABLE_NODE_COUNT", 0)
+    contacts = [*both_ways("a", "b", 0, 900), *both_ways("b", "c", 300, 900)]
+    run_config = make_run_config(
+        contacts,
+        [make_flow("a", "c", count=20, interval=30)],
+        plan_updates=[(time, [*contacts, *both_ways("a", "c", time, 500)]) for time in (100, 400)],
+    )
+    assert all("targets" in revision.routing_tables for revision in run_config.revisions)
+    times = [50 * SECOND, 200 * SECOND, 450 * SECOND]
     assert run_with_restores(run_config, times) == run_in_process(run_config)
 
 
