@@ -26,7 +26,7 @@ def test_submissions_leave_one_expedited_bundle_and_transit_the_whole_expedited_
     assert budget.measure_space(bulk_class, False, CHARGE, CHARGE) == transit_space - 200 * CHARGE
     assert budget.count_submittable(False, CHARGE, CHARGE) == 979
     budget.expedited_charge = 50 * CHARGE
-    assert budget.count_submittable(False, CHARGE, CHARGE) == 948
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 949
     assert budget.count_submittable(True, CHARGE, CHARGE) == 998
 
 

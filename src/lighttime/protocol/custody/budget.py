@@ -132,7 +132,8 @@ class StorageBudget:
         if is_submission:  # a refusal is final, so a submission disregards the shares
             if is_expedited:
                 return max(0, free_size - self._expedited_floors.unused_size)
-            kept_size = max(self.reserve, self.expedited_charge) - lent_size
+            # An expedited delivery may use the headroom, and a bundle in transit has a floor.
+            kept_size = max(self.reserve, self.expedited_charge - headroom) - lent_size
             return max(0, free_size - max(other_floors, kept_size))
         floor_space = free_size
         if is_expedited:  # lower priorities wait behind it, so they could not use their floors
