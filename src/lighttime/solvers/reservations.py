@@ -1,6 +1,5 @@
 """Reserves a path for each submission of a sparse forecast (journal/reservations.md)."""
 
-from bisect import bisect_right, insort
 from collections import Counter, defaultdict
 from dataclasses import replace
 from itertools import pairwise
@@ -8,10 +7,11 @@ from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import BUNDLE_HEADER_SIZE, EXPEDITED
+from lighttime.plan.constants import BULK, BUNDLE_HEADER_SIZE, BUNDLE_STORAGE_OVERHEAD, EXPEDITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.protocol.custody.classes import get_traffic_class
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.resources import Margins, Resources, Submission, Transfer
 from lighttime.solvers.route_samples import limit_fragment_sizes
@@ -22,8 +22,18 @@ _MAX_WINDOW_COUNT: Final = 40_000
 _MAX_SUBMISSION_COUNT: Final = 2000
 _MAX_ROUND_COUNT: Final = 8
 _MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as overloaded
-# (storage share, failure probability) without a hop cost, for a submission that fits no other way.
-_FALLBACK_MARGINS: Final = ((0.5, 1e-5), (0.7, 1e-5), (0.7, 1e-2), (0.9, 1e-2))
+# The best round may leave this many submissions to late binding.
+_MAX_UNRESERVED_COUNT: Final = 3
+# A submission that has not fitted in this many rounds also precedes the expedited ones.
+_PRECEDENCE_FAILURE_COUNT: Final = 2
+# The first is also tried with the hop cost. A submission takes the first that has a path.
+_MARGINS: Final = (
+    Margins(),
+    Margins(0, False),
+    Margins(0, False, False),
+    Margins(0, False, False, 1e-2),
+    Margins(0, False, False, 1e-2, False),
+)
 
 _Paths = dict[Submission, list[Transfer]]
 
@@ -31,7 +41,7 @@ _Paths = dict[Submission, list[Transfer]]
 def build_reservation_table(
     plan: Plan, settings: Settings, tables: dict[str, IntArray], search: RouteSearch
 ) -> dict[str, IntArray]:
-    """Return "reservations" if the cheapest routes conflict and other paths fit all submissions.
+    """Return "reservations" if the cheapest routes conflict and other paths fit the submissions.
 
     Its fields are node, stream, sequence number, earlier hops, next hop, release time, start of
     the airtime, end of the contact, and arrival at the destination.
@@ -49,11 +59,13 @@ def build_reservation_table(
     planner = _Planner(plan, settings, search, tables["hop_costs"].tolist())
     submissions = list(planner.cheapest_routes)
     failure_counts: Counter[Submission] = Counter()
+    best: tuple[Resources, _Paths] | None = None
+    min_failure_count = _MAX_UNRESERVED_COUNT + 1
     # Round 0 tries the cheapest routes. After round 1, submissions that did not fit go first.
     for round_index in range(_MAX_ROUND_COUNT):
         submissions.sort(
             key=lambda item: (
-                item.priority != EXPEDITED,
+                item.priority != EXPEDITED and failure_counts[item] < _PRECEDENCE_FAILURE_COUNT,
                 -failure_counts[item],
                 -item.priority,
                 item.deadline,
@@ -62,13 +74,15 @@ def build_reservation_table(
         resources = Resources(plan, settings, search.windows)
         paths = planner.reserve_paths(resources, submissions, round_index > 0)
         failures = [submission for submission in submissions if submission not in paths]
-        if not failures:
-            return {"reservations": _tabulate_paths(resources, paths)} if round_index else {}
         if round_index:
-            if len(failures) > _MAX_FAILURE_COUNT:
-                break
             failure_counts.update(failures)
-    return {}
+            if len(failures) < min_failure_count:
+                best, min_failure_count = (resources, paths), len(failures)
+        # These did not fit even ahead of all others, so another round would not help them.
+        is_final = all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
+        if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
+            break
+    return {"reservations": _tabulate_paths(*best)} if best and best[1] else {}
 
 
 def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:
@@ -76,13 +90,17 @@ def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:
     for stream, flow in enumerate(plan.flows):
         nodes = flow.source.node, flow.destination.node
         fragment_size = choose_fragment_size(plan, settings.max_bundle_size, *nodes, flow.size)
-        size = flow.size + BUNDLE_HEADER_SIZE * max(1, -(-flow.size // fragment_size))
-        charge = compute_charge(flow.size, fragment_size)
+        properties = (
+            flow.size + BUNDLE_HEADER_SIZE * max(1, -(-flow.size // fragment_size)),
+            compute_charge(flow.size, fragment_size),
+            min(flow.size, fragment_size) + BUNDLE_STORAGE_OVERHEAD,
+            get_traffic_class(nodes[1], flow.priority, flow.lifetime, plan.end),
+        )
         for sequence in range(flow.count_submissions(plan.end)):
             time = flow.get_time(sequence)
             deadline = min(plan.end, time + flow.lifetime)
             submissions.append(
-                Submission(stream, sequence, *nodes, flow.priority, time, deadline, size, charge)
+                Submission(stream, sequence, *nodes, flow.priority, time, deadline, *properties)
             )
     return submissions
 
@@ -117,12 +135,7 @@ class _Planner:
             path = self._find_path(resources, item, may_detour)
             if path:
                 paths[item] = path
-                time = item.time
-                for transfer in path:
-                    resources.reserve_airtime(transfer)
-                    stores[transfer.sender].add_charge(time, transfer.signal_time, item.charge)
-                    time = transfer.start
-                stores[item.destination].add_charge(time, path[-1].arrival, item.charge)
+                resources.reserve_path(item, path)
             elif not may_detour or count - len(paths) > _MAX_FAILURE_COUNT:
                 break
         return paths
@@ -130,12 +143,13 @@ class _Planner:
     def _find_path(
         self, resources: Resources, submission: Submission, may_detour: bool
     ) -> list[Transfer]:
-        margins = Margins(self._hop_costs[submission.priority == EXPEDITED], *_FALLBACK_MARGINS[0])
         if not may_detour:
+            margins = Margins(needs_prompt_report=False)
             return resources.find_path(submission, margins, self.cheapest_routes[submission])
-        path = resources.find_path(submission, margins, None)
-        for fallback in _FALLBACK_MARGINS:
-            path = path or resources.find_path(submission, Margins(0, *fallback), None)
+        hop_cost = self._hop_costs[submission.priority == EXPEDITED]
+        path = resources.find_path(submission, _MARGINS[0]._replace(hop_cost=hop_cost), None)
+        for margins in _MARGINS:
+            path = path or resources.find_path(submission, margins, None)
         return path
 
 
@@ -144,24 +158,24 @@ def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:
 
     Expedited submissions never wait.
     """
-    preemptible_ends: dict[tuple[int, int, int], list[int]] = defaultdict(lambda: [0])
+    bulk_ends: dict[tuple[int, int], list[int]] = defaultdict(list)
     for item, path in paths.items():
-        for transfer in path:
-            ends = preemptible_ends[transfer.sender, transfer.receiver, item.priority + 1]
-            insort(ends, transfer.end)
+        for transfer in path if item.priority == BULK else []:
+            bulk_ends[transfer.sender, transfer.receiver].append(transfer.end)
     rows = []
     for item, path in paths.items():
-        time = item.time
+        time = 0 if item.priority == EXPEDITED else item.time
         for depth, transfer in enumerate(path):
-            store = resources.stores[transfer.receiver]
-            intervals = store.list_free_intervals(item.charge, _FALLBACK_MARGINS[0][0])
-            starts = [start for start, end in intervals if start < transfer.start <= end]
-            time = max(time, min(starts, default=transfer.start))
-            ends = preemptible_ends[transfer.sender, transfer.receiver, item.priority]
-            time = max(time, ends[bisect_right(ends, transfer.start) - 1])
-            store.add_charge(time, transfer.start, item.charge)
-            release_time = 0 if item.priority == EXPEDITED else time
+            if item.priority != EXPEDITED:
+                store = resources.stores[transfer.receiver]
+                intervals = store.list_free_intervals(item, True)
+                starts = [start for start, end in intervals if start < transfer.start <= end]
+                time = max(time, min(starts, default=transfer.start))
+                ends = bulk_ends[transfer.sender, transfer.receiver]
+                if item.priority > BULK and any(time < end <= transfer.start for end in ends):
+                    time = transfer.start
+                store.add_charge(time, transfer.start, item.charge)
             key = transfer.sender, item.stream, item.sequence, depth
-            times = release_time, transfer.start, transfer.contact_end, path[-1].arrival
+            times = time, transfer.start, transfer.contact_end, path[-1].arrival
             rows.append((*key, transfer.receiver, *times))
     return np.array(sorted(rows), dtype=np.int64).T.copy()

@@ -1,12 +1,20 @@
 """The unreserved airtime and storage of a plan, and the search for a path that fits in them."""
 
+from array import array
 from bisect import bisect_left, bisect_right
+from collections import defaultdict
 from heapq import heappop, heappush
 from typing import Final, NamedTuple
 
-from lighttime.plan.constants import NEVER, SECOND
+import numpy as np
+
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
+from lighttime.protocol.custody.budget import StorageBudget
+from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS
+from lighttime.protocol.custody.division import apply_forecast
+from lighttime.protocol.custody.forecast import TrafficForecast
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, END, FIRST_ROW, LINK, RATE, START
 
 _AIRTIME_FACTOR: Final = 1.25  # the excess is for reports, signals and repairs
@@ -25,12 +33,18 @@ class Submission(NamedTuple):
     deadline: int
     size: int  # encoded bytes of all fragments
     charge: int  # their storage
+    bundle_charge: int  # of the largest fragment
+    traffic_class: int
 
 
 class Margins(NamedTuple):
-    hop_cost: int
-    storage_share: float  # of a store, which all reservations together may fill
-    failure_probability: float  # that a hop needs more repairs than it has time for
+    """What a path needs beyond fitting. The defaults are the strictest."""
+
+    hop_cost: int = 0
+    needs_prompt_report: bool = True  # or the sender may send a second copy on another route
+    needs_ample_storage: bool = True  # or the sender may lack credit
+    failure_probability: float = 1e-5  # that a hop needs more repairs than it has time for
+    needs_early_storage: bool = True  # from `Transfer.first_departure` on
 
 
 class Window(NamedTuple):
@@ -47,9 +61,11 @@ class Transfer(NamedTuple):
 
     sender: int
     receiver: int
+    first_departure: int  # precedes `start` if expedited fragments, which never wait, can leave
     start: int
     end: int
     contact_end: int
+    latency: int
     arrival: int  # after the repairs
     signal_time: int  # when the custody signal is back at `sender`, or the submission expires
 
@@ -57,26 +73,34 @@ class Transfer(NamedTuple):
 class Store:
     """The reserved bytes of one node, as a step function of time."""
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
+    def __init__(self, node: int, budget: StorageBudget) -> None:
+        self._node = node
+        self.budget = budget  # stays empty
         self._times = [0, NEVER]
-        self._sizes = [0, 0]
+        self._sizes = array("q", [0, 0])  # from each of `_times` on
+        self._intervals: dict[int, list[Interval]] = {}  # by limit, until the next change
 
     def add_charge(self, start: int, end: int, charge: int) -> None:
-        for index in range(self._split_step(start), self._split_step(end)):
-            self._sizes[index] += charge
+        first, last = self._split_step(start), self._split_step(end)
+        np.asarray(self._sizes)[first:last] += charge
+        self._intervals.clear()
 
-    def list_free_intervals(self, charge: int, share: float) -> list[Interval]:
-        """Return the maximal intervals in which `charge` more bytes fit in `share` of the store."""
-        limit = share * self._capacity - charge
-        if max(self._sizes) <= limit:
-            return [(0, NEVER)]
-        intervals: list[Interval] = []
-        for start, end, size in zip(self._times, self._times[1:], self._sizes, strict=False):
-            if size <= limit:
-                is_adjacent = intervals and intervals[-1][1] == start
-                intervals.append((intervals.pop()[0] if is_adjacent else start, end))
-        return intervals
+    def list_free_intervals(self, submission: Submission, is_ample: bool) -> list[Interval]:
+        """Return the maximal intervals in which the admission rule lets `submission` in.
+
+        With `is_ample`, the store also stays below the level from which its senders need credit.
+        """
+        classes = {submission.source: SOURCE_CLASS, submission.destination: LOCAL_CLASS}
+        storage_class = classes.get(self._node, submission.traffic_class)
+        is_expedited = submission.priority == EXPEDITED
+        space = self.budget.measure_space(storage_class, is_expedited, submission.bundle_charge, 0)
+        limit = (min(space, self.budget.scarcity_level) if is_ample else space) - submission.charge
+        if limit not in self._intervals:
+            fits = np.zeros(len(self._times) + 1, np.bool_)
+            np.less_equal(np.asarray(self._sizes)[:-1], limit, out=fits[1:-1])
+            bounds = [self._times[index] for index in (fits[1:] != fits[:-1]).nonzero()[0].tolist()]
+            self._intervals[limit] = list(zip(bounds[::2], bounds[1::2], strict=True))
+        return self._intervals[limit]
 
     def _split_step(self, time: int) -> int:
         index = bisect_left(self._times, time)
@@ -91,7 +115,13 @@ class Resources:
 
     def __init__(self, plan: Plan, settings: Settings, windows: IntArray) -> None:
         self._settings = settings
-        self.stores = [Store(node.bundle_capacity) for node in plan.nodes]
+        self.stores: list[Store] = []
+        for index, node in enumerate(plan.nodes):
+            budget = StorageBudget(node.bundle_capacity)
+            apply_forecast(budget, TrafficForecast(plan, settings.max_bundle_size, index, {}))
+            self.stores.append(Store(index, budget))
+        # By sender and receiver: the airtime of bulk and normal submissions.
+        self._preemptible: dict[tuple[int, int], list[Interval]] = defaultdict(list)
         self._is_transit = [node.transit for node in plan.nodes]
         self._windows: list[dict[int, list[Window]]] = [{} for _ in plan.nodes]
         windows = windows[:, windows[END].argsort(kind="stable")]
@@ -112,14 +142,15 @@ class Resources:
             {receiver: hop.copy() for receiver, hop in hops.items()} for hops in self._windows
         ]
 
-    def reserve_airtime(self, transfer: Transfer) -> None:
-        windows = self._unreserved[transfer.sender][transfer.receiver]
-        index = bisect_right(windows, (transfer.start, NEVER))
-        parts = (
-            windows[index]._replace(end=transfer.start),
-            windows[index]._replace(start=transfer.end),
-        )
-        windows[index : index + 1] = [part for part in parts if part.start < part.end]
+    def reserve_path(self, submission: Submission, path: list[Transfer]) -> None:
+        time = submission.time
+        for transfer in path:
+            self._reserve_airtime(submission, transfer)
+            store = self.stores[transfer.sender]
+            store.add_charge(time, transfer.signal_time, submission.charge)
+            store.budget.grow_headroom(submission.bundle_charge)
+            time = transfer.first_departure
+        self.stores[submission.destination].add_charge(time, path[-1].arrival, submission.charge)
 
     def find_path(
         self, submission: Submission, margins: Margins, next_hops: dict[int, int] | None
@@ -129,9 +160,9 @@ class Resources:
         This is safe interval path planning: a state is a node and an interval in which its store
         has space. A copy must enter the node, and be released, within one such interval.
         """
-        _, _, source, destination, _, time, deadline, _, charge = submission
-        share = margins.storage_share
-        intervals = {source: self.stores[source].list_free_intervals(charge, share)}
+        _, _, source, destination, priority, time, deadline, *_ = submission
+        is_ample = margins.needs_ample_storage
+        intervals = {source: self.stores[source].list_free_intervals(submission, is_ample)}
         heap: list[tuple[int, int, int, int, list[Transfer]]] = [
             (time, time, source, end, []) for start, end in intervals[source] if start <= time < end
         ]
@@ -148,13 +179,17 @@ class Resources:
                 if peer in visited or not (peer == destination or self._is_transit[peer]):
                     continue
                 if peer not in intervals:
-                    intervals[peer] = self.stores[peer].list_free_intervals(charge, share)
+                    intervals[peer] = self.stores[peer].list_free_intervals(submission, is_ample)
                 for start, end in intervals[peer]:
                     if end <= time or (peer, end) in settled:
                         continue
                     transfer = self._find_transfer(
                         submission, margins, node, peer, max(time, start)
                     )
+                    if transfer and priority == EXPEDITED:
+                        transfer = self._advance_departure(
+                            submission, margins, path, transfer, start
+                        )
                     if (
                         not transfer
                         or transfer.arrival > deadline
@@ -165,6 +200,42 @@ class Resources:
                         cost = transfer.arrival + margins.hop_cost * len(path)
                         heappush(heap, (cost, transfer.arrival, peer, end, [*path, transfer]))
         return []
+
+    def _reserve_airtime(self, submission: Submission, transfer: Transfer) -> None:
+        """An expedited submission also takes the earlier airtime that its fragments could use."""
+        windows = self._unreserved[transfer.sender][transfer.receiver]
+        intervals = _list_airtime(
+            windows, transfer.first_departure, transfer.start, submission.size
+        )
+        intervals.append((transfer.start, transfer.end))
+        if submission.priority != EXPEDITED:
+            self._preemptible[transfer.sender, transfer.receiver] += intervals
+        for start, end in intervals:
+            index = bisect_right(windows, (start, NEVER))
+            parts = windows[index]._replace(end=start), windows[index]._replace(start=end)
+            windows[index : index + 1] = [part for part in parts if part.start < part.end]
+
+    def _advance_departure(
+        self,
+        submission: Submission,
+        margins: Margins,
+        path: list[Transfer],
+        transfer: Transfer,
+        storage_time: int,
+    ) -> Transfer | None:
+        """Set when the first fragment of the expedited `transfer` leaves, after `path`.
+
+        Return None if it could preempt reserved airtime, or arrive before `storage_time`.
+        """
+        time = path[-1].first_departure + path[-1].latency if path else submission.time
+        windows = self._windows[transfer.sender][transfer.receiver]
+        time = max(time, windows[bisect_right(windows, (time, NEVER))].start)
+        preemptible = self._preemptible[transfer.sender, transfer.receiver]
+        if (time < storage_time and margins.needs_early_storage) or any(
+            time < end and start < transfer.end for start, end in preemptible
+        ):
+            return None
+        return transfer._replace(first_departure=min(max(time, storage_time), transfer.start))
 
     def _find_transfer(
         self, submission: Submission, margins: Margins, sender: int, receiver: int, time: int
@@ -177,6 +248,11 @@ class Resources:
         end = start + int(submission.size * window.byte_time)
         arrival = end + window.latency
         forward, backward = self._windows[sender][receiver], self._windows[receiver].get(sender, [])
+        if margins.needs_prompt_report and (
+            _find_arrival(backward, arrival + _TIMER_MARGIN, 0)
+            > window.contact_end + window.latency
+        ):
+            return None
         segment_size = self._settings.ltp.segment_size
         loss_count = (submission.size // segment_size + 1) * window.loss
         while loss_count > margins.failure_probability and arrival <= submission.deadline:
@@ -187,7 +263,8 @@ class Resources:
             loss_count *= 1 - (1 - window.loss) ** 3
         signal_time = _find_arrival(backward, arrival + self._settings.custody_signal_delay, 0)
         signal_time = min(signal_time, submission.deadline)
-        return Transfer(sender, receiver, start, end, window.contact_end, arrival, signal_time)
+        times = start, start, end, window.contact_end, window.latency, arrival, signal_time
+        return Transfer(sender, receiver, *times)
 
 
 def _find_window(windows: list[Window], time: int, size: int) -> Window | None:
@@ -197,6 +274,21 @@ def _find_window(windows: list[Window], time: int, size: int) -> Window | None:
         if max(time, window.start) + size * window.byte_time < window.end:
             return window
     return None
+
+
+def _list_airtime(windows: list[Window], start: int, end: int, size: int) -> list[Interval]:
+    """Return the parts of `windows` within `start:end` that the first `size` bytes take."""
+    intervals: list[Interval] = []
+    remaining_size = float(size)
+    for index in range(bisect_right(windows, (start, NEVER)), len(windows)):
+        window = windows[index]
+        first = max(start, window.start)
+        last = min(end, window.end, first + int(remaining_size * window.byte_time))
+        if last <= first:
+            break
+        intervals.append((first, last))
+        remaining_size -= (last - first) / window.byte_time
+    return intervals
 
 
 def _find_arrival(windows: list[Window], time: int, size: int) -> int:

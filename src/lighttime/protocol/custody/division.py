@@ -182,11 +182,13 @@ class StorageDivision:
 
     def _load_forecast(self, tables: dict[str, IntArray]) -> TrafficForecast:
         context, budget = self._context, self._budget
+        # Reserved paths are not those of the forecast, and already fit in the stores.
+        has_loads = budget.capacity < UNLIMITED and "reservations" not in tables
         forecast = TrafficForecast(
             context.plan,
             context.settings.max_bundle_size,
             context.node,
-            tables if budget.capacity < UNLIMITED else {},
+            tables if has_loads else {},
         )
         apply_forecast(budget, forecast)
         return forecast

@@ -118,6 +118,8 @@ class ClassForwarder(Forwarder):
 
     def find_flush_deadline(self, bundle_range: BundleRange) -> int:
         queue = bundle_range.owner
+        if self._balanced.reservations and queue is not self._unroutable:
+            return 0  # the next submission's airtime may start at its creation
         if isinstance(queue, PlannedQueue):
             return max(0, queue.flush_deadline)
         return -1 if queue is self._unroutable else NEVER
