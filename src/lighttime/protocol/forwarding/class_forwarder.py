@@ -37,6 +37,7 @@ from lighttime.protocol.routing.holds import DAMPING_DEPTH, LoopDamper, find_rel
 from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
 from lighttime.protocol.routing.route import Volume
+from lighttime.protocol.routing.route_estimate import RouteEstimate
 from lighttime.protocol.routing.route_finder import RouteFinder
 from lighttime.protocol.timers import Timer, round_up
 
@@ -77,6 +78,8 @@ class ClassForwarder(Forwarder):
         self._deferred = RangeList(STATE_NO_ROUTE, -1)
         self._deferral_end = NEVER
         self._damper = LoopDamper()
+        self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
+        self._estimate_time = -1
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -109,11 +112,18 @@ class ClassForwarder(Forwarder):
             context.set_timer(self._wake_up, time)
 
     def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
-        deadline = min(NEVER, bundle_range.expiry)
-        finder = RouteFinder(self._balanced, self.context.now, bundle_range, -1, deadline)
-        route = finder.find_route(bundle_range, deadline)
-        if route is None or route.arrival > deadline:
-            route = finder.find_unloaded_route(bundle_range, True)
+        """Within one instant, similar bundles share their searches."""
+        now, expiry, holding = self.context.now, bundle_range.expiry, bundle_range.holding
+        if now != self._estimate_time:
+            self._estimate_time, self._estimates = now, {}
+        class_key = self._get_key(bundle_range, -1, False)
+        key = class_key, bundle_range.encoded_size.bit_length(), holding.lifetime
+        estimate = self._estimates.get(key)
+        if estimate is None:
+            deadline = min(NEVER, max(expiry, now + holding.lifetime))
+            finder = RouteFinder(self._balanced, now, bundle_range, -1, deadline)
+            estimate = self._estimates[key] = RouteEstimate(finder, bundle_range)
+        route = estimate.find_route(bundle_range)
         return (-1, NEVER) if route is None else (route.next_hop, route.arrival)
 
     def find_flush_deadline(self, bundle_range: BundleRange) -> int:
@@ -134,6 +144,7 @@ class ClassForwarder(Forwarder):
     def handle_outage(self, outage: Outage) -> None:
         now = self.context.now
         if self.outages.add_outage(now, outage):
+            self._estimate_time = -1
             if self._balanced.reservations:
                 self._submit_bound_ranges()
             for queue in self._queues.values():
@@ -157,7 +168,7 @@ class ClassForwarder(Forwarder):
         router.outages = self.outages
         self._balanced = router
         router.clock = self.context
-        self._deferral_end = 0
+        self._deferral_end, self._estimate_time = 0, -1
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         context = self.context
