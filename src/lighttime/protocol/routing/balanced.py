@@ -13,6 +13,9 @@ from lighttime.protocol.routing.route import WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
 _NO_HOP_COSTS: Final = [MIN_HOP_COST] * 2
+_MIN_PRUNE_COUNT: Final = 64
+
+FallbackKey = tuple[int, int, int, int]
 
 
 class BalancedRouter(Router):
@@ -44,6 +47,15 @@ class BalancedRouter(Router):
         self.outages = OutageTable()
         self._plan = plan
         self._inbound_keys: dict[int, dict[int, list[int]]] = {}  # by receiver
+        # (size, arrival) of a route, by its node, start time, destination and policy index.
+        self.fallbacks: dict[FallbackKey, tuple[int, int]] = {}
+        self._prune_count = _MIN_PRUNE_COUNT
+
+    def add_fallback(self, now: int, key: FallbackKey, size: int, arrival: int) -> None:
+        if len(self.fallbacks) >= self._prune_count:
+            self.fallbacks = {old: found for old, found in self.fallbacks.items() if old[1] > now}
+            self._prune_count = max(_MIN_PRUNE_COUNT, 2 * len(self.fallbacks))
+        self.fallbacks[key] = size, arrival
 
     def get_inbound_keys(self, receiver: int) -> dict[int, list[int]]:
         """Return the search's keys of the links into `receiver`, by sender."""

@@ -59,7 +59,6 @@ class RouteFinder:
         self._link_mask = holding.link_mask
         self._visited = visited
         self._deadline = deadline
-        self._checked_windows: list[int] = []  # that have a fallback
         self._avoided_keys: list[int] = []  # of `ready_times`: fragile windows
         self._is_cautious = True  # it avoids them
         # Shallower bundles have not yet tried other hops, which may work.
@@ -337,13 +336,8 @@ class RouteFinder:
             if late_time > hop.get_pass_end():
                 hop_risk = (late_time - hop.departure) / (hop.get_pass_end() - hop.departure)
                 late_time = hop.end
-                if hop_risk > risk and hop.window not in self._checked_windows:
-                    time = self._find_fallback_time(hop, bundle.encoded_size)
-                    deadline = min(expiry, router.plan_end)
-                    if self.find_arrival(sender, time, size, holding.charge, deadline) >= NEVER:
-                        risk, window = hop_risk, hop.window
-                    else:
-                        self._checked_windows.append(hop.window)
+                if hop_risk > risk and not self._has_fallback(hop, bundle, size, expiry):
+                    risk, window = hop_risk, hop.window
             if sender != router.node:
                 hop_risk = 2 * hop.compute_flow_time(size) / (hop.get_pass_end() - hop.ready_time)
                 if hop_risk > max(1.0, risk):
@@ -353,6 +347,19 @@ class RouteFinder:
         if late_time > expiry:
             risk = max(risk, (late_time - route.arrival) / (1 + expiry - route.arrival))
         return risk, window
+
+    def _has_fallback(self, hop: RouteHop, bundle: BundleRange, size: int, expiry: int) -> bool:
+        """Return whether `size` bytes that miss `hop` still arrive by `expiry`."""
+        router = self.router
+        time = self._find_fallback_time(hop, bundle.encoded_size)
+        deadline = min(expiry, router.plan_end)
+        key = hop.sender, time, self.destination, router.policies.get_index(bundle.holding.header)
+        known_size, arrival = router.fallbacks.get(key, (0, NEVER))
+        if size > known_size or arrival > deadline:
+            arrival = self.find_arrival(hop.sender, time, size, bundle.holding.charge, deadline)
+            if arrival < NEVER:
+                router.add_fallback(self.now, key, size, arrival)
+        return arrival < NEVER
 
     def _find_fallback_time(self, hop: RouteHop, size: int) -> int:
         """Return when a bundle that has missed `hop` is routed again.
