@@ -43,6 +43,7 @@ from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
 _MIN_PRUNE_COUNT: Final = 64
+_MAX_ESTIMATE_COUNT: Final = 64
 
 _Arrival = tuple[BundleRange, int, PlannedQueue]  # with its bundle count at that time
 
@@ -79,7 +80,6 @@ class ClassForwarder(Forwarder):
         self._deferral_end = NEVER
         self._damper = LoopDamper()
         self._estimates: dict[tuple[int, int, int], RouteEstimate] = {}
-        self._estimate_time = -1
 
     def submit_received(self, ranges: list[BundleRange], reason: int) -> None:
         """Defer the searches that can wait, so that all nodes search in the same instants."""
@@ -112,19 +112,15 @@ class ClassForwarder(Forwarder):
             context.set_timer(self._wake_up, time)
 
     def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
-        """Within one instant, similar bundles share their searches."""
-        now, expiry, holding = self.context.now, bundle_range.expiry, bundle_range.holding
-        if now != self._estimate_time:
-            self._estimate_time, self._estimates = now, {}
+        now = self.context.now
         class_key = self._get_key(bundle_range, -1, False)
-        key = class_key, bundle_range.encoded_size.bit_length(), holding.lifetime
+        key = class_key, bundle_range.encoded_size.bit_length(), bundle_range.holding.lifetime
         estimate = self._estimates.get(key)
-        if estimate is None:
-            deadline = min(NEVER, max(expiry, now + holding.lifetime))
-            finder = RouteFinder(self._balanced, now, bundle_range, -1, deadline)
-            estimate = self._estimates[key] = RouteEstimate(finder, bundle_range)
-        route = estimate.find_route(bundle_range)
-        return (-1, NEVER) if route is None else (route.next_hop, route.arrival)
+        if estimate is None or estimate.valid_until <= now:
+            if len(self._estimates) >= _MAX_ESTIMATE_COUNT:
+                self._estimates.clear()
+            estimate = self._estimates[key] = RouteEstimate(self._balanced, now, bundle_range)
+        return estimate.find_next_hop(now, bundle_range)
 
     def find_flush_deadline(self, bundle_range: BundleRange) -> int:
         queue = bundle_range.owner
@@ -144,7 +140,7 @@ class ClassForwarder(Forwarder):
     def handle_outage(self, outage: Outage) -> None:
         now = self.context.now
         if self.outages.add_outage(now, outage):
-            self._estimate_time = -1
+            self._estimates.clear()
             if self._balanced.reservations:
                 self._submit_bound_ranges()
             for queue in self._queues.values():
@@ -168,7 +164,8 @@ class ClassForwarder(Forwarder):
         router.outages = self.outages
         self._balanced = router
         router.clock = self.context
-        self._deferral_end, self._estimate_time = 0, -1
+        self._deferral_end = 0
+        self._estimates.clear()
 
     def _route_ranges(self, ranges: list[BundleRange], reason: int) -> None:
         context = self.context
