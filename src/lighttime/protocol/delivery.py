@@ -48,16 +48,22 @@ class Assembly:
         ]
 
 
-class _ObservedQueue(ReadyQueue):
-    """Calls `on_arrival` with each range, also with those that replace a placeholder."""
+class _TimedQueue(ReadyQueue):
+    """Starts a timer for each range, also for those that replace a placeholder.
 
-    def __init__(self, on_arrival: Callable[[BundleRange], None]) -> None:
+    The timer calls `on_timeout` in the last instant of the range's lifetime.
+    """
+
+    def __init__(self, context: Context, on_timeout: Callable[[BundleRange], None]) -> None:
         super().__init__()
-        self._on_arrival = on_arrival
+        self._context = context
+        self._on_timeout = on_timeout
 
     def track_range(self, bundle_range: BundleRange) -> None:
         super().track_range(bundle_range)
-        self._on_arrival(bundle_range)
+        expiry = bundle_range.get_expiry()
+        if self._context.now <= expiry <= self._context.plan_end:
+            self._context.set_timer(CallbackTimer(partial(self._on_timeout, bundle_range)), expiry)
 
 
 class Delivery:
@@ -167,7 +173,7 @@ class Delivery:
         bundle_range.rank = bundle_range.rank or self.client_arrival_count
         service: int = bundle_range.holding.header.destination_service
         if service not in self._ready:
-            self._ready[service] = _ObservedQueue(self._schedule_last_handover)
+            self._ready[service] = _TimedQueue(self._context, self._hand_over_expiring)
         bundle_range.move_to(self._ready[service])
 
     def list_incomplete_ranges(self) -> list[BundleRange]:
@@ -232,12 +238,6 @@ class Delivery:
         assembly.size += holding.length
         assembly.charge += holding.charge
         return assembly
-
-    def _schedule_last_handover(self, bundle_range: BundleRange) -> None:
-        expiry = bundle_range.get_expiry()
-        if self._context.now <= expiry <= self._context.plan.end:
-            timer = CallbackTimer(partial(self._hand_over_expiring, bundle_range))
-            self._context.set_timer(timer, expiry)
 
     def _hand_over_expiring(self, bundle_range: BundleRange) -> None:
         """Keep a submission for an active receiver, which only wall time has kept from asking."""
