@@ -1,7 +1,6 @@
-import os
 import random
 
-from lighttime.store.payload_buffer import PayloadBuffer, gather_ranges
+from lighttime.store.payload_buffer import PayloadBuffer
 
 
 def test_reads_and_the_flushed_file_match_all_writes(tmp_path):
@@ -29,21 +28,3 @@ def test_reads_and_the_flushed_file_match_all_writes(tmp_path):
                 assert data == expected[position : position + size]
         buffer.flush_writes()
     assert path.read_bytes() == expected
-
-
-def test_gathered_ranges_of_interleaved_flows_take_one_read_per_flow(tmp_path, monkeypatch):
-    content = os.urandom(3000)
-    (tmp_path / "payload").write_bytes(content)
-    ranges = [(base + offset, 100) for offset in range(0, 600, 100) for base in (2500, 0, 1000)]
-    read_positions = []
-    read_file = os.pread
-
-    def record_read(fd, size, position):
-        read_positions.append(position)
-        return read_file(fd, size, position)
-
-    monkeypatch.setattr(os, "pread", record_read)
-    with (tmp_path / "payload").open("rb") as file:
-        data = gather_ranges(file.fileno(), ranges)
-    assert data == b"".join(content[start:][:size].ljust(size, b"\0") for start, size in ranges)
-    assert read_positions == [2500, 0, 1000]

@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 from typing import Final
 
-from lighttime.emulator import payload_mover
+from lighttime.emulator import payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
 from lighttime.emulator.capture.recorder import capture_node
 from lighttime.emulator.checkpoints import Checkpoints
@@ -68,6 +68,7 @@ def warm_up() -> None:
     dispatch.warm_up()
     scheduler.warm_up()
     record_index.warm_up()
+    payload_kernel.warm_up()
     get_pad()
 
 

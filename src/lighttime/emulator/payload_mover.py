@@ -1,85 +1,104 @@
 """Moves generated payloads behind the events that concern them (journal/payload-mover.md).
 
-One thread writes, receives and verifies in the order of the events, and passes ranges on to the
-outbound streams. It waits only for bytes whose transmission was ordered earlier, so it cannot
-deadlock. A store commit waits for all operations before it.
+One thread writes, receives and verifies in the order of the events. An outbound stream sends a
+frame once that thread has made all earlier calls. The thread waits only for bytes whose
+transmission was ordered earlier, so it cannot deadlock. A store commit waits for all earlier calls.
 """
 
+import ctypes
+import logging
 import queue
 import threading
 from collections import deque
-from collections.abc import Callable
 from concurrent.futures import Future
-from functools import partial
 from pathlib import Path
 from typing import Final
 
+import numpy as np
+from librt.strings import BytesWriter, write_i64_le
+
+from lighttime.emulator import payload_kernel as kernel
 from lighttime.emulator.frame import PayloadPieces
-from lighttime.emulator.generated_payloads import GeneratedPayloads, InboundBytes
-from lighttime.emulator.payload_index import allocate_buffer
-from lighttime.emulator.payload_streams import (
-    InboundStream,
-    OutboundStream,
-    ScatteredRange,
-    StreamListener,
-)
-from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT
+from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
+from lighttime.emulator.pattern import PAD_SIZE, get_pad, locate_payloads
+from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
+from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_IN_TRANSIT
 from lighttime.protocol.bp.header import Header
-from lighttime.protocol.ranges import measure_ranges
+from lighttime.protocol.ranges import find_missing, measure_ranges
+from lighttime.store.file_io import write_range
 from lighttime.store.interface import PayloadRange
-from lighttime.store.payload_buffer import PayloadBuffer
 
 # More nodes keep all cores busy without the threads.
 MAX_NODE_COUNT: Final = 32
-# A frame whose ranges in the payload file have a smaller mean size is copied to its socket.
-_MIN_SENDFILE_SIZE: Final = 16_000
 _RECEIVE_SIZE: Final = 1 << 20
 _MAX_BATCH_COUNT: Final = 256
-_MAX_JOINED_SIZE: Final = 4_000_000
 # Events run ahead of the thread by at most this many intervals of that many bytes.
 _MAX_LEAD_COUNT: Final = 16
 _LEAD_INTERVAL_SIZE: Final = 16_000_000
 
+_logger: Final = logging.getLogger(__name__)
 
-class _BundleOperation:
-    """A write or, with `inbound`, a verification, to which consecutive bundles can be added."""
 
-    def __init__(
-        self, header: Header, first: int, position: int, inbound: InboundBytes | None
-    ) -> None:
-        self.header = header
-        self.length: int = header.length
-        self.first = self.end = first
-        self.position = self.end_position = position
+def _write_call(
+    calls: BytesWriter, kind: int, fd: int, address: int, size: int, position: int
+) -> None:
+    write_i64_le(calls, kind)
+    write_i64_le(calls, fd)
+    write_i64_le(calls, address)
+    write_i64_le(calls, size)
+    write_i64_le(calls, position)
+
+
+class _Operation:
+    """The reception of `inbound` from `stream` or, without one, the verification of its bytes."""
+
+    def __init__(self, inbound: InboundBytes, stream: InboundStream | None, size: int) -> None:
         self.inbound = inbound
+        self.stream = stream
+        self.size = size
+        self.has_failed = False
 
 
-class PayloadMover(GeneratedPayloads):
-    """The only user of the payload file `fd`. The sockets of all nodes are in `directory`."""
+class _Batch:
+    def __init__(self) -> None:
+        self.calls = BytesWriter()
+        self.operations: list[_Operation | None] = []  # of each call
+        self.verifications: list[_Operation] = []
+        self.completion: Future[None] | None = None
+
+
+class PayloadMover:
+    """The only user of the payload file `fd`. The sockets of all nodes are in `directory`.
+
+    `write_bundles` and `verify_bundles` are those of `GeneratedPayloads`, but return at once.
+    """
 
     def __init__(self, fd: int, directory: Path, node: int) -> None:
-        self.regenerations: deque[tuple[int, int, int]] = deque()  # for the node to record
-        self._file = PayloadBuffer(fd)
-        arguments = (self._file.write_range, self._file.read_into, self._queue_regeneration)
-        super().__init__(*arguments)
-        self._worker = GeneratedPayloads(*arguments)
+        # The fields of REGENERATE records, for the node to write.
+        self.regenerations: deque[tuple[int, int, int]] = deque()
         self._fd = fd
         self._directory = directory
         self._listener = StreamListener(directory, node)
         self._outbound: dict[int, OutboundStream] = {}
-        self._receive_buffer = allocate_buffer(_RECEIVE_SIZE)
-        self._open_operation: _BundleOperation | None = None
-        self._batch: list[Callable[[], None]] = []
-        self._batches: queue.SimpleQueue[tuple[list[Callable[[], None]], Future[None] | None]]
-        self._batches = queue.SimpleQueue()
-        self._has_new_operations = False
+        self._receive_buffer = np.empty(_RECEIVE_SIZE, np.uint8)
+        self._state = np.zeros(kernel.STATE_WIDTH, np.int64)
+        self._receive_address: int = self._receive_buffer.ctypes.data
+        self._count_address: int = self._state[kernel.CALL_COUNT :].ctypes.data
+        self._pad_address: int = np.frombuffer(get_pad(), np.uint8).ctypes.data
+        self._batch = _Batch()
+        self._batches: queue.SimpleQueue[_Batch] = queue.SimpleQueue()
+        self._call_count = 0
+        self._barrier_count = 0  # `_call_count` at the last `create_barrier`
         self._interval_size = 0
         self._intervals: deque[Future[None]] = deque()
         self._error: Exception | None = None
         threading.Thread(target=self._run_batches, daemon=True).start()
 
     def write_bundles(self, header: Header, first: int, count: int, position: int) -> None:
-        self._add_bundles(header, first, count, position, None)
+        for start, end in locate_payloads(header, first, count):
+            self._add_pad_calls(start, end - start, position, None)
+            position += end - start
+        self._limit_lead(count * header.length)
 
     def verify_bundles(
         self,
@@ -90,11 +109,21 @@ class PayloadMover(GeneratedPayloads):
         gaps: tuple[int, ...],
         inbound: InboundBytes,
     ) -> None:
+        operation = _Operation(inbound, None, count * header.length)
+        self._batch.verifications.append(operation)
         if gaps:
-            verify = self._worker.verify_bundles
-            self._add_operation(partial(verify, header, first, count, position, gaps, inbound), 0)
+            present = find_missing(list(gaps), 0, header.length)
+            for sequence in range(first, first + count):
+                start = locate_payloads(header, sequence, 1)[0][0]
+                for bound in range(0, len(present), 2):
+                    offset, size = present[bound], present[bound + 1] - present[bound]
+                    self._add_pad_calls(start + offset, size, position + offset, operation)
+                position += header.length
         else:
-            self._add_bundles(header, first, count, position, inbound)
+            for start, end in locate_payloads(header, first, count):
+                self._add_pad_calls(start, end - start, position, operation)
+                position += end - start
+        self._limit_lead(0)
 
     def send_frame(
         self, peer: int, pieces: PayloadPieces, file_ranges: list[tuple[int, int]]
@@ -107,17 +136,17 @@ class PayloadMover(GeneratedPayloads):
             except (FileNotFoundError, ConnectionError):
                 pieces.loss_cause = LOST_AT_RECEIVER
                 return []
-        total_size = measure_ranges(pieces.ranges)
-        parts: list[PayloadRange]
-        if total_size < _MIN_SENDFILE_SIZE * len(file_ranges):
-            parts = [ScatteredRange(self._fd, file_ranges[0][0], total_size, file_ranges)]
-        else:
-            parts = [PayloadRange(self._fd, position, size) for position, size in file_ranges]
+        if self._batch.operations:
+            self._submit_batch()
+        calls = BytesWriter()
+        _write_call(calls, kernel.AWAIT, -1, self._count_address, 0, self._call_count)
+        for position, size in file_ranges:
+            _write_call(calls, kernel.SEND, stream.fd, self._fd, size, position)
+        part = PayloadRange(self._fd, file_ranges[0][0], measure_ranges(pieces.ranges))
         pieces.stream = (stream.identifier, stream.offset)
-        stream.offset += total_size
-        self._add_operation(partial(self._send_ranges, stream, parts), 0)
-        self._submit_batch(None)
-        return parts
+        stream.offset += part.size
+        stream.frames.put((calls.getvalue(), part))
+        return [part]
 
     def receive_frame(self, pieces: PayloadPieces, position: int, inbound: InboundBytes) -> None:
         """Write a frame's bytes to its block at `position`, or mark them as lost."""
@@ -129,126 +158,138 @@ class PayloadMover(GeneratedPayloads):
         if stream is None or offset < stream.offset:
             inbound.mark_lost(LOST_AT_RECEIVER)
             return
-        if offset > stream.offset:  # the frames in between were duplicates
-            self._add_operation(partial(self._skip_bytes, stream, offset - stream.offset), 0)
-        size = measure_ranges(pieces.ranges)
-        stream.offset = offset + size
-        receive = partial(self._receive_ranges, stream, pieces.ranges, position, inbound)
-        self._add_operation(receive, size)
-        self._submit_batch(None)
+        ranges = pieces.ranges
+        operation = _Operation(inbound, stream, measure_ranges(ranges))
+        while stream.offset < offset:  # the frames in between were duplicates
+            self._add_reception(stream, offset, operation)
+        used_size = buffered_size = 0
+        for bound in range(0, len(ranges), 2):
+            start, end = ranges[bound], ranges[bound + 1]
+            while start < end:
+                if used_size == buffered_size:
+                    buffered_size = self._add_reception(stream, offset + operation.size, operation)
+                    used_size = 0
+                size = min(end - start, buffered_size - used_size)
+                address = self._receive_address + used_size
+                self._add_call(
+                    kernel.WRITE_RECEIVED, self._fd, address, size, position + start, None
+                )
+                used_size += size
+                start += size
+        self._submit_batch()
+        self._limit_lead(operation.size)
 
     def create_barrier(self) -> Future[None] | None:
-        """Return the completion of all operations, or None if there is no new one."""
-        self._close_operation()
-        if not self._has_new_operations:
+        """Return the completion of all calls, or None if there is no new one."""
+        if self._barrier_count == self._call_count:
             return None
-        self._has_new_operations = False
+        self._barrier_count = self._call_count
         return self._submit_barrier()
 
     def wait_until_idle(self) -> None:
-        self._close_operation()
         self._submit_barrier().result()
 
-    def _add_bundles(
-        self, header: Header, first: int, count: int, position: int, inbound: InboundBytes | None
+    def _add_pad_calls(
+        self, start: int, size: int, position: int, verification: _Operation | None
     ) -> None:
-        operation = self._open_operation
-        if (
-            operation is None
-            or operation.header is not header
-            or operation.inbound is not inbound
-            or operation.end != first
-            or operation.end_position != position
-            or position - operation.position >= _MAX_JOINED_SIZE
-        ):
-            self._close_operation()
-            operation = self._open_operation = _BundleOperation(header, first, position, inbound)
-        operation.end += count
-        operation.end_position += count * operation.length
+        """Write, or with `verification` compare, `size` bytes that repeat the pad from `start`."""
+        kind = kernel.WRITE if verification is None else kernel.COMPARE
+        while size:
+            start %= PAD_SIZE
+            part_size = min(size, PAD_SIZE - start)
+            address = self._pad_address + start
+            self._add_call(kind, self._fd, address, part_size, position, verification)
+            start += part_size
+            position += part_size
+            size -= part_size
 
-    def _close_operation(self) -> None:
-        operation, self._open_operation = self._open_operation, None
-        if operation is not None:
-            size = operation.end_position - operation.position if operation.inbound is None else 0
-            self._add_operation(partial(self._run_operation, operation), size)
+    def _add_reception(self, stream: InboundStream, end: int, operation: _Operation) -> int:
+        """Fill the receive buffer, at most up to stream offset `end`. Return the size."""
+        size = min(_RECEIVE_SIZE, end - stream.offset)
+        stream.offset += size
+        self._add_call(kernel.RECEIVE, stream.fd, self._receive_address, size, 0, operation)
+        return size
 
-    def _add_operation(self, operation: Callable[[], None], written_size: int) -> None:
-        self._close_operation()
-        self._batch.append(operation)
-        self._has_new_operations = True
+    def _add_call(
+        self,
+        kind: int,
+        fd: int,
+        address: int,
+        size: int,
+        position: int,
+        operation: _Operation | None,
+    ) -> None:
+        _write_call(self._batch.calls, kind, fd, address, size, position)
+        self._batch.operations.append(operation)
+        self._call_count += 1
+
+    def _limit_lead(self, written_size: int) -> None:
         self._interval_size += written_size
         if self._interval_size >= _LEAD_INTERVAL_SIZE:
             self._interval_size = 0
             self._intervals.append(self._submit_barrier())
             if len(self._intervals) > _MAX_LEAD_COUNT:
                 self._intervals.popleft().result()
-        elif len(self._batch) >= _MAX_BATCH_COUNT:
-            self._submit_batch(None)
+        elif len(self._batch.operations) >= _MAX_BATCH_COUNT:
+            self._submit_batch()
 
     def _submit_barrier(self) -> Future[None]:
         completion: Future[None] = Future()
-        self._submit_batch(completion)
+        self._batch.completion = completion
+        self._submit_batch()
         return completion
 
-    def _submit_batch(self, completion: Future[None] | None) -> None:
-        self._batches.put((self._batch, completion))
-        self._batch = []
+    def _submit_batch(self) -> None:
+        self._batches.put(self._batch)
+        self._batch = _Batch()
 
     # The following methods run on the thread.
 
     def _run_batches(self) -> None:
         while True:
-            self._run_next_batch()
+            batches = [self._batches.get()]
+            while batches[-1].completion is None and not self._batches.empty():
+                batches.append(self._batches.get())
+            if self._error is None:
+                try:
+                    self._run_calls(batches)
+                    self._record_regenerations(batches)
+                except Exception as error:
+                    self._error = error
+            completion = batches[-1].completion
+            if completion is not None and self._error is not None:
+                completion.set_exception(self._error)
+            elif completion is not None:
+                completion.set_result(None)
 
-    def _run_next_batch(self) -> None:
-        batch, completion = self._batches.get()
-        if self._error is None:
-            try:
-                for operation in batch:
-                    operation()
-                self._file.flush_writes()
-            except Exception as error:
-                self._error = error
-        if completion is not None and self._error is not None:
-            completion.set_exception(self._error)
-        elif completion is not None:
-            completion.set_result(None)
+    def _run_calls(self, batches: list[_Batch]) -> None:
+        calls = kernel.view_calls(b"".join([batch.calls.getvalue() for batch in batches]))
+        operations = [operation for batch in batches for operation in batch.operations]
+        first_count = int(self._state[kernel.CALL_COUNT])
+        index = kernel.run_calls(calls, 0, first_count, self._state)
+        while index < len(calls):
+            operation = operations[index]
+            _, _, address, size, position = calls[index].tolist()
+            index += 1
+            if operation is not None and operation.stream is not None:
+                if not operation.stream.is_broken:
+                    _logger.warning(
+                        "a neighbor has ended; its payloads in transit are generated again"
+                    )
+                operation.stream.is_broken = True
+                operation.inbound.mark_lost(LOST_IN_TRANSIT)
+                while index < len(calls) and calls[index, 0] == kernel.WRITE_RECEIVED:
+                    index += 1
+            else:  # this regenerates bytes that differ, or handles the error of a write
+                write_range(self._fd, position, ctypes.string_at(address, size))
+                if operation is not None:
+                    operation.has_failed = True
+            index = kernel.run_calls(calls, index, first_count, self._state)
 
-    def _run_operation(self, operation: _BundleOperation) -> None:
-        header, first, position = operation.header, operation.first, operation.position
-        count = operation.end - first
-        if operation.inbound is None:
-            self._worker.write_bundles(header, first, count, position)
-        else:
-            self._worker.verify_bundles(header, first, count, position, (), operation.inbound)
-
-    def _queue_regeneration(self, size: int, peer: int, cause: int) -> None:
-        self.regenerations.append((size, peer, cause))
-
-    def _send_ranges(self, stream: OutboundStream, parts: list[PayloadRange]) -> None:
-        self._file.flush_writes()
-        for part in parts:
-            stream.ranges.put(part)
-
-    def _skip_bytes(self, stream: InboundStream, size: int) -> None:
-        while size > 0 and stream.receive_into(self._receive_buffer[:size]):
-            size -= _RECEIVE_SIZE
-
-    def _receive_ranges(
-        self, stream: InboundStream, ranges: list[int], position: int, inbound: InboundBytes
-    ) -> None:
-        remaining_size = measure_ranges(ranges)
-        data = self._receive_buffer[:0]
-        for bound in range(0, len(ranges), 2):
-            start, end = ranges[bound], ranges[bound + 1]
-            while start < end:
-                if not data:
-                    data = self._receive_buffer[:remaining_size]
-                    remaining_size -= len(data)
-                    if not stream.receive_into(data):
-                        inbound.mark_lost(LOST_IN_TRANSIT)
-                        return
-                size = min(end - start, len(data))
-                self._file.write_range(position + start, data[:size])
-                data = data[size:]
-                start += size
+    def _record_regenerations(self, batches: list[_Batch]) -> None:
+        for batch in batches:
+            for operation in batch.verifications:
+                cause = operation.inbound.loss_cause
+                if cause != NO_LOSS or operation.has_failed:
+                    cause = LOST_DAMAGED if cause == NO_LOSS else cause
+                    self.regenerations.append((operation.size, operation.inbound.peer, cause))

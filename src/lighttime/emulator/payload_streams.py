@@ -4,36 +4,27 @@ A stream starts with a random identifier. A frame names its stream, and the offs
 """
 
 import contextlib
-import logging
 import os
 import queue
 import socket
 import threading
-from dataclasses import dataclass
+from collections import deque
 from pathlib import Path
 from typing import Final
 
-from lighttime.store.errors import StoreError
+import numpy as np
+
+from lighttime.emulator.payload_kernel import STATE_WIDTH, run_calls, view_calls
 from lighttime.store.interface import PayloadRange
-from lighttime.store.payload_buffer import gather_ranges
 from lighttime.transport.sockets import configure_socket, connect_socket, create_listener
-from lighttime.transport.zero_copy import RangeSender, is_peer_closed
+from lighttime.transport.zero_copy import measure_unread
 
 _IDENTIFIER_SIZE: Final = 7
 _RELEASE_POLL_SECONDS: Final = 0.05
 
-_logger: Final = logging.getLogger(__name__)
-
 
 def _get_socket_path(directory: Path, node: int) -> Path:
     return directory / f"payloads-{node}.sock"
-
-
-@dataclass
-class ScatteredRange(PayloadRange):
-    """`size` bytes in `parts`, each (position, size), that are too small to send one by one."""
-
-    parts: list[tuple[int, int]]
 
 
 class OutboundStream:
@@ -44,53 +35,51 @@ class OutboundStream:
         self.identifier = int.from_bytes(identifier)
         self.offset = 0  # the bytes that frames have announced
         self.is_broken = False
-        self.ranges: queue.SimpleQueue[PayloadRange] = queue.SimpleQueue()
+        # The calls that send a frame's bytes, and a range of that size, which is referenced until
+        # the peer has read them.
+        self.frames: queue.SimpleQueue[tuple[bytes, PayloadRange]] = queue.SimpleQueue()
+        self._unread: deque[tuple[int, PayloadRange]] = deque()  # each with its end offset
+        self._sent_size = 0
+        self._state = np.zeros(STATE_WIDTH, np.int64)
         with contextlib.ExitStack() as cleanup:
             path = _get_socket_path(directory, peer)
             self._socket = cleanup.enter_context(connect_socket(path, None))
             configure_socket(self._socket, None)
             self._socket.sendall(identifier)
             cleanup.pop_all()
-        threading.Thread(target=self._send_ranges, daemon=True).start()
+        self.fd = self._socket.fileno()
+        threading.Thread(target=self._send_frames, daemon=True).start()
 
-    def _send_ranges(self) -> None:
-        sender = RangeSender(self._socket.fileno())
-        with self._socket, contextlib.suppress(OSError, StoreError):
-            while True:
-                timeout = _RELEASE_POLL_SECONDS if sender.unread_ranges else None
-                with contextlib.suppress(queue.Empty):
-                    self._send_range(sender, self.ranges.get(timeout=timeout))
-                sender.release_read_ranges()
+    def _send_frames(self) -> None:
+        with self._socket:
+            while self._send_next_frames():
+                read_size = self._sent_size - measure_unread(self.fd)
+                while self._unread and self._unread[0][0] <= read_size:
+                    self._unread.popleft()
         self.is_broken = True
-        self.ranges = queue.SimpleQueue()  # releases the unsent ranges
+        self.frames = queue.SimpleQueue()  # releases the unsent ranges
+        self._unread.clear()
 
-    def _send_range(self, sender: RangeSender, part: PayloadRange) -> None:
-        if isinstance(part, ScatteredRange):
-            self._socket.sendall(gather_ranges(part.fd, part.parts))
-            return
-        while not sender.send_range(part):
-            pass
+    def _send_next_frames(self) -> bool:
+        """Return False if the socket or the file has failed."""
+        try:
+            frames = [self.frames.get(timeout=_RELEASE_POLL_SECONDS if self._unread else None)]
+        except queue.Empty:
+            return True
+        frames += [self.frames.get() for _ in range(self.frames.qsize())]
+        for _, part in frames:
+            self._sent_size += part.size
+            self._unread.append((self._sent_size, part))
+        calls = view_calls(b"".join([data for data, _ in frames]))
+        return run_calls(calls, 0, 0, self._state) == len(calls)
 
 
 class InboundStream:
     def __init__(self, stream: socket.socket) -> None:
         self._socket = stream
-        self._is_broken = False
+        self.fd = stream.fileno()
         self.offset = 0  # the bytes that frames have claimed
-
-    def receive_into(self, target: memoryview) -> bool:
-        """Fill `target`, or return False if the sender has died."""
-        if self._is_broken:
-            return False
-        with contextlib.suppress(OSError):
-            while target and (size := self._socket.recv_into(target, 0, socket.MSG_WAITALL)):
-                target = target[size:]
-        # The sender's next incarnation may have overwritten the pages behind the bytes.
-        if target or is_peer_closed(self._socket.fileno()):
-            _logger.warning("a neighbor has ended; its payloads in transit are generated again")
-            self._is_broken = True
-            self._socket.close()
-        return not self._is_broken
+        self.is_broken = False
 
 
 class StreamListener:

@@ -130,7 +130,7 @@ class Payloads(PayloadPort):
         self._addressing = self.index.addressing
         self._source_extent = SourceExtent(store, self.index)
         self._verifier = PayloadVerifier(store, self)
-        self._generated = self._create_generator()
+        self._generated: GeneratedPayloads | PayloadMover = self._create_generator()
         self.mover: PayloadMover | None = None
         # While set, extents are allocated and freed, but no payload byte is written or read.
         self.is_recomputing = False

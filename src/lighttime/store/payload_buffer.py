@@ -3,8 +3,6 @@
 import os
 from typing import Final
 
-from librt.strings import BytesWriter
-
 from lighttime.store import file_io
 from lighttime.store.interface import Buffer
 
@@ -12,34 +10,6 @@ _MAX_COPIED_SIZE: Final = 16 << 10  # of one read or write
 _READ_AHEAD_SIZE: Final = 64 << 10
 _MAX_PENDING_SIZE: Final = 1 << 20
 _MAX_PENDING_COUNT: Final = 512  # below IOV_MAX
-
-
-class _JoinedRead:
-    def __init__(self, position: int) -> None:
-        self.position = position
-        self.size = 0
-        self.data = b""
-
-
-def gather_ranges(fd: int, ranges: list[tuple[int, int]]) -> bytes:
-    """Concatenate the disjoint (position, size) `ranges` of a file, with zeros beyond its end.
-
-    A range that continues any earlier one shares its system call.
-    """
-    reads: list[_JoinedRead] = []
-    by_end: dict[int, _JoinedRead] = {}
-    for position, size in ranges:
-        read = by_end.get(position) or _JoinedRead(position)
-        read.size = position + size - read.position
-        by_end[position + size] = read
-        reads.append(read)
-    buffer = BytesWriter()
-    for index, (position, size) in enumerate(ranges):
-        read = reads[index]
-        if position == read.position:
-            read.data = os.pread(fd, read.size, position).ljust(read.size, b"\0")
-        buffer.write(read.data[position - read.position : position + size - read.position])
-    return buffer.getvalue()
 
 
 class PayloadBuffer:

@@ -45,10 +45,16 @@ class RangeSender:
 
     def release_read_ranges(self) -> None:
         """Drop the references to ranges that the peer has certainly read."""
-        queued_size = array("i", [0])  # an upper bound: it includes the kernel's overhead
-        fcntl.ioctl(self._fd, termios.TIOCOUTQ, queued_size)
-        while self.unread_ranges and self.unread_ranges[0][0] <= self._total_size - queued_size[0]:
+        read_size = self._total_size - measure_unread(self._fd)
+        while self.unread_ranges and self.unread_ranges[0][0] <= read_size:
             self.unread_ranges.popleft()
+
+
+def measure_unread(fd: int) -> int:
+    """Return an upper bound of the bytes written to socket `fd` that its peer has not read."""
+    queued_size = array("i", [0])  # it includes the kernel's overhead
+    fcntl.ioctl(fd, termios.TIOCOUTQ, queued_size)
+    return queued_size[0]
 
 
 def is_peer_closed(fd: int) -> bool:
