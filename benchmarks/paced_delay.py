@@ -7,7 +7,7 @@ This process is the outside observer. It times expedited probes across open deep
 own clock, from the call of `submit` to the return of `receive`, and compares that with the planned
 light time. The error therefore includes admission, `processing_delay` and all fsyncs. The figures
 of the run's own summary follow. `--kill` kills the node with the most CPU time halfway through the
-probes; the largest lag is then the stall.
+probes, and times a submission to it.
 """
 
 import argparse
@@ -90,7 +90,9 @@ def kill_busiest_node(client: Client, delay_seconds: float) -> None:
     nodes = [node for node in get_run_status(client.run_directory).nodes if node.pid]
     node = max(nodes, key=lambda node: read_cpu_ticks(node.pid))
     os.kill(node.pid, signal.SIGKILL)
-    print(f"killed {node.name}")
+    start_time = time.monotonic()
+    client.submit(node.name, node.name, b"")
+    print(f"{node.name} was killed, and answered after {time.monotonic() - start_time:.2f} s")
 
 
 def print_errors(label: str, count: int, p50: float, p99: float, maximum: float) -> None:
