@@ -55,6 +55,25 @@ def test_receiver_gets_and_verifies_the_bytes_of_the_senders_file():
     assert content == b"".join(generate_payloads(HEADER, 1, 2))
 
 
+def verify_green_bundles():
+    """Damage the first bundle inside its gap, and the second outside."""
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
+        mover = PayloadMover(file.fileno(), Path(directory), 0)
+        mover.write_bundles(HEADER, 0, 2, 0)
+        mover.wait_until_idle()
+        for sequence, offset in enumerate([100, 101]):
+            os.pwrite(file.fileno(), b"damage", sequence * SIZE + offset)
+            inbound = InboundBytes(sequence)
+            mover.verify_bundles(HEADER, sequence, 1, sequence * SIZE, (100, 106), inbound)
+        mover.wait_until_idle()
+        return list(mover.regenerations)
+
+
+def test_verification_skips_exactly_the_gaps():
+    with ProcessPoolExecutor(1, get_context("fork")) as executor:
+        assert executor.submit(verify_green_bundles).result() == [(SIZE, 1, LOST_DAMAGED)]
+
+
 def test_kills_damage_no_payload_and_change_no_result(tmp_path, monkeypatch):
     contacts = both_ways("a", "b", 0, 50_000, 1e6, 0.02, 0.01)
     contacts += both_ways("b", "c", 0, 50_000, 1e6, 40, 0.01)

@@ -252,3 +252,15 @@ def test_rows_of_small_commits_are_archived_in_bounded_chunks(tmp_path):
     chunks = list(read_ledger_chunks(tmp_path))
     assert b"".join(chunks) == b"".join(commits)
     assert max(map(len, chunks)) <= MAX_JOINED_SIZE
+
+
+def test_free_extents_keep_their_storage_until_the_disk_fills(store, tmp_path, monkeypatch):
+    size = 8 << 20
+    store.free_extent(store.allocate_extent(size), size)
+    store.commit(b"", b"", snapshot=False, wait=True)
+    usage = get_disk_usage(tmp_path)
+    assert usage > size
+    disk = os.statvfs_result((1, 1, 1 << 30, 0, 200 << 20, 0, 0, 0, 0, 0))  # 200 MiB are available
+    monkeypatch.setattr(os, "fstatvfs", lambda _: disk)
+    store.trim_free_extents()
+    assert get_disk_usage(tmp_path) == usage - size

@@ -33,7 +33,8 @@ def test_extents_are_disjoint_and_storage_follows_live_data():
     assert peak_size <= backing.size < 1.5 * peak_size
     for extent in extents:
         allocator.free_extent(*extent, ticket=1)
-    assert not allocator.reclaim_extents(0)
-    assert allocator.reclaim_extents(1)
+    allocator.reclaim_extents(0)
+    assert allocator.used_size > 0
+    allocator.reclaim_extents(1)
     allocator.trim_backing(0)
     assert backing.size == 0

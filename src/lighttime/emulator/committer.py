@@ -85,6 +85,7 @@ class Committer:
         while self._released_extents and self._released_extents[0][0] <= confirmed_time:
             for position, size in self._released_extents.popleft()[1]:
                 self.store.free_extent(position, size)
+        self.store.trim_free_extents()  # an idle node makes no commit
 
     def request_snapshot(self) -> None:
         """Make the next commit point a snapshot, unless it would overwrite unconfirmed releases."""

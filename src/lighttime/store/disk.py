@@ -105,7 +105,7 @@ class DiskStore:
         if self._restored_marker and 0 < self._snapshot_ticket <= self._writer.durable_ticket:
             self._restored_marker.unlink()
             self._restored_marker = None
-        self._payloads.reclaim_extents()
+        self.trim_free_extents()
         return ticket
 
     def get_durable_ticket(self) -> int:
@@ -134,6 +134,10 @@ class DiskStore:
 
     def free_extent(self, position: int, size: int) -> None:
         self._payloads.free_extent(position, size)
+
+    def trim_free_extents(self) -> None:
+        if self._is_open:
+            self._payloads.trim_free_extents()
 
     def get_payload_size(self) -> int:
         return os.fstat(self._payloads.flush_payloads()).st_size

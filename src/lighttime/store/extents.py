@@ -149,9 +149,8 @@ class ExtentAllocator:
         if size:
             heapq.heappush(self._deferred, (ticket, position, size))
 
-    def reclaim_extents(self, durable_ticket: int) -> bool:
-        """Make the extents freed up to `durable_ticket` reusable; return whether there were any."""
-        used_size = self.used_size
+    def reclaim_extents(self, durable_ticket: int) -> None:
+        """Make the extents freed up to `durable_ticket` reusable."""
         deferred = self._deferred
         while deferred and deferred[0][0] <= durable_ticket and not self.is_recovering:
             ticket, position, size = heapq.heappop(deferred)
@@ -162,7 +161,10 @@ class ExtentAllocator:
             else:
                 self._backed.add_range(position, size)
             self.used_size -= size
-        return self.used_size < used_size
+
+    def get_spare_size(self) -> int:
+        """Return the size of the free ranges that have storage."""
+        return self._backed.total_size
 
     def trim_backing(self, spare_size: int) -> None:
         """Release the storage of free ranges, largest first, down to `spare_size` bytes."""

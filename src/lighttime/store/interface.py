@@ -77,6 +77,9 @@ class Store(Protocol):
     def free_extent(self, position: int, size: int) -> None:
         """Free an extent, or adjacent ones, for reuse once all commits so far are durable."""
 
+    def trim_free_extents(self) -> None:
+        """Return spare storage to a disk that is filling. `commit` does so too."""
+
     def get_payload_size(self) -> int:
         """Return the size of the payload file."""
 

@@ -107,6 +107,9 @@ class MemoryStore:
     def free_extent(self, position: int, size: int) -> None:
         self._allocator.free_extent(position, size, self._get_issued_ticket())
 
+    def trim_free_extents(self) -> None:
+        pass
+
     def get_payload_size(self) -> int:
         return len(self._payload)
 

@@ -19,8 +19,8 @@ from lighttime.store.pieces import (
     read_piece,
 )
 
-# Free extents keep up to this much storage for reuse, and at most a 32nd of the free disk space.
-_MAX_SPARE_SIZE: Final = 1 << 30
+# Free extents keep storage for reuse: up to half of the disk's free space beyond this size.
+_MIN_FREE_SIZE: Final = 256 << 20
 _MIN_WRITEBACK_SIZE: Final = 128 << 10
 
 
@@ -72,9 +72,15 @@ class PayloadFile:
     def reclaim_extents(self) -> None:
         if self._unmirrored is not None:
             self._unmirrored.discard_pieces(self._writer.durable_ticket)
-        if self._allocator.reclaim_extents(self._writer.durable_ticket):
+        self._allocator.reclaim_extents(self._writer.durable_ticket)
+
+    def trim_free_extents(self) -> None:
+        self.reclaim_extents()
+        if self._allocator.get_spare_size() >= MIN_BACKING_SIZE:
             disk = os.fstatvfs(self._fd)
-            self._allocator.trim_backing(min(_MAX_SPARE_SIZE, disk.f_bavail * disk.f_frsize // 32))
+            self._allocator.trim_backing(
+                max(0, disk.f_bavail * disk.f_frsize - _MIN_FREE_SIZE) // 2
+            )
 
     def write_payload(self, position: int, data: Buffer, mirrored: bool) -> None:
         size = len(data)
