@@ -16,7 +16,7 @@ from lighttime.emulator.sync.scheduler import (
     create_schedule,
     run_scheduler,
 )
-from lighttime.emulator.sync.slot_control import SlotControl, count_runnable_tasks
+from lighttime.emulator.sync.slot_control import SlotControl, choose_spin_time, count_runnable_tasks
 from lighttime.emulator.sync.table import (
     CAN_SPIN,
     GENERATION,
@@ -53,6 +53,7 @@ class Coordinator:
         table.header[GENERATION] += 1
         is_paced = context.run_config.speed is not None
         self._slots = SlotControl(table, len(self._schedule.nodes), is_paced)
+        self._spin_time = choose_spin_time(len(context.node_hosts), _SPIN_TIME)
         self._activity_time = 0
 
     def schedule_nodes(self) -> NoReturn:
@@ -73,7 +74,7 @@ class Coordinator:
 
     def _run_scheduler(self, duration: int) -> None:
         descriptor = self._sleeper.wake_descriptor
-        spin_time = _SPIN_TIME if self._table.header[CAN_SPIN] and self._is_open() else 0
+        spin_time = self._spin_time if self._table.header[CAN_SPIN] and self._is_open() else 0
         run_scheduler(self._schedule, self._graph, descriptor, spin_time, duration)
 
     def _is_open(self) -> bool:

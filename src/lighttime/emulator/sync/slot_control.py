@@ -31,6 +31,12 @@ _LOAD_SAMPLE_COUNT: Final = 25
 # Updates after an overload before slots reopen, so that concurrent runs seldom share their cores.
 _REOPEN_DELAY: Final = 100
 _MASK_SIZE: Final = WORD_SIZE * CORE_MASK_WIDTH
+_DEDICATED_SPIN_TIME: Final = 1_000_000
+
+
+def choose_spin_time(node_count: int, shared_spin_time: int) -> int:
+    """Return the wall nanoseconds for which a process polls: longer if each node has a core."""
+    return _DEDICATED_SPIN_TIME if node_count <= len(os.sched_getaffinity(0)) else shared_spin_time
 
 
 def build_core_mask(cores: list[int]) -> IntArray:

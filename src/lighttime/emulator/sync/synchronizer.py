@@ -10,6 +10,7 @@ from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
+from lighttime.emulator.sync.slot_control import choose_spin_time
 from lighttime.emulator.sync.table import CAN_SPIN, HAS_INPUT, MAX_POST_COUNT
 from lighttime.plan.constants import NEVER
 from lighttime.transport.event_loop import EventLoop
@@ -39,6 +40,7 @@ class Synchronizer:
         self._frame_counts: dict[int, int] = {}  # by receiver
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
         self._spin_time = 0
+        self._max_spin_time = choose_spin_time(len(context.routes), _SPIN_TIME)
 
     def replace_node(self, node: EmulatedNode) -> None:
         """Continue with the incarnation that follows a scripted crash."""
@@ -136,9 +138,8 @@ class Synchronizer:
         else:
             self.clock.wait_for_dispatch(self._spin_time, timeout)
         end = monotonic_ns()
-        self._spin_time = (
-            _SPIN_TIME if end - now < _SPIN_TIME and self.clock.header[CAN_SPIN] else 0
-        )
+        may_spin = end - now < self._max_spin_time and self.clock.header[CAN_SPIN]
+        self._spin_time = self._max_spin_time if may_spin else 0
         return end
 
     def wait_for_input(self, timeout: int) -> None:
