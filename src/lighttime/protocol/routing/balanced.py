@@ -61,6 +61,9 @@ class BalancedRouter(Router):
         """Return the search's keys of the links into `receiver`, by sender."""
         keys = self._inbound_keys.get(receiver)
         if keys is None:
+            for cached in list(self._inbound_keys):  # only the hops around an outage need them
+                if not self.outages.list_outages(cached):
+                    del self._inbound_keys[cached]
             keys = self._inbound_keys[receiver] = {}
             for link in self._plan.get_inbound_links(receiver):
                 sender: int = self._plan.link_source.item(link)
