@@ -139,8 +139,8 @@ def test_search_enters_another_region_only_if_that_can_improve_on_an_exit(exit_n
     plan = make_scenario(contacts, nodes=["a", "b", "c", *chain]).plan
     tables = graph.build_graph_tables(plan, plan.contacts.rate)
     arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound")]
-    arrays.append(np.empty((2, 0), np.int64))
-    inputs = (*map(graph.view_read_only, arrays), np.empty((0, 2), np.int64), NO_TABLE)
+    arrays += [np.empty((2, 0), np.int64), np.empty((0, 2), np.int64)]
+    inputs = (*map(graph.view_read_only, arrays), NO_TABLE)
     workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
     result = search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
     assert result == ((0, WORKSPACE_FULL) if has_shortcut else (904 * SECOND, 2))

@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from librt.strings import BytesWriter, write_i64_le
 
 from lighttime.plan.constants import ALL_LINK_TYPES, NEVER
 from lighttime.plan.model import IntArray
@@ -11,8 +12,9 @@ from lighttime.protocol.routing.graph import LINK, MIN_HOP_COST, RECEIVER, view_
 from lighttime.protocol.routing.kernel import search_route
 from lighttime.protocol.routing.primitives import WORKSPACE_FULL, WORKSPACE_WIDTH
 
+_LITTLE_ENDIAN_INT64: Final = np.dtype("<i8")
 _NO_FORECAST: Final = np.empty((2, 0), dtype=np.int64)
-_NO_RESTRICTIONS: Final = np.empty((0, 2), dtype=np.int64)
+_NO_RESTRICTIONS: Final = view_read_only(np.empty((0, 2), dtype=np.int64))
 # The kernel holds the interpreter lock, so all searches of a process can use one workspace.
 # Only the rows that a search has used take memory.
 _WORKSPACE: Final = np.empty((32768, WORKSPACE_WIDTH), dtype=np.int64)
@@ -26,6 +28,15 @@ def get_node_key(node: int) -> int:
 def get_first_hop_key(node: int) -> int:
     """Return the key of `ready_times` that restricts the links from the source to `node`."""
     return -2 - 2 * node
+
+
+def _encode_restrictions(ready_times: dict[int, int]) -> IntArray:
+    """Return read-only rows of (key, time), by ascending key."""
+    writer = BytesWriter()
+    for key in sorted(ready_times):
+        write_i64_le(writer, key)
+        write_i64_le(writer, ready_times[key])
+    return np.ndarray((len(ready_times), 2), _LITTLE_ENDIAN_INT64, writer.getvalue())
 
 
 class RouteSearch:
@@ -66,7 +77,7 @@ class RouteSearch:
         """
         restrictions = _NO_RESTRICTIONS
         if ready_times:
-            restrictions = np.array(sorted(ready_times.items()), dtype=np.int64)
+            restrictions = _encode_restrictions(ready_times)
         cost_tables, workspace = self._cost_tables, _WORKSPACE
         table: IntArray = NO_TABLE
         position, is_distant = 0, lookahead > MAX_LOOKAHEAD
