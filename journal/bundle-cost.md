@@ -41,7 +41,8 @@ process on a loaded machine. The profile of `products` is flat: garbage collecti
 That figure misled us. With real payloads and node processes, the whole command takes 45 µs per submission
 on a quiet machine (`benchmarks/listed_hop.py`: 22,100 to 22,800 a second, and 7,500 to 8,800 with 64 kB).
 Payload layout, placement and verification are also per bundle, and take about 40% of the CPU time. The
-target of 100,000 a second therefore needs the columnar ranges that we had set aside.
+target of 100,000 a second therefore needs the columnar ranges that we had set aside
+([listed-ranges](listed-ranges.md)).
 
 ## Fragments
 

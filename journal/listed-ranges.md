@@ -44,3 +44,17 @@ listed traffic therefore differ from earlier ones.
 
 The fault simulation had no listed flow, so `--listed` is new. Its leak check failed in half of the seeds at first,
 because it listed the retired extents before a call that retires more. That order was the check's fault, and is corrected.
+
+## What binds now
+
+The week has 260,000 blocks and about a million frames, which took 59 CPU seconds in the nodes, mostly in series.
+Loading takes 3 s and the end of the audit 2 s.
+
+A step of a rover and its orbiter takes longer than the 50 µs for which a node polled, so each one slept. Two days on
+eight cores, alternately, with slots disabled as on a machine with a core per node:
+
+| Nodes poll for | Wall time, s | CPU time, s |
+|---|---|---|
+| 50 µs, and the coordinator for 200 µs | 15.0, 13.5, 14.0 | 50, 39, 42 |
+| 1 ms, also the coordinator (chosen, if each node has a core) | 13.5, 12.2, 13.2 | 51, 46, 50 |
+| Slots, the default on those eight cores | 15.5, 14.6, 15.1 | 49, 48, 50 |

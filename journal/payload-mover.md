@@ -62,3 +62,33 @@ moved the wait: 14.0 against 14.4 s.
 
 A node slept in its futex without releasing the GIL, which stopped its commit thread too. That was
 fixed at the same time, and is in both columns above; its own gain was not measured.
+
+## Calls without the GIL
+
+A `products` week has about half a million frames with bytes. The threads made several system calls for each,
+and after every call waited for the GIL, which the node's main thread held. With the threads' work discarded,
+two days took 15 s instead of 34 s; without syncs they still took 33 s. So neither the main threads nor the disk bound.
+
+The main thread now encodes the calls, and a Numba kernel runs all that are queued. It returns to Python only at a
+failure. An outbound stream waits in the same kernel for the other thread's count of calls. That replaced the joining
+of operations and the gathering of small ranges. On an eight-core VM, alternately, 36 hours of `products`:
+
+| Calls from | Wall time, s | CPU time, s |
+|---|---|---|
+| Python | 38.1, 32.4, 33.3 | 105, 94, 97 |
+| The kernel | 31.4, 30.5, 32.9 | 88, 91, 95 |
+
+We had expected twice the speed. The larger cause was [the return of free extents](store-payloads.md#returning-free-extents).
+
+These did not help, in one run each on that VM, where equal runs took from 26 to 46 s:
+
+| Variant | Halcyon, 3 days | `products`, 2 days |
+|---|---|---|
+| None | 30.4 s; 26.5 s and 8 GB of disk | 33.7 s; 30.6 s and 10 GB |
+| Threads sleep 3 ms when idle, to take larger batches | | 37.9 s |
+| Writeback after every 8 MB | 33.4 s | |
+| Four times the lead and unsynced commits, no extents returned | 46.2 s and 24 GB | 34.1 s and 22 GB |
+| A quarter of both, no extents returned | 27.8 s and 6 GB | Lost to the host's load |
+
+A larger lead makes every node retain more released bytes, whose pages are new. A smaller one nearly halves
+Halcyon's disk use; the host was too noisy to show what it costs, so the limits are unchanged.

@@ -64,3 +64,18 @@ average of 30 to 60, and the core changed between them, so only the differences 
 
 Since the clock no longer waits for commits, generated payloads get no early writeback: it had blocked
 the busiest node for 0.9 s of a 13.0 s run, which took 10.8 s without it (one run each).
+
+## Returning free extents
+
+The limit of 1 GiB of spare storage, or a 32nd of the free space, suited Halcyon's even backlog. That of
+`products` swings by gigabytes. Timing the calls of one week, on an eight-core VM with 24 GB free, showed that the
+files grew by 54 GB in all. The main threads, whose times add up, also spent 43 s punching holes.
+
+| Spare storage | Wall time | Growth of the files | Peak disk |
+|---|---|---|---|
+| At most a 32nd of the free space | 135 s | 54 GB | About 9 GB |
+| Unlimited | 81 s | 18 GB | 18 GB |
+
+Those are single runs, and the VM was faster during the second. A store now keeps up to half of the free space
+beyond 256 MiB. An idle node also checks that limit, or it could keep what a busy one needs. Punching the holes
+at the end takes 2 to 5 s on that disk, which is mounted with `discard`.

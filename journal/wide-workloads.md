@@ -93,3 +93,16 @@ idle machine.
 An active client's admission period then went from 2.5 ms to 1 ms at 600x. In three alternating pairs
 of 40 s at load 18 to 34, the observer's median error fell from 0.63, 0.60 and 0.58% to 0.48, 0.40 and
 0.39%, and its p99 from 1.32, 1.05 and 12.3% (a stall of the machine) to 1.20, 0.75 and 1.08%.
+
+## Pacing 1,000 nodes
+
+Every node renewed its admission time at the same multiples of 0.5 s, and synced its clock at the same multiples of
+5 s. At 60x the former are also the aggregation ticks, at which the real work falls. Each node now has its own phase.
+`paced_delay.py` on `mars-relay`, seed 1, from plan hour 1, with virtual payloads on an eight-core VM; one run each:
+
+| Phases | Summary's error, p50 and p99 | Observer's | Submit latency, p50 and p99 |
+|---|---|---|---|
+| Equal | 0.068%, 1.24% | 0.41%, 1.51% | 5, 62 ms |
+| Spread | 0.013%, 0.74% | 0.40%, 1.37% | 5, 61 ms |
+
+The observer's error includes the admission wait, which is 25 to 50 ms at an active node and up to 1 s at its first request.
