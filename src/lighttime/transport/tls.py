@@ -15,8 +15,9 @@ CHUNK_SIZE: Final = 256 << 10  # bytes per read or write; they stay in the proce
 
 
 @lru_cache(maxsize=8)
-def _create_context(key: bytes, is_client: bool) -> ssl.SSLContext:
-    from lighttime.transport.certificate import derive_certificate  # a slow import
+def get_tls_context(key: bytes, *, is_client: bool) -> ssl.SSLContext:
+    """Call this before forking processes that connect, or each repeats a slow import."""
+    from lighttime.transport.certificate import derive_certificate
 
     certificate, private_key = derive_certificate(key)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT if is_client else ssl.PROTOCOL_TLS_SERVER)
@@ -47,7 +48,7 @@ class TlsSession:
         self.input_buffer = memoryview(mmap.mmap(-1, CHUNK_SIZE, flags=mmap.MAP_PRIVATE))
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
-        self._tls = _create_context(key, is_client).wrap_bio(
+        self._tls = get_tls_context(key, is_client=is_client).wrap_bio(
             self._incoming, self._outgoing, server_side=not is_client
         )
         self._lock = threading.Lock()

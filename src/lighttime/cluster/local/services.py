@@ -23,6 +23,7 @@ from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.interface import Store
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
+from lighttime.transport.tls import get_tls_context
 
 
 class HostServices:
@@ -33,6 +34,8 @@ class HostServices:
         self._layout = assignment.layout
         self._host = assignment.host
         self._key = key
+        if key is not None and self._layout.mirror_hosts:
+            get_tls_context(key, is_client=True)
         self._run_config = load_run_config(state.input_directory)
         share_cost_tables(self._run_config.routing_tables)
         EmulatedNode(self._run_config, 0, MemoryStore())  # fills the caches of the plan

@@ -28,6 +28,7 @@ from lighttime.store.replica import (
     read_stored_pieces,
 )
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
+from lighttime.transport.tls import get_tls_context
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
 
@@ -48,6 +49,7 @@ def serve_mirrors(
     """
     listener = create_service_listener(socket_directory, protocol.MIRROR_SERVICE)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the children
+    get_tls_context(key, is_client=False)
     parent_read_fd, parent_write_fd = os.pipe()
     while True:
         with accept_socket(listener) as stream:
