@@ -76,12 +76,12 @@ def list_checkpoint_paths(frame_directory: Path, node: int) -> list[Path]:
 
 @cache
 def _get_installation_key() -> bytes:
-    """Return a key that differs between builds, and between installations of one build."""
+    """Return a key that differs between installations, even between copies of one image."""
     key = hashlib.blake2b(sys.version.encode())
     for path in sorted(Path(__file__).parents[1].rglob("*")):
         if path.suffix in (".py", ".so"):
             attributes = path.stat()
-            key.update(f"{path} {attributes.st_size} {attributes.st_mtime_ns}".encode())
+            key.update(f"{path} {attributes.st_size} {attributes.st_ctime_ns}".encode())
     return key.digest()
 
 
