@@ -109,6 +109,12 @@ class System(contextlib.ExitStack):
         self.run_config = load_run_config(self.run_directory / "input")
         for route in routes:
             self._start_clients(route)
+        wait_until(self._have_submitters_started, "every submitter has made an attempt")
+
+    def _have_submitters_started(self) -> bool:
+        self.supervise_processes()
+        paths = [Path(config.output_path) for config in self.clients if config.role == "submit"]
+        return all(path.exists() and records.read_events(path) for path in paths)
 
     def wait_until_running(self) -> None:
         def is_running() -> bool:
