@@ -36,10 +36,11 @@ def describe_timeout(description):
 
 def wait_until(predicate, description):
     """Return the first true result of `predicate`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline, delay = time.monotonic() + TIMEOUT_S, 0.005
     while not (result := predicate()):
         assert time.monotonic() < deadline, describe_timeout(description)
-        time.sleep(0.1)
+        time.sleep(delay)
+        delay = min(2 * delay, 0.1)
     return result
 
 
