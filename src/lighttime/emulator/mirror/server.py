@@ -28,9 +28,9 @@ from lighttime.store.replica import (
     read_stored_pieces,
 )
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
-from lighttime.transport.tls import get_tls_context
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
+from lighttime.transport.tls import get_tls_context
 
 _OWNER_MAGIC: Final = b"LTOWNR1\n"
 _OWNER: Final = struct.Struct("<8sQQ")  # magic, epoch, term
