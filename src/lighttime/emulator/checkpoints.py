@@ -38,7 +38,7 @@ from lighttime.store.ledger_archive import read_ledger_chunks
 # In wall seconds. All nodes write at the multiples of their period, so that their delays overlap,
 # and a restarted host replays one range of plan time, whose cost tables its nodes share.
 BASE_PERIOD_SECONDS: Final = 30.0
-NODES_PER_CORE_AND_PERIOD: Final = 32
+NODES_PER_CORE_AND_PERIOD: Final = 24
 PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
 _MAX_TIME_SHARE: Final = 0.03
 _NEGLIGIBLE_SECONDS: Final = 0.2  # so that a short period of a test applies as given

@@ -17,13 +17,13 @@ from xxhash import xxh3_64_intdigest
 from lighttime.emulator.sync.frame_message import split_descriptors
 from lighttime.emulator.sync.table import SyncTable
 from lighttime.plan.file_system import sync_path
-from lighttime.store.file_io import open_or_create_file, sync_file, write_range
+from lighttime.store.file_io import open_or_create_file, start_writeback, sync_file, write_range
 from lighttime.store.interface import Buffer
 
 _CHUNK_HEADER: Final = struct.Struct("<Iqq")  # the size of the data, and the times of `Chunk`
 _CHECKSUM: Final = struct.Struct("<Q")
 _COMPRESSION_LEVEL: Final = 1
-_SYNC_PERIOD_SECONDS: Final = 5.0
+_SYNC_PERIOD_SECONDS: Final = 8.0
 
 
 class LostFramesError(Exception):
@@ -138,9 +138,15 @@ def sync_frame_directory(directory: Path) -> None:
     synced_times: dict[Path, int] = {}
     while True:
         time.sleep(_SYNC_PERIOD_SECONDS)
-        for path in [*directory.glob("*"), directory]:
-            with suppress(OSError):  # a restart verifies all that it reads
-                change_time = path.stat().st_ctime_ns
+        changed_paths = []
+        # With all writes started, one commit of the file system's journal serves all files.
+        for path in directory.glob("*"):
+            with suppress(OSError), path.open("rb", 0) as file:  # a restart verifies what it reads
+                change_time = os.fstat(file.fileno()).st_ctime_ns
                 if synced_times.get(path) != change_time:
-                    sync_path(path)
                     synced_times[path] = change_time
+                    changed_paths.append(path)
+                    start_writeback(file.fileno(), 0, 0)
+        for path in [*changed_paths, directory]:
+            with suppress(OSError):
+                sync_path(path)
