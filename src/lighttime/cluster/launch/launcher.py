@@ -7,6 +7,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -187,9 +188,11 @@ class Launcher:
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
         frame_directory = HostState(self.run_directory, manifest.layout.run_id).frame_directory
-        shutil.rmtree(frame_directory, ignore_errors=True)
-        write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
-        if self._audit_run() and monitor is not None:
+        with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
+            executor.submit(shutil.rmtree, frame_directory, ignore_errors=True)
+            write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
+            are_stores_unneeded = self._audit_run()
+        if are_stores_unneeded and monitor is not None:
             monitor.deployment.notify_hosts(
                 lambda _, host: host.remove_run() if isinstance(host, RemoteHost) else None
             )
