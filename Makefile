@@ -4,17 +4,16 @@ BIN := $(VENV)/bin
 # The build needs the installed version of Numba, or the kernels that it compiles are ignored.
 CONSTRAINTS := PIP_CONSTRAINT=constraints.txt PIP_BUILD_CONSTRAINT=constraints.txt
 PIP_INSTALL := $(CONSTRAINTS) $(BIN)/pip install --quiet --disable-pip-version-check
-# Tests and linters read the source tree, so they need no rebuild after an edit.
 FROM_SOURCE := PYTHONPATH=$(CURDIR)/src
 # Two workers per core, because the tests of paced runs mostly wait.
 PYTEST := $(BIN)/pytest --quiet --numprocesses $$((2 * $$(nproc))) --maxprocesses 8
-# These pass substitute objects, which the compiled modules do not accept.
-SOURCE_ONLY_TESTS := $(patsubst %,tests/protocol/test_%.py,agent_pair class_plans range_queue)
-INSTALLED_TESTS := tests/docs/test_readme.py \
-	$(filter-out $(SOURCE_ONLY_TESTS),$(wildcard tests/emulator/test_*.py tests/protocol/test_*.py))
-TUTORIAL_TEST := tests/docs/test_tutorial.py
+# These replace functions or pass substitute objects, which the compiled modules ignore or reject.
+SOURCE_TESTS := tests/ltp tests/store $(patsubst %,tests/%.py,analysis/test_audit_broken_nodes \
+	cluster/test_payload_evidence protocol/test_agent_pair protocol/test_class_plans \
+	protocol/test_range_queue report/test_causes solvers/test_quotas verification/test_call_graph \
+	verification/test_fault_simulation)
 
-.PHONY: install install-dev demo test test-installed test-lowest test-remaining lint
+.PHONY: install install-dev demo test test-source test-lowest lint
 
 install: $(VENV)/.installed
 
@@ -38,12 +37,12 @@ demo: install
 	$(BIN)/lighttime run $(DEMO)/halcyon --duration 1d --require-delivery --out $(DEMO)/run
 	$(BIN)/lighttime report $(DEMO)/run
 
-test: $(VENV)/.installed-dev
-	$(FROM_SOURCE) $(PYTEST)
+test: $(VENV)/.installed-dev install
+	$(PYTEST) $(addprefix --ignore=,$(SOURCE_TESTS))
+	$(FROM_SOURCE) $(PYTEST) $(SOURCE_TESTS)
 
-# The README's commands and the protocol tests, on the compiled modules.
-test-installed: $(VENV)/.installed-dev install
-	@$(PYTEST) $(INSTALLED_TESTS)
+test-source: $(VENV)/.installed-dev
+	$(FROM_SOURCE) $(PYTEST)
 
 # The main job, on the lowest version of each dependency that pyproject.toml permits.
 test-lowest: LOWEST := build/lowest
@@ -54,11 +53,7 @@ test-lowest:
 	LIGHTTIME_COMPILE=0 $(LOWEST)/bin/pip install --quiet --disable-pip-version-check --no-compile \
 		--no-build-isolation \
 		--constraint $(LOWEST)/constraints.txt . hypothesis pytest pytest-timeout pytest-xdist
-	$(LOWEST)/bin/pytest --quiet $(TUTORIAL_TEST) tests/ledger tests/transport
-
-# As `test`, without the tests of `test-installed` and the tutorial.
-test-remaining: $(VENV)/.installed-dev
-	@$(FROM_SOURCE) $(PYTEST) $(addprefix --ignore=,$(INSTALLED_TESTS) $(TUTORIAL_TEST))
+	$(LOWEST)/bin/pytest --quiet tests/docs/test_tutorial.py tests/ledger tests/transport
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .
