@@ -17,11 +17,12 @@ NODE_NAMES = ("rover", "relay", "earth")
 MOVER_IMPORT = "from lighttime.emulator.payload_mover import PayloadMover\n"
 SEND_NOTHING = "PayloadMover.send_frame = lambda *_: []"
 STORE_ZEROS = """
-receive_ranges = PayloadMover._receive_ranges
-def store_zeros(mover, stream, ranges, position, inbound):
-    receive_ranges(mover, stream, ranges, position, inbound)
-    mover._file.write_range(position + ranges[0], bytes(ranges[1] - ranges[0]))
-PayloadMover._receive_ranges = store_zeros
+import numpy
+from lighttime.emulator.payload_kernel import WRITE_RECEIVED
+add_call, zeros = PayloadMover._add_call, numpy.zeros(1 << 20, numpy.uint8)
+def store_zeros(mover, kind, fd, address, *arguments):
+    add_call(mover, kind, fd, zeros.ctypes.data if kind == WRITE_RECEIVED else address, *arguments)
+PayloadMover._add_call = store_zeros
 """
 # Keeps in synced/NODE/current what a power loss would leave of each store.
 COPY_SYNCED_FILES = """
