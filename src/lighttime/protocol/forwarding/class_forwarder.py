@@ -310,7 +310,8 @@ class ClassForwarder(Forwarder):
         was_empty = not queue.size
         bundle_range.move_to(queue)
         if not self._extend_plan(queue, bundle_range, was_empty):
-            queue.request_plan(now, reason)
+            is_urgent = was_empty or (reason == QUEUED_NEW and queue.get_head() is bundle_range)
+            queue.request_plan(now if is_urgent else max(now, queue.settling_end), reason)
             return
         last = queue.planned[-1]
         flush_time = self._find_flush_time(
@@ -409,7 +410,8 @@ class ClassForwarder(Forwarder):
         for volume in router.loads.displaced:
             owner = self._owners.get(volume)
             if owner is not None and owner is not queue:
-                owner.request_plan(round_up(now + 1, self._period), QUEUED_OVERBOOKED)
+                time = round_up(max(now + 1, owner.settling_end), self._period)
+                owner.request_plan(time, QUEUED_OVERBOOKED)
         router.loads.displaced.clear()
 
     def _check_fallbacks(self, assignment: RouteAssignment) -> None:

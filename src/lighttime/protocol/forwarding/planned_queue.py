@@ -17,6 +17,9 @@ from lighttime.protocol.timers import Scheduler, Timer
 # Aggregation leaves this much of a route's slack for queueing and repairs at later hops.
 _CONNECTION_MARGIN: Final = 30 * SECOND
 _MIN_REUSE_TIME: Final = 5 * SECOND
+# Growth and displacement do not replace a plan for this long per search beyond the first few.
+_SETTLING_TIME_PER_SEARCH: Final = 20 * SECOND
+_FREE_SEARCH_COUNT: Final = 4
 
 
 class _Review(Timer):
@@ -65,6 +68,7 @@ class PlannedQueue(ClassQueue):
         self.plan_time = 0  # from when it needs another plan, for `plan_reason`
         self.plan_reason = QUEUED_RETRY
         self.planning_time = -1  # of the current plan, which the other fields describe
+        self.settling_end = 0  # from when growth or displacement may replace it
         self.extension_end = 0  # until when new bundles can join it
         self.departure_limit = 0
         self.flush_deadline = 0
@@ -97,6 +101,8 @@ class PlannedQueue(ClassQueue):
         self.plan_time = NEVER if assignments else 0
         if not assignments:
             return
+        search_count = 0 if self.priority == EXPEDITED else plan.finder.search_count
+        self.settling_end = now + (search_count - _FREE_SEARCH_COUNT) * _SETTLING_TIME_PER_SEARCH
         hop_cost = plan.finder.get_hop_cost()
         self.spare_size = plan.spare_size
         self.min_slack = MIN_SLACK_HOPS * hop_cost

@@ -52,6 +52,7 @@ class RouteFinder:
         self.search = router.search if holding.priority == EXPEDITED else router.spare_search
         self.cost_index = 1 if holding.priority == EXPEDITED else 0
         self.basis = BASIS_CHEAPEST  # the reason for the latest route
+        self.search_count = 0  # from this node
         self.valid_until = NEVER  # when the first outage that it avoids ends
         self.avoided_nodes: list[int] = []  # the receivers of those outages
         self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
@@ -207,6 +208,7 @@ class RouteFinder:
         hop_cost: int,
         deadline: int,
     ) -> tuple[int, list[int]]:
+        self.search_count += 1
         return search.find_route(
             self.router.node,
             self.destination,
