@@ -129,6 +129,16 @@ def test_cost_tables_change_no_earliest_arrival_or_hop_count(min_entry_count):
             assert (arrival, len(rows)) == (expected_arrival, len(expected_rows))
 
 
+def search_with_small_workspace(plan):
+    """Search from node 0 to node 2 with eight labels."""
+    tables = graph.build_graph_tables(plan, plan.contacts.rate)
+    arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound")]
+    arrays += [np.empty((2, 0), np.int64), np.empty((0, 2), np.int64)]
+    inputs = (*map(graph.view_read_only, arrays), NO_TABLE)
+    workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
+    return search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
+
+
 @pytest.mark.parametrize(("exit_node", "has_shortcut"), [("a", False), ("b", True)])
 def test_search_enters_another_region_only_if_that_can_improve_on_an_exit(exit_node, has_shortcut):
     """The workspace has fewer labels than the chain of remote nodes needs."""
@@ -137,14 +147,24 @@ def test_search_enters_another_region_only_if_that_can_improve_on_an_exit(exit_n
     contacts += [(*pair, 0, 999) for pair in itertools.pairwise(chain)]
     contacts.append((chain[-1], exit_node, 0, 999, 8000, 40))
     plan = make_scenario(contacts, nodes=["a", "b", "c", *chain]).plan
-    tables = graph.build_graph_tables(plan, plan.contacts.rate)
-    arrays = [tables[name] for name in ("windows", "links", "nodes", "outbound")]
-    arrays += [np.empty((2, 0), np.int64), np.empty((0, 2), np.int64)]
-    inputs = (*map(graph.view_read_only, arrays), NO_TABLE)
-    workspaces = np.empty((8, WORKSPACE_WIDTH), np.int64), np.empty(100, np.int64)
-    result = search_route(*inputs, *workspaces, 0, 2, 0, NEVER, 0, 0, ALL_LINK_TYPES, SECOND, 1)
+    result = search_with_small_workspace(plan)
     assert result == ((0, WORKSPACE_FULL) if has_shortcut else (904 * SECOND, 2))
     assert make_search(plan).find_route(0, 2, 0)[0] == (122 if has_shortcut else 904) * SECOND
+
+
+@pytest.mark.parametrize(("gateway", "has_shortcut"), [("a", False), ("r19", True)])
+def test_search_explores_its_region_only_if_that_can_improve_on_a_gateway(gateway, has_shortcut):
+    """The workspace has fewer labels than the chain needs."""
+    chain = ["a", *(f"r{index}" for index in range(20))]
+    contacts = [
+        ("a", "b", 900, 999, 8000, 40),
+        (gateway, "c", 800 if has_shortcut else 950, 999, 8000, 40),
+    ]
+    contacts += [("b", "c", 0, 999), *((*pair, 0, 999) for pair in itertools.pairwise(chain))]
+    plan = make_scenario(contacts, nodes=["a", "b", "c", *chain[1:]]).plan
+    expected = (0, WORKSPACE_FULL) if has_shortcut else (943 * SECOND, 2)
+    assert search_with_small_workspace(plan) == expected
+    assert make_search(plan).find_route(0, 2, 0)[0] == (841 if has_shortcut else 943) * SECOND
 
 
 def test_ties_prefer_the_latest_termination_then_the_lowest_next_hop():

@@ -29,8 +29,9 @@ TYPE_BIT: Final = 2
 
 # Fields of the "nodes" table. After the nodes, it has a column for each region, a set of nodes that
 # low-delay links connect, and one for the last offset. A region's inbound windows are the union of
-# those from each other region. Its outbound rows have only a PEER: each *exit*, a node outside the
-# region that has a link from it. Tables of earlier releases have no such rows.
+# those from each other region. Its outbound rows have a PEER: with START 0 each *exit*, a node
+# outside the region that has a link from it, and with START 1 each *gateway*, the sender of such a
+# link. Tables of earlier releases have no such rows.
 LINK_OFFSET: Final = 0
 NUMBER_RANK: Final = 1  # rank of the ipn node number
 STORAGE: Final = 2
@@ -138,11 +139,14 @@ def _find_regions(plan: Plan, windows: IntArray) -> IntArray:
 
 def _list_region_exits(plan: Plan, regions: IntArray) -> tuple[IntArray, IntArray]:
     """Return the regions' outbound rows, and the region of each."""
-    senders, receivers = regions[plan.link_source], plan.link_destination
-    pairs = np.unique(np.array([senders, receivers])[:, senders != regions[receivers]], axis=1)
-    exits = np.zeros((pairs.shape[1], SKIP + 1), dtype=np.int64)
-    exits[:, PEER] = pairs[1]
-    return exits, pairs[0]
+    senders, receivers = plan.link_source, plan.link_destination
+    links = np.flatnonzero(regions[senders] != regions[receivers])
+    peers = np.append(receivers[links], senders[links])
+    starts = np.arange(2).repeat(len(links))
+    columns = np.unique([np.tile(regions[senders[links]], 2), starts, peers], axis=1)
+    rows = np.zeros((columns.shape[1], SKIP + 1), dtype=np.int64)
+    rows[:, START], rows[:, PEER] = columns[1:]
+    return rows, columns[0]
 
 
 def _merge_region_windows(

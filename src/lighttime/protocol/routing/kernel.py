@@ -78,6 +78,7 @@ def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> b
 
 @compile_borrowing_kernel
 def _are_dominated(
+    node: int,
     peers: IntArray,
     ready_times: IntArray,
     labels: IntArray,
@@ -85,9 +86,12 @@ def _are_dominated(
     arrival: int,
     penalty: int,
 ) -> bool:
-    """Return whether all permitted `peers` are settled with at most `arrival` and `penalty`."""
+    """Return whether all permitted `peers` are settled with at most `arrival` and `penalty`.
+
+    The result is False if they include `node`.
+    """
     for peer in peers:
-        if (
+        if peer == node or (
             not _is_dominated(labels, node_labels[2 * peer], arrival, penalty)
             and _get_ready_time(ready_times, -1 - 2 * peer) < NEVER
         ):
@@ -122,7 +126,8 @@ def search_route(
     `cost_table`. A label scans its node's windows in time order, and returns to the heap whenever
     waiting longer costs more than another label. Ties prefer the earliest arrival at each node,
     then the latest termination, then the lowest next hop. A label is dropped once it can improve on
-    no neighbor of its node or, outside the destination's region, on no exit of its region.
+    no neighbor of its node or, outside the destination's region, on no exit or on no gateway of its
+    region.
 
     The rows of `ready_times` are (key, earliest departure), by ascending key; `search.py` defines
     the keys. A non-empty `forecast` limits the route to spare volume and storage. `node_labels`
@@ -166,13 +171,19 @@ def search_route(
             continue
         ready_time, region = max(time, labels[label, _READY_TIME]), nodes[REGION, node]
         peers = links[RECEIVER, nodes[LINK_OFFSET, node] : nodes[LINK_OFFSET, node + 1]]
-        exits = outbound[nodes[OUTBOUND_OFFSET, region] : nodes[OUTBOUND_OFFSET, region + 1], PEER]
         min_penalty = penalty + hop_cost
-        if _are_dominated(peers, ready_times, labels, node_labels, ready_time, min_penalty) or (
-            region != nodes[REGION, destination]
-            and _are_dominated(exits, ready_times, labels, node_labels, ready_time, min_penalty)
-        ):
+        if _are_dominated(node, peers, ready_times, labels, node_labels, ready_time, min_penalty):
             continue
+        if region != nodes[REGION, destination]:
+            first, end = nodes[OUTBOUND_OFFSET, region], nodes[OUTBOUND_OFFSET, region + 1]
+            middle = find_first_above(outbound, first, end, 0)
+            exits, gateways = outbound[first:middle, PEER], outbound[middle:end, PEER]
+            if _are_dominated(
+                node, exits, ready_times, labels, node_labels, ready_time, min_penalty
+            ) or _are_dominated(
+                node, gateways, ready_times, labels, node_labels, ready_time, min_penalty
+            ):
+                continue
         last_departure = deadline
         if has_forecast and label:
             full_time = forecast[FULL_TIME, labels[label, _INBOUND]]
