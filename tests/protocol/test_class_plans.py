@@ -8,6 +8,7 @@ import pytest
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
 from lighttime.protocol.routing import interface
 from lighttime.protocol.routing.quotas import QuotaTable
+from lighttime.protocol.routing.route import Volume, WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 from tests.protocol.test_routers import FAST, NODES, SINK, SLOW, SOURCE, TWO_PATHS
 from tests.support.class_plans import ClassPlanner, count_allocated, get_next_hop, list_allocations
@@ -241,6 +242,33 @@ def test_independent_decisions_revisit_no_node(priority):
             assert route.next_hop not in path
             path.append(route.next_hop)
             now = max(now, route.hops[0].start) + SECOND * 101 // 100
+
+
+def test_bookings_of_sent_bytes_are_merged_and_keep_their_airtime():
+    (allocation,) = list_allocations(create_planner().add_bundles())
+    route, loads = allocation.route, WindowLoads()
+    for rank in range(500):
+        volume = Volume(route, BULK, rank, 0)
+        volume.sent_size = 100
+        loads.book_sent_volume(0, volume)
+    hop = route.hops[1]
+    load = loads.windows[hop.window]
+    assert len(load.bookings) <= 33
+    expected = hop.ready_time + 500 * hop.compute_flow_time(100)
+    assert load.find_idle_time(0, hop.ready_time, BULK, 500) == (expected, 0)
+
+
+def test_costly_plan_is_not_replaced_by_growth_until_it_has_settled():
+    starts = range(1000, 9000, 500)
+    planner = create_planner([("source", "sink", start, start + 50, 8000) for start in starts])
+    queue = planner.add_bundles(30).owner
+    assert (queue.planning_time, queue.settling_end > 20 * SECOND) == (0, True)
+    planner.advance_clock(10 * SECOND)
+    planner.add_bundles(10)
+    assert queue.planning_time == 0
+    settling_end = queue.settling_end
+    planner.advance_clock(settling_end)
+    assert queue.planning_time == settling_end
 
 
 def test_sent_bytes_are_charged_to_the_earliest_quota_of_their_next_hop():

@@ -14,6 +14,7 @@ from lighttime.protocol.routing.window import GraphWindow
 # Other nodes' bundles and the relay's own need the rest of its storage.
 _RELAY_SHARE: Final = 0.5
 _MIN_PRUNE_COUNT: Final = 64
+_MAX_RELEASED_COUNT: Final = 32  # bookings of one window that hold only sent bytes
 
 
 class RouteHop(GraphWindow):
@@ -182,6 +183,33 @@ class Booking:
         self.volume = volume
         self.hop = hop
         self.is_first = hop is volume.route.hops[0]
+        self.merged_airtime = 0  # of the sent bytes of other volumes
+
+    def compute_sent_airtime(self) -> int:
+        """Return the airtime of the bytes that have left this node, but not yet this hop."""
+        if self.is_first:
+            return 0
+        return self.merged_airtime + self.hop.compute_flow_time(self.volume.sent_size)
+
+
+def _get_merge_order(booking: Booking) -> tuple[int, int, int]:
+    return booking.volume.priority, booking.hop.ready_time, booking.volume.rank
+
+
+def _merge_released(bookings: list[Booking]) -> list[Booking]:
+    """Return `bookings` with similar released ones merged in pairs, each into the larger."""
+    released = sorted(
+        [item for item in bookings if not item.volume.is_booked], key=_get_merge_order
+    )
+    removed: set[Booking] = set()
+    for index in range(1, len(released), 2):
+        kept, other = released[index - 1], released[index]
+        if kept.volume.priority == other.volume.priority:
+            if kept.compute_sent_airtime() < other.compute_sent_airtime():
+                kept, other = other, kept
+            kept.merged_airtime += other.compute_sent_airtime()
+            removed.add(other)
+    return [booking for booking in bookings if booking not in removed]
 
 
 class WindowLoad:
@@ -199,7 +227,7 @@ class WindowLoad:
             volume, hop = booking.volume, booking.hop
             if not volume.precedes(priority, rank):
                 continue
-            sent_airtime = 0 if booking.is_first else hop.compute_flow_time(volume.sent_size)
+            sent_airtime = booking.compute_sent_airtime()
             if hop.ready_time > max(time, idle_time):
                 later_airtime += sent_airtime + hop.compute_flow_time(volume.size)
             else:
@@ -209,14 +237,18 @@ class WindowLoad:
 
     def add_booking(self, now: int, booking: Booking) -> None:
         bookings: list[Booking] = []
+        released_count = 0
         for other in self.bookings:
             volume = other.volume
             if volume.is_booked or other.hop.ready_time > now:
                 bookings.append(other)
+                released_count += not volume.is_booked
                 continue
             for priority in range(volume.priority + 1):
                 time = max(self._drain_times[priority], other.hop.ready_time)
-                self._drain_times[priority] = time + other.hop.compute_flow_time(volume.sent_size)
+                self._drain_times[priority] = time + other.compute_sent_airtime()
+        if released_count > _MAX_RELEASED_COUNT:
+            bookings = _merge_released(bookings)
         index = len(bookings)
         while index and bookings[index - 1].hop.ready_time > booking.hop.ready_time:
             index -= 1
