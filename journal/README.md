@@ -52,6 +52,7 @@ Rejected designs are in `experiments/`.
 | [run-directory-recovery](run-directory-recovery.md) | Recovering a lost run directory |
 | [scale-out](scale-out.md) | Scaling out |
 | [scenario-loading](scenario-loading.md) | Loading scenarios |
+| [search-pruning](search-pruning.md) | Searches that explored other planets |
 | [segment-batches](segment-batches.md) | Runs of bundles and batches of segments |
 | [slow-events](slow-events.md) | The slowest routing events |
 | [speed-targets](speed-targets.md) | Speed targets, misses and earlier figures |

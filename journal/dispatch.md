@@ -54,3 +54,61 @@ number of slots therefore follows the other runnable tasks.
 On `multihomed`, four seconds of every 30 have about 300 grants each, and fill all cores. The others have 23, and
 wait for one of three hubs. Both follow the cost of a grant, which was 191 µs: events 54%, receiving 16%, sending
 8%, the futex 7%, and binding 5%.
+
+## A second attempt
+
+All on 16 cores of a shared VM, with 14 slots, unless stated. One configuration of `mars-relay` ran at 600x and,
+half an hour later, at 1,140x. The CPU time of its steps differed by 40%, and other processes had used its cores.
+
+**A week adds nothing by itself.** Hours 2-4 and 44-46 of `mars-relay` took 1,654 and 1,756 µs per plan second, with
+43 steps in both. A 200-node `solar-system` lost a tenth of its speed over five days, with an unchanged profile.
+Backlog is what slows a run: see [search-pruning](search-pruning.md).
+
+| Variant | Without | With | Method |
+|---|---|---|---|
+| Grant at most 1.25 nodes per slot: earliest safe time and hubs first, nodes that run ahead last | 1,141x | 1,188x | `mars-relay`, one run each |
+| The same | 1,191x, 2,025x | 1,175x, 2,031x | 250-node `constellation`, 8 cores |
+| The same, and a core for the coordinator alone | 1,188x | 1,090x | `mars-relay`, one run each |
+| With one queue for all slots, a busy node lets others take from it first | 983x ± 52 | 1,026x ± 41 | `mars-relay`, alternating every 0.5 s |
+| Send and report after 2 events, not 32 | 1,039x ± 59 | 1,092x ± 44 | The same |
+| The same | 1,496x ± 32 | 1,524x ± 27 | The same, 500 nodes |
+| Stay bound to the slot's core (`experiments/lazy_unbinding.patch`) | 6.3 + 0.7 | 1.2 + 2.2 | `constellation`: samples in `sched_setaffinity` + soft interrupts, per 100 in Python |
+| One session for all nodes, hence one scheduler autogroup | 8.6 | 7.7 | The same, in `futex` |
+
+None was kept; `experiments/ordered_dispatch.patch` has the first and the fourth. Wrong guess: waiting for a core was
+over half of the critical path, so the order of the queue looked like a gain of 1.8x. That was the noise above. With
+the order, the wait only moves from the queue to the coordinator, because the cores are full. It was not tried on 32 cores.
+
+**Wake-ups cannot be merged much.** A step has 2.5 to 3 events, and four in five emit a frame. Nodes that run ahead
+make 6-10% of the steps. Deferring a received report to the node's next event was rejected on paper: its
+acknowledgment has a fixed position in the peer's ledger. Excluding a node's own frames from its safe time was rejected too:
+its neighbors' other events bound it to about the same time.
+
+**Outside the events, the profile is flat.** Of the nodes' samples on `constellation`, events take 42%, the
+futex 5%, binding 4%, `epoll` 4%, `send` 3% and `recv` 3%. No other function takes 2%.
+
+### Roofline
+
+Two recorded hours of 1,000 nodes, replayed with sockets, the scheduler and slots, but without protocol or stores.
+The product's figures are from other runs, and the middle row has one run each.
+
+| | `mars-relay` | `constellation` | `multihomed` |
+|---|---|---|---|
+| No cost | 6,115x to 9,214x | 4,045x to 4,754x | 7,093x to 7,766x |
+| Events as recorded, up to 500 µs, and 70 µs per wake-up | 1,542x | 766x | 1,611x |
+| The product | 980x to 1,140x | 650x to 755x | not run |
+
+### Before and after the replay
+
+| Seconds | `constellation`, 13 h, 16 cores | `solar-system`, 4 days, 8 cores |
+|---|---|---|
+| Imports and loading the week's plan | 3.2 | 7.6 |
+| Routing tables and fragment sizes | 2.1 | 4.1 |
+| Writing the input, starting the nodes | 3.7 | 8.5 |
+| Closing the nodes | 1.1 | 2.6 |
+| Export and local audit | 4.3 | 35.4 |
+| Deleting the frame logs | 2.1 | 7.3 |
+| Audit across nodes | 3.7 | 18.1 |
+
+The deletion was serial, and now overlaps the audit; the gain was not measured. The profiles of the others are flat.
+Letting the audit's workers retain freed memory changed the export from 2.5 and 2.7 s to 2.7 and 2.4 s, on 200 nodes.
