@@ -30,6 +30,12 @@ def test_submissions_leave_one_expedited_bundle_and_transit_the_whole_expedited_
     assert budget.count_submittable(True, CHARGE, CHARGE) == 998
 
 
+def test_one_large_bundle_keeps_at_most_a_quarter_of_the_store():
+    budget = StorageBudget(CAPACITY)
+    budget.grow_headroom(900 * CHARGE)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 750
+
+
 def test_open_blocks_and_unread_deliveries_leave_space_for_an_expedited_block():
     reserving, delivering = make_budget(), make_budget()
     while reserving.can_reserve(BULK, CHARGE):

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, NEVER
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.custody.budget import StorageBudget
@@ -18,7 +18,6 @@ from lighttime.protocol.custody.forecast import TrafficForecast
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, END, FIRST_ROW, LINK, RATE, START
 
 _AIRTIME_FACTOR: Final = 1.25  # the excess is for reports, signals and repairs
-_TIMER_MARGIN: Final = 2 * SECOND  # per message of a repair
 
 Interval = tuple[int, int]
 
@@ -249,16 +248,15 @@ class Resources:
         arrival = end + window.latency
         forward, backward = self._windows[sender][receiver], self._windows[receiver].get(sender, [])
         if margins.needs_prompt_report and (
-            _find_arrival(backward, arrival + _TIMER_MARGIN, 0)
-            > window.contact_end + window.latency
+            _find_arrival(backward, arrival, 0) > window.contact_end + window.latency
         ):
             return None
         segment_size = self._settings.ltp.segment_size
         loss_count = (submission.size // segment_size + 1) * window.loss
         while loss_count > margins.failure_probability and arrival <= submission.deadline:
-            report_time = _find_arrival(backward, arrival + _TIMER_MARGIN, 0)
+            report_time = _find_arrival(backward, arrival, 0)
             repair_size = min(submission.size, int((1 + loss_count) * segment_size))
-            arrival = _find_arrival(forward, report_time + _TIMER_MARGIN, repair_size)
+            arrival = _find_arrival(forward, report_time, repair_size)
             # A repair needs its report, its data and its checkpoint.
             loss_count *= 1 - (1 - window.loss) ** 3
         signal_time = _find_arrival(backward, arrival + self._settings.custody_signal_delay, 0)

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE, SECOND
+from lighttime.plan.constants import MAX_SHORT_DELAY, SECOND
 from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.classes import LOCAL_CLASS, UNKNOWN_CLASS
 from lighttime.protocol.custody.division import StorageDivision
@@ -12,13 +12,10 @@ from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.timers import Timer, round_up
 
 MAX_FORECAST_CLASSES: Final = 32  # in one advertisement, beside the requested ones
-# Credit is advertised again once it has grown by 1/n of the class's share or, without a
-# request, of the store.
-REQUESTED_GROWTH_DIVISOR: Final = 8
+# Without a request, credit is advertised again once it has grown by 1/n of the store.
 GROWTH_DIVISOR: Final = 8
 CHECK_PERIOD: Final = 30 * SECOND  # unless the neighbor is one of few that wait for credit
 MAX_PROMPT_REQUESTERS: Final = 8
-INDIRECT_CHECK_PERIOD: Final = 5 * MINUTE  # if the advertisement needs other nodes
 
 
 class Advertiser(Timer):
@@ -102,7 +99,7 @@ class Advertiser(Timer):
             time = round_up(time, CHECK_PERIOD)
         start, _ = round_trip.outbound.find_window(time)
         if start > round_trip.inbound.find_window(time)[0] + MAX_DIRECT_WAIT:
-            start = round_up(time, INDIRECT_CHECK_PERIOD)
+            start = time  # other nodes can relay the advertisement
         context.advance_timer(self, start)
 
     def handle_requests(self) -> None:
@@ -173,11 +170,8 @@ class Advertiser(Timer):
             return True
         self._division.update_shares()
         open_credits = self._division.open_credits.get(self._span.peer, {})
-        for key, size, charge in self._division.requests.get_requests(self._span.peer).values():
+        for key, _, charge in self._division.requests.get_requests(self._span.peer).values():
             space = self._division.measure_space(key, charge, used)
-            advertised_size = max(0, open_credits.get(key, 0))
-            step = min(budget.capacity - used, budget.shares.sizes.get(key, 0))
-            step = max(charge, step // REQUESTED_GROWTH_DIVISOR)
-            if advertised_size < min(size, step) <= space or space >= advertised_size + step:
+            if space // charge > max(0, open_credits.get(key, 0)) // charge:
                 return True
         return False

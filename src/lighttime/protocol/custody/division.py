@@ -19,13 +19,9 @@ from lighttime.protocol.timers import CallbackTimer
 
 # The floors take at most 1/n of the store, and so do the shares that no neighbor has requested.
 FORECAST_DIVISOR: Final = 3
-MAX_EXPEDITED_DIVISOR: Final = 4  # beyond one bundle, `expedited_reserve` is at most 1/n
-# A class has a firm share if it cannot wait for this many contacts, and another lives this many
-# times as long.
-MIN_WAIT_COUNT: Final = 4
+# A class has a firm share if another lives this many times as long.
 LIFETIME_RATIO: Final = 8
 ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
-REFUSAL_TIMEOUT: Final = MINUTE  # beyond a round trip
 
 
 def share_fairly(total: int, needs: dict[int, int]) -> dict[int, int]:
@@ -139,7 +135,7 @@ class StorageDivision:
 
     def record_expedited_refusal(self, peer: int, charge: int, delay: int) -> None:
         """Keep storage for `charge` bytes until the request of `peer` can have arrived."""
-        timeout = self._context.now + 2 * delay + REFUSAL_TIMEOUT
+        timeout = self._context.now + 2 * delay
         self._refusals[peer] = (max(charge, self._refusals.get(peer, (0, 0))[0]), timeout)
         self._scarce_until = max(self._scarce_until, timeout)
         self._division_time = 0
@@ -205,8 +201,7 @@ class StorageDivision:
                 self._firm_needs[key] = load.measure_charge(now, self._forecast_time + period)
                 continue
             need = load.measure_charge(now - load.period, now + load.period)
-            is_urgent = load.lifetime < MIN_WAIT_COUNT * load.period
-            if is_urgent and LIFETIME_RATIO * load.lifetime <= forecast.max_lifetime:
+            if LIFETIME_RATIO * load.lifetime <= forecast.max_lifetime:
                 self._firm_needs[key] = need
             else:
                 needs[key] = need
@@ -249,6 +244,5 @@ class StorageDivision:
                 self._division_time = min(self._division_time, timeout)
             else:
                 del self._refusals[peer]
-        max_size = budget.capacity // MAX_EXPEDITED_DIVISOR
-        budget.expedited_reserve = max(expedited_charge, min(expedited_size, max_size))
+        budget.expedited_reserve = max(expedited_charge, expedited_size)
         return charges, sizes
