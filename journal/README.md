@@ -17,6 +17,7 @@ Rejected designs are in `experiments/`.
 | [check](check.md) | `check` at 1,000 nodes |
 | [client-api](client-api.md) | Client API |
 | [compilation](compilation.md) | Compiling the core |
+| [congested-plans](congested-plans.md) | Congested plans at 1,000 nodes |
 | [custody-model-check](custody-model-check.md) | Model checking the custody rules |
 | [dispatch](dispatch.md) | Dispatch of nodes to cores |
 | [exact-recovery](exact-recovery.md) | Exact recovery |

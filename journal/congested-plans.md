@@ -1,0 +1,91 @@
+# Congested plans at 1,000 nodes
+
+**Problem.** The congested suite had run only at 100 nodes, where a stored copy cost little more than
+without congestion. At 1,000 nodes, three hours of a plan cost up to eight times the usual CPU time, and
+nearly all of the excess was on one node at a time.
+
+**Method.** One day of traffic, seed 1, in process, virtual payloads, compiled, on shared 8-core VMs; single
+runs, good to about 25%. The *critical path* is the sum over plan seconds of the slowest node's time, which
+bounds the wall time on any number of cores. A wrapper of the search kernel attributed its time to callers.
+Keeping only the flows to one destination reproduced most cliffs in a tenth of the time.
+
+Twice the load was no cliff: it cost 1.6 to 1.7 times the CPU time. Nor were half the stores, except on
+`mars-relay`. The cliffs had two causes: bundles that wander, and *restricted* searches. A cost table knows
+no outage or booking. If those delay the best route by hours, A* visits the whole plan for those hours, and a
+search takes 1 to 13 ms instead of 15 to 50 µs.
+
+## Each change by itself
+
+| Change | Plan | Before | After |
+|---|---|---|---|
+| Bundles wait beside a failed node | `multihomed`, 200 nodes, relay down: copies; critical path | 2.57 million; 127 s | 1.92 million; 53 s |
+| The same | `stress`, 60 nodes, relay down, two seeds: copies | 2.05 and 1.53 million | 1.03 and 0.96 million |
+| A class shares its route estimates within an instant | `multihomed`, 12 h of the flows to the dead node: critical path | 104 s | 36 s |
+| And for ten minutes | The same | 36 s | 23 s |
+| A costly plan settles | `mars-relay`, half the stores, three times the load: critical path of two hours | 26 s, 23 s | 9 s, 16 s |
+| Labels that improve on no gateway are dropped | 400 restricted searches on `mars-relay` and `solar-system`; equal routes | 4.1 ms, 0.85 ms | 1.0 ms, 0.45 ms |
+| Bookings of sent bytes are merged | `solar-system`, 60 nodes, seed 2, relay down: its worst three hours | 10.4 s | 1.8 s |
+| `sabr` retries only what a backlog has excluded | `overbooked-link` at ten times: holds without a route; equal bytes | 366,167 | 27,473 |
+
+Remembering the fallback routes of fragile contacts was not timed by itself. Their searches had been a third of
+the search time toward the outer planets.
+
+## A dead destination
+
+The busiest relay is often a destination, or the only way to one. Each of its neighbors found it silent, and
+diverted the backlog to the next planned contact: up to 100 hops per bundle, and full stores on the way.
+
+| Option | Verdict |
+|---|---|
+| Hold deep bundles at each hop, within their slack | Rejected on paper: a hold of a third of the slack still allows about 30 hops |
+| Raise the hop cost with the depth | Rejected on paper: it needs more cost tables, and late bundles fall back to the earliest route |
+| Three silent senders mean that the node is down for all | Rejected on paper: if only a station's radio fails, an orbiter would never try the ground network |
+| The same, for classes whose first bundle has taken eight hops (chosen) | Fresh bundles are diverted as before |
+
+On `stress`, bundles start at a depth of two, and still move three times before they stay. Version 0.2.0 stored
+0.43 million copies on those plans, because it diverted no bundle twice.
+
+## One damping rule
+
+`balanced` damped from a depth of the node count plus nine, which never applies at 1,000 nodes. `cgr` and `sabr`
+also damped a return to the previous hop. All now compare a bundle's depth with the least of its stream.
+
+Wrong guess: that this would end the loops among the ground stations of `solar-system`, where each passes
+its excess to others that it believes idle. Copies beyond 20 hops on a 200-node plan were 53,000 before, 69,000
+with a record of each range's visits, and 63,000 with the rule that was kept; the last two also include the
+failed-node rule. There are 14 stations, so a bundle is deep before it returns anywhere. These loops are 3% of
+the copies. Ending them needs the neighbors' backlog in custody signals.
+
+## Quotas
+
+The minimum-cost flow took 0.1 s on 2,200 vertices and 0.8 to 1.5 s on 7,000 to 10,000. Reduced costs and
+reversed arcs did not help the solver. Mean share of the offered bytes on `congested_plans.py`, seeds 0 to 59:
+
+| Variant | Delivered | Set-up and replay, CPU s | `hub-children` |
+|---|---|---|---|
+| `sabr` | 72.49% | 0.01 + 0.91 | 69.6% |
+| Version 0.2.0 | 78.03% | 2.29 + 1.44 | 74.0% |
+| At most 10,000 vertices | 77.49% | 1.98 + 0.84 | 70.7% |
+| 2,500 | 77.56% | 0.59 + 0.56 | 74.3% |
+| 1,500 | 77.50% | 0.30 + 0.57 | 73.4% |
+| 1,000 | 77.29% | 0.18 + 0.50 | 69.5% |
+| Four per window, at least 1,500; sent bytes count against the earliest quota (chosen) | 78.05% | 0.31 + 0.64 | 75.3% |
+
+Wrong guess: that late binding lost those bytes because it cannot follow a schedule. Most were lost to
+accounting. A link charged bytes to whichever quota's assignment it took them from, often a later one, and the
+current quota lapsed unused. One source then had no quota for its last two passes. Tight lifetimes still
+lose 1.3 points to version 0.2.0, and `hub-children` varies by five points with the graph's size.
+
+Through a small relay behind a 300 s link, stores of 290, 300, 310, 320 and 400 kB passed 154, 351, 170, 339
+and 240 of 500 bundles on the fine graph, and pass 259, 269, 282, 296 and 368 now. The test that required 280
+at 300 kB now checks three of the other sizes.
+
+A plan update still solves the whole flow again. Mapping the old quotas to the new windows was not tried.
+
+## Left as it is
+
+- **The eviction review** lists the backlog, once a minute per 100 ranges. It took 0.9% and 1.3% of the CPU time
+  on `crossing` with whole and half stores.
+- **An expedited hop change** writes a record per range. The audit would have to follow class queues.
+- **Revisits above 0.1%.** On three such plans, 110 of 114 revisiting bundles had been diverted around a damaged
+  pass or resent after one. Waiting for the next pass instead would cost latency.
