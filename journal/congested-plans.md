@@ -22,6 +22,7 @@ search takes 1 to 13 ms instead of 15 to 50 µs.
 | The same | `stress`, 60 nodes, relay down, two seeds: copies | 2.05 and 1.53 million | 1.03 and 0.96 million |
 | A class shares its route estimates within an instant | `multihomed`, 12 h of the flows to the dead node: critical path | 104 s | 36 s |
 | And for ten minutes | The same | 36 s | 23 s |
+| For 4,096 classes instead of 64 | `stress`, 1,000 nodes, relay down: critical path of its worst three hours | 82 s | 12 s |
 | A costly plan settles | `mars-relay`, half the stores, three times the load: critical path of two hours | 26 s, 23 s | 9 s, 16 s |
 | Labels that improve on no gateway are dropped | 400 restricted searches on `mars-relay` and `solar-system`; equal routes | 4.1 ms, 0.85 ms | 1.0 ms, 0.45 ms |
 | Bookings of sent bytes are merged | `solar-system`, 60 nodes, seed 2, relay down: its worst three hours | 10.4 s | 1.8 s |

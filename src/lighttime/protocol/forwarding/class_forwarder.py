@@ -43,7 +43,7 @@ from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
 _MIN_PRUNE_COUNT: Final = 64
-_MAX_ESTIMATE_COUNT: Final = 64
+_MAX_ESTIMATE_COUNT: Final = 4096  # a hub reviews the interrupted blocks of all its classes
 
 _Arrival = tuple[BundleRange, int, PlannedQueue]  # with its bundle count at that time
 
