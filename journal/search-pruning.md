@@ -39,6 +39,9 @@ and pruning changes that layout. The kept rules chose the other of two such rout
 and the entry rule in 1 of 20,924. Each build is deterministic, but a plan's digest can differ between builds. The
 entry rule was left out only for that reason: apply it together with the next change of digests.
 
+All figures here precede a third kept rule, for the *gateways* of a label's region: the senders of its outbound links.
+The patch applies on top of that rule, and their combination was not timed.
+
 ## What binds now
 
 Seed 102 still falls to 70-150x on 8 cores, for up to three plan hours at a time. That was not profiled. On seed
