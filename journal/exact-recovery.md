@@ -31,9 +31,11 @@ Without clients, a node's state is a function of the input and of the frames tha
    daily. But mypyc classes cannot be unpickled unless each is marked, the experiment skips views,
    arrays and the ledger writer, and every plugin would have to be picklable. A lost host's checkpoint
    could not come from another host either, since nothing from the network is unpickled.
-5. **Forked checkpoints** (chosen, on top of 3). A sleeping fork is exact for any object graph. It
+5. **Forked checkpoints** (chosen first, on top of 3). A sleeping fork is exact for any object graph. It
    costs the pages that change, so only nodes above a CPU time threshold have one. It does not survive
    a power loss.
+6. **Checkpoints on disk** replaced 5; see [the last section](#checkpoints-on-disk). The sections before it
+   describe 5.
 
 ## Recovery times
 
@@ -197,3 +199,88 @@ is a third.
 `check`'s estimate for the week was 9.8 GB of memory and 19.8 GB of disk, against 17.5 and 30 GB. It lacked
 the export, during which stores, frame logs and Parquet files coexist, and memory that grows with the
 traffic. Checkpoints are a quarter of that growth.
+
+## Checkpoints on disk
+
+All figures are from compiled builds on eight-core VMs, with `multihomed` and virtual payloads, unless stated.
+
+### Restoring compiled objects
+
+`mypyc_attr(serializable=True)` is the supported way, but it needs a decorator on each of some 150 classes, and
+switches off the analysis that lets compiled code read attributes unchecked. It was not timed. `__getstate__` and
+`__setstate__` exist on every compiled class already, so only allocation is missing. mypyc's own
+`object.__new__` finds the allocator as the first entry of `tp_methods`, by name. `state_pickle.py` does the same
+through ctypes, and checks the name. If a later mypyc changes that, a test fails and nodes replay from 0.
+
+The other obstacles were smaller than the prototypes suggested:
+
+| Obstacle | Solution |
+|---|---|
+| 37 views and arrays per node | A view is pickled as an offset into its owner. An owner in the run's input is a key. |
+| Sentinels such as `_NO_TIMER` | Module constants are keys too. |
+| Linked lists as long as the backlog | Attributes are written in batches after their instances, without recursion. |
+| Closures | The state had none, only bound methods. |
+| A set's order changes | No result depends on it. The uncompiled test reverses every set. |
+| Hash state of the ledger | The restart hashes the stored ledger anyway, and copies the state at the checkpoint's size. |
+| Plugins may have module state | Any class or function outside a list of packages disables checkpoints. |
+
+Only `CostTables` and `LedgerPrefix` have a `__reduce__`. Nodes that were restored three times gave equal ledgers
+on 46 hand-made scenarios, and twelve times on 60 random fault scenarios.
+
+### Who writes
+
+250 nodes, two days, a checkpoint every 10 s; alternating with runs that write none.
+
+| Writer | Wall seconds | Without | Peak memory | Without |
+|---|---|---|---|---|
+| A short-lived fork (`experiments/checkpoint_writer_fork.patch`, on 410dc3b) | 148, 124, 117 | 102, 90, 97 | 5.6-5.9 GB | 3.7-3.9 GB |
+| The node itself | 113, 113, 95 | 92, 88, 102 | 4.7-5.0 GB | 3.7-3.8 GB |
+
+The fork was meant to keep the work off the critical path. But all nodes wait for the slowest, so delays must
+coincide, and then a thousand forks compete for the same cores. Each also copied 11 MB of pages: 1,000 nodes peaked
+at 25 GB, against 16 GB. Staggered forks would each stall the whole run for the fork itself.
+
+Two more changes took pickling from 13 to 4 ms per node of a 60-node plan, and its input from 440 to 220 kB.
+`persistent_id` is called for every integer, so shared containers now enter both memos instead. And the node
+commits its ledger rows first. In a live run, with cold caches, a round then stops 250 nodes for 0.8 s, and 1,000 for 2.4 s.
+
+**The first checkpoint costs each node 2 MB for good.** Reading attributes by name changes reference counts on pages
+that it shared with the supervisor. Neither a warm-up in the supervisor nor filling the allocator's free pools before
+the fork changed that. The sleeping forks took 1.1 GB in a week of 1,000 nodes, so memory got worse by about 1 GB.
+
+### Nothing waits for a sync
+
+A checkpoint drops frames that their receivers have logged, but a power loss can shorten those logs. Syncing each
+receiver's log first would take up to 400 calls per node. Instead a checkpoint names what it relies on, a restart
+verifies that, and a second generation covers the seconds until a background process has synced everything. In a
+real power loss 4 s after a round, 242 of 397 nodes rejected their latest checkpoint, and all had a valid previous one.
+
+- Chunk checksums are now chained. A log that was cut and written again can reach the same size and time with other content.
+- A coordinator used to delete its logs at a host restart, since nodes emitted everything again. It now keeps them,
+  unless the placement has changed.
+- The forks waited for a store snapshot, which an idle node may not reach for hours. A restored node instead stores no
+  records until its next snapshot. If a scripted crash comes first, it replays from 0.
+
+### Frame logs are not truncated
+
+They take 0.6 GB per day of 1,000 nodes, a seventh of the peak disk. Without them, one corrupt checkpoint or lost store
+would restart the whole run, and a host that lost its disk could not be recomputed from the others.
+
+### Cost tables
+
+Replaying nodes evicted each other's tables because they were days apart. All checkpoints now have nearly the same plan time, and
+a replay covers one period. Restarting all of 250 nodes at 77% of a week took 18 s instead of 317 s, so no lockstep was built.
+
+### A lost disk still misses 60 s
+
+A data-only checkpoint on another host would not help. The disk also held the nodes' ledgers, which are the result,
+so they must be recomputed from time 0 or mirrored, at 12 GB per week. The recomputation is a live run of the host's
+own nodes, which are coupled: one step per plan second, at 1.8 ms each, with half of the cores idle. The busiest node alone used
+39 CPU seconds for 0.73 days, so a perfect schedule would still need 380 s for a week.
+
+### Randomized runs
+
+The first series used periods of 0.1 s on 40 nodes, with the forked writer. Checkpoints then took all cores, and runs hit the
+check's timeout; the period now scales with the node count. In the next 80 runs, the new fault `corrupt_checkpoints`
+waited six times for the supervisor of a run that had already passed its audit. It now needs no supervisor, and the
+same 40 seeds passed. No run had another digest.
