@@ -267,4 +267,4 @@ submissions a second per client, and 40 faults per run. Nodes restarted with up 
 | A restarted source spun without end, in 1 of 13 runs | A recovered slice had bundles of two traffic classes. Each missing credit for the other class caused a new plan in the same instant. |
 | Nodes died of an assertion, in 2 of 2 runs with 16 MB sources | A client freed storage, and a passive frame arrived before the event that advertises it |
 | Refusals at 97.5% of a store | The lent headroom was added to the reserve, instead of counting toward it |
-| Refusals from 79% of a store, in 5 of 7 runs with 16 MB sources and one with 40 MB | Open. The check's limit lacks the expedited reserve and the floors, the two things that the storage rule also keeps from a submission. The ledger records neither. |
+| Refusals from 79% of a store, in 5 of 7 runs with 16 MB sources and one with 40 MB | Submissions left the [whole expedited reserve](storage-rule.md#submissions-and-the-expedited-reserve) |

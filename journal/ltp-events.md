@@ -28,10 +28,23 @@ It costs about 1% of CPU time ([block-cost.md](block-cost.md)). The ledger of a 
 run is unchanged, and Halcyon's week has 638,433 events instead of 638,442. A session may be closed
 while its event is pending, so closing and cancelling are idempotent.
 
-LTP calls nothing in the bundle layer. Seven of its modules still call each other. Above it, a
-cycle of 24 modules remains. Without the expiry timer's callback from `Holding` to the agent, it would
-be three:
+LTP calls nothing in the bundle layer. Seven of its modules still call each other.
 
-- Eleven modules of custody and forwarding, because moving a range calls its queue's subclass.
-- `neighbor`, `reception` and `eviction`, through `list_outbound_ranges`.
-- `agent` and `expiry`, through `dispatch_range`.
+## The bundle layer
+
+A cycle of 24 modules remained above LTP. Five upward calls are now gone, with equal ledgers on 60 fault seeds:
+
+| Call | Replacement |
+|---|---|
+| A holding's timer called the agent | It emits `HoldingDue` |
+| Expiry called the agent to dispatch reports | `Forwarder.dispatch_range` |
+| Eviction called the neighbor for its ranges | It reads the queues and transfers, which are below it |
+| The custodian called the recovered backlog through an interface, and that called the forwarder | The agent owns the backlog, and moves its late ranges |
+| A queue called delivery for each range | The queue starts the timer |
+
+`tests/verification/test_call_graph.py` traces calls between classes, and requires that none of 15 components is in
+a cycle. Cycles remain among data structures: a range and the queues that own it, with the placeholders that the
+custodian expands (12 classes); a route and its loads; and a transfer, a signal or a session and its table.
+
+Queues without hooks were rejected on paper. A queue that empties must leave its links' heaps before the next
+segment is chosen, so a work list would change the priority check, and every reader would need a test for stale entries.

@@ -184,3 +184,46 @@ storage, so it takes the headroom if its own floor is gone; that is the deadlock
 
 That made the margin of 1% beside the floors redundant, and it did harm: two full sources on links of ten
 minutes delivered 134 of 196 bundles with it, and all without. Without it, the ring delivers 103 MB.
+
+## The remaining constants
+
+One constant off at a time, in one run each. *Hub* is `hub-children`; *ring*, three `crossing` plans with a third
+of their stores; *relays*, eight congested plans with small stores; *Mars*, `mars-relay` with 300 nodes and an eighth
+of its stores. Cells are delivered bytes. *Tests* counts the failures among 125 directed tests. No variant failed
+one of 1,000 congested fault seeds. The hub and the ring vary by about 3 and 2 points with any change.
+
+| Off | Hub | Ring | Relays | Mars | Tests | Kept |
+|---|---|---|---|---|---|---|
+| Nothing | 70.7% | 86.5% | 78.7% | 87.6% | 0 | |
+| The reserve | 71.9% | 85.5% | 78.7% | | 4 | Yes |
+| Keeping 1/4 of an unused share | 57.3% | 85.4% | 78.7% | | 1 | Yes |
+| Three headrooms beside a full neighbor | 70.7% | 86.5% | 78.7% | | 1 | Yes |
+| At most 1/8 for a bundle that has not arrived | 70.7% | 83.7% | 78.7% | | 1 | Yes |
+| At most 1/3 for floors and forecasts | 75.1% | 84.8% | 78.5% | | 0 | Yes: floors could take the whole store |
+| At most 1/4 for the headroom | 70.7% | 86.5% | 78.7% | | 0 | Yes: a new test has a bundle of 9/10 of a store |
+| Eight times the lifetime for a firm share | 73.8% | 86.5% | 77.3% | | 0 | Yes |
+| Advertising after a growth of 1/8 of the store | 73.2% | 85.2% | 78.7% | | 1 | Yes |
+| Checking credit every 30 s | 72.4% | 84.6% | 78.7% | | 1 | Yes; 36% more events at the hub |
+| Prompt checks for at most 8 requesters | 73.9% | 86.5% | 78.7% | 88.5% | 0 | Yes: 19% and 20% more events |
+| Fewer divisions for many classes | 71.6% | 86.5% | 78.7% | 88.9% | 0 | Yes: it bounds a cost, and 1,000 nodes were not tried |
+| At most 32 forecast classes per advertisement | 70.8% | 86.5% | 78.7% | 90.0% | 0 | Likewise |
+| At most 1/4 for the expedited reserve | 70.7% | 86.5% | 78.7% | | 0 | Deleted |
+| A firm share only below four contacts of lifetime | 70.7% | 86.5% | 78.7% | 87.6% | 0 | Deleted |
+| A further minute of reserve after a refusal | 70.7% | 87.5% | 78.7% | | 0 | Deleted |
+| Advertising only after a growth of 1/8 of a share | 73.6% | 85.8% | 78.7% | 88.5% | 0 | Deleted |
+| Checking credit every 5 min without a direct contact | 70.7% | 86.5% | 78.7% | 88.1% | 0 | Deleted |
+
+## Submissions and the expedited reserve
+
+A source that was also the destination of an expedited backlog kept up to a quarter of its store for it, and
+refused submissions from 75%. One bundle is enough for progress, so a submission now leaves only the largest
+expedited bundle or, at the destination, submission. That counts toward the headroom and the reserve.
+
+With 16 MB sources, the history check had 164 to 819 unjustified refusals per run. Of nine later runs (two with
+40 MB), five had none, and four had 1 to 3. The traced ones came above 97.5%, while a submission of
+340 to 380 kB waited. Leaving less would let a busy source starve it, so they remain. The check's limit has that term for flows, but not for clients.
+
+## Open: fault seed 4,861 with `--clients`
+
+In a ring of five full 100 kB stores under `sabr`, two nodes route one fragment to each other, and each grants the
+other's claim. The fragment has precedence over all others, so nothing else moves. It is 1 of about 7,000 seeds.
