@@ -26,13 +26,13 @@ _MAX_FAILURE_COUNT: Final = 32  # in one round; with more, the plan counts as ov
 _MAX_UNRESERVED_COUNT: Final = 3
 # A submission that has not fitted in this many rounds also precedes the expedited ones.
 _PRECEDENCE_FAILURE_COUNT: Final = 2
-# The first is also tried with the hop cost. A submission takes the first that has a path.
+# A submission takes the first that has a path.
 _MARGINS: Final = (
     Margins(),
-    Margins(0, False),
-    Margins(0, False, False),
-    Margins(0, False, False, 1e-2),
-    Margins(0, False, False, 1e-2, False),
+    Margins(False),
+    Margins(False, False),
+    Margins(False, False, 1e-2),
+    Margins(False, False, 1e-2, False),
 )
 
 _Paths = dict[Submission, list[Transfer]]
@@ -109,7 +109,6 @@ class _Planner:
     def __init__(
         self, plan: Plan, settings: Settings, search: RouteSearch, hop_costs: list[int]
     ) -> None:
-        self._hop_costs = hop_costs
         # The next hop by node, for each submission that has a timely route.
         self.cheapest_routes: dict[Submission, dict[int, int]] = {}
         for item in _list_submissions(plan, settings):
@@ -146,11 +145,8 @@ class _Planner:
         if not may_detour:
             margins = Margins(needs_prompt_report=False)
             return resources.find_path(submission, margins, self.cheapest_routes[submission])
-        hop_cost = self._hop_costs[submission.priority == EXPEDITED]
-        path = resources.find_path(submission, _MARGINS[0]._replace(hop_cost=hop_cost), None)
-        for margins in _MARGINS:
-            path = path or resources.find_path(submission, margins, None)
-        return path
+        paths = (resources.find_path(submission, margins, None) for margins in _MARGINS)
+        return next(filter(None, paths), [])
 
 
 def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:

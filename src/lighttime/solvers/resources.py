@@ -39,7 +39,6 @@ class Submission(NamedTuple):
 class Margins(NamedTuple):
     """What a path needs beyond fitting. The defaults are the strictest."""
 
-    hop_cost: int = 0
     needs_prompt_report: bool = True  # or the sender may send a second copy on another route
     needs_ample_storage: bool = True  # or the sender may lack credit
     failure_probability: float = 1e-5  # that a hop needs more repairs than it has time for
@@ -154,7 +153,7 @@ class Resources:
     def find_path(
         self, submission: Submission, margins: Margins, next_hops: dict[int, int] | None
     ) -> list[Transfer]:
-        """Return the cheapest timely path that fits, along `next_hops` if given, or [].
+        """Return the earliest timely path that fits, along `next_hops` if given, or [].
 
         This is safe interval path planning: a state is a node and an interval in which its store
         has space. A copy must enter the node, and be released, within one such interval.
@@ -162,12 +161,12 @@ class Resources:
         _, _, source, destination, priority, time, deadline, *_ = submission
         is_ample = margins.needs_ample_storage
         intervals = {source: self.stores[source].list_free_intervals(submission, is_ample)}
-        heap: list[tuple[int, int, int, int, list[Transfer]]] = [
-            (time, time, source, end, []) for start, end in intervals[source] if start <= time < end
+        heap: list[tuple[int, int, int, list[Transfer]]] = [
+            (time, source, end, []) for start, end in intervals[source] if start <= time < end
         ]
         settled: set[tuple[int, int]] = set()
         while heap:
-            _, time, node, free_end, path = heappop(heap)
+            time, node, free_end, path = heappop(heap)
             if node == destination:
                 return path
             if (node, free_end) in settled:
@@ -196,8 +195,7 @@ class Resources:
                     ):
                         break
                     if transfer.arrival < end:
-                        cost = transfer.arrival + margins.hop_cost * len(path)
-                        heappush(heap, (cost, transfer.arrival, peer, end, [*path, transfer]))
+                        heappush(heap, (transfer.arrival, peer, end, [*path, transfer]))
         return []
 
     def _reserve_airtime(self, submission: Submission, transfer: Transfer) -> None:
