@@ -18,7 +18,7 @@ sample period; the machine's noise is about a third. The rows are cumulative.
 | (never) | 48 | 27 | 256 | 162 |
 | No exit of its region (kept) | 16-25 | 3.0-4.1 | | |
 | Or no neighbor of its node (kept) | 13-18 | 1.7-2.0 | 25 | 11 |
-| Or no entry of the destination's region (`experiments/region_entries.patch`) | | | 15 | 4.4 |
+| Or no entry of the destination's region (kept) | | | 15 | 4.4 |
 
 An exit is a node outside a region that has a link from it, and an entry one that has a link to it. Testing the
 neighbors when a label is created, instead of when it is expanded, gained less. The workspace also grew from 4,096
@@ -35,9 +35,8 @@ alternating, with only the kernel's file exchanged, and equal digests:
 
 Wrong guess: that dropping dominated labels changes no route. Two labels can be equal in all four columns of their
 order, as when two ground paths with equal hop counts wait for the same uplink. The layout of the heap then decides,
-and pruning changes that layout. The kept rules chose the other of two such routes in 2 of 41,655 recorded searches,
-and the entry rule in 1 of 20,924. Each build is deterministic, but a plan's digest can differ between builds. The
-entry rule was left out only for that reason: apply it together with the next change of digests.
+and pruning changes that layout. The first two rules chose the other of two such routes in 2 of 41,655 recorded searches,
+and the entry rule in 1 of 20,924. Each build is deterministic, but a plan's digest can differ between builds.
 
 All figures here precede a third kept rule, for the *gateways* of a label's region: the senders of its outbound links.
 The patch applies on top of that rule, and their combination was not timed.

@@ -31,7 +31,8 @@ TYPE_BIT: Final = 2
 # low-delay links connect, and one for the last offset. A region's inbound windows are the union of
 # those from each other region. Its outbound rows have a PEER: with START 0 each *exit*, a node
 # outside the region that has a link from it, and with START 1 each *gateway*, the sender of such a
-# link. Tables of earlier releases have no such rows.
+# link, and with START 2 each *entry*, an outside node with a link to the region.
+# Tables of earlier releases have no such rows.
 LINK_OFFSET: Final = 0
 NUMBER_RANK: Final = 1  # rank of the ipn node number
 STORAGE: Final = 2
@@ -141,9 +142,10 @@ def _list_region_exits(plan: Plan, regions: IntArray) -> tuple[IntArray, IntArra
     """Return the regions' outbound rows, and the region of each."""
     senders, receivers = plan.link_source, plan.link_destination
     links = np.flatnonzero(regions[senders] != regions[receivers])
-    peers = np.append(receivers[links], senders[links])
-    starts = np.arange(2).repeat(len(links))
-    columns = np.unique([np.tile(regions[senders[links]], 2), starts, peers], axis=1)
+    peers = np.concatenate((receivers[links], senders[links], senders[links]))
+    starts = np.arange(3).repeat(len(links))
+    owners = regions[np.concatenate((senders[links], senders[links], receivers[links]))]
+    columns = np.unique([owners, starts, peers], axis=1)
     rows = np.zeros((columns.shape[1], SKIP + 1), dtype=np.int64)
     rows[:, START], rows[:, PEER] = columns[1:]
     return rows, columns[0]

@@ -77,6 +77,14 @@ def _is_dominated(labels: IntArray, label: int, arrival: int, penalty: int) -> b
 
 
 @compile_borrowing_kernel
+def _get_border(nodes: IntArray, outbound: IntArray, region: int, start: int) -> slice:
+    """Return the rows of `region` whose START is `start`; see `graph.py`."""
+    first_row, end_row = nodes[OUTBOUND_OFFSET, region], nodes[OUTBOUND_OFFSET, region + 1]
+    first_row = find_first_above(outbound, first_row, end_row, start - 1)
+    return slice(first_row, find_first_above(outbound, first_row, end_row, start))
+
+
+@compile_borrowing_kernel
 def _are_dominated(
     node: int,
     peers: IntArray,
@@ -127,7 +135,7 @@ def search_route(
     waiting longer costs more than another label. Ties prefer the earliest arrival at each node,
     then the latest termination, then the lowest next hop. A label is dropped once it can improve on
     no neighbor of its node or, outside the destination's region, on no exit or on no gateway of its
-    region.
+    region, or on no entry of the destination's.
 
     The rows of `ready_times` are (key, earliest departure), by ascending key; `search.py` defines
     the keys. A non-empty `forecast` limits the route to spare volume and storage. `node_labels`
@@ -136,6 +144,7 @@ def search_route(
     is_restricted = len(ready_times) > 0
     has_forecast = forecast.shape[1] > 0
     discount = hop_cost // _DISCOUNT_DIVISOR
+    entries = outbound[_get_border(nodes, outbound, nodes[REGION, destination], 2), PEER]
     goal = NEVER - 1  # the least cost of a label at the destination
     # Element 2 * node is the node's last settled label, and the next one its cheapest label.
     for index in range(len(node_labels)):
@@ -175,13 +184,13 @@ def search_route(
         if _are_dominated(node, peers, ready_times, labels, node_labels, ready_time, min_penalty):
             continue
         if region != nodes[REGION, destination]:
-            first, end = nodes[OUTBOUND_OFFSET, region], nodes[OUTBOUND_OFFSET, region + 1]
-            middle = find_first_above(outbound, first, end, 0)
-            exits, gateways = outbound[first:middle, PEER], outbound[middle:end, PEER]
-            if _are_dominated(
-                node, exits, ready_times, labels, node_labels, ready_time, min_penalty
-            ) or _are_dominated(
-                node, gateways, ready_times, labels, node_labels, ready_time, min_penalty
+            exits = outbound[_get_border(nodes, outbound, region, 0), PEER]
+            gateways = outbound[_get_border(nodes, outbound, region, 1), PEER]
+            state = ready_times, labels, node_labels, ready_time, min_penalty
+            if (
+                _are_dominated(node, entries, *state)
+                or _are_dominated(node, exits, *state)
+                or _are_dominated(node, gateways, *state)
             ):
                 continue
         last_departure = deadline
