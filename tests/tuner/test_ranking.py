@@ -5,6 +5,8 @@ from lighttime.analysis.trial.outcome import ClassOutcome, Outcome
 from lighttime.analysis.trial.ranking import Comparison
 from lighttime.plan.constants import SECOND
 from lighttime.plan.name_classes import compress_names
+from lighttime.scenario.changes import Change
+from lighttime.tuner.search.combinations import Experiment
 from lighttime.tuner.search.limits import estimate_tail
 from lighttime.tuner.search.validation import Validation, bound_failure_rate
 from lighttime.tuner.trials.bracket import Bracket
@@ -73,6 +75,23 @@ def test_gain_must_exceed_chance(wins, losses, expected):
         [make_outcome(late=1)] * 16, [make_outcome(late=late) for late in after]
     )
     assert (comparison.is_better, comparison.is_reliably_better) == (True, expected)
+
+
+@pytest.mark.parametrize(("miss_count", "expected"), [(0, True), (3, True), (4, False)])
+def test_only_misses_beyond_chance_justify_a_storm(miss_count, expected):
+    after = [make_outcome(waste=0, late=int(index < miss_count)) for index in range(16)]
+    assert Comparison([make_outcome()] * 16, after).ends_storm_without_proved_cost == expected
+
+
+def test_screening_does_not_restore_a_storm_for_one_miss_less():
+    sessions, timers = Change("sessions"), Change("timers")
+    results = {
+        (): [make_outcome(undelivered=50)],
+        (sessions,): [make_outcome()],
+        (sessions, timers): [make_outcome(waste=0, late=1)],
+    }
+    experiment = Experiment(None, "", None, [], results=results)
+    assert experiment.select_best_combination((sessions, timers)) == (sessions, timers)
 
 
 def test_tail_estimate_is_the_gumbel_quantile():

@@ -107,7 +107,7 @@ class Comparison:
         return self._waste_increase < -LARGE_AIRTIME_GAIN
 
     @property
-    def _ends_storm(self) -> bool:
+    def ends_storm(self) -> bool:
         return self.saves_much_airtime and self._class_slowdown <= MAX_STORM_SLOWDOWN
 
     @property
@@ -119,7 +119,7 @@ class Comparison:
             max(self._priority_slowdowns) > MAX_PRIORITY_SLOWDOWN
             or self._class_slowdown > MAX_CLASS_SLOWDOWN
         )
-        return self.reverse._ends_storm or (is_slower and not self._ends_storm)
+        return self.reverse.ends_storm or (is_slower and not self.ends_storm)
 
     @property
     def is_harmless(self) -> bool:
@@ -135,7 +135,7 @@ class Comparison:
         if self.delivers_more:
             return True
         if self.is_worse or self._class_slowdown > MAX_CLASS_SLOWDOWN / 2:
-            return self._ends_storm and not self.is_worse
+            return self.ends_storm and not self.is_worse
         return (
             min(self._priority_slowdowns) < -MIN_LATENCY_GAIN
             or self._waste_increase < -MIN_AIRTIME_CHANGE
@@ -155,6 +155,11 @@ class Comparison:
         loss_count = sum(criterion(pair.reverse) for pair in pairs)
         min_lead = MIN_SIGN_DEVIATIONS * math.sqrt(max(1, win_count + loss_count))
         return self.is_better and win_count - loss_count >= min(min_lead, len(pairs))
+
+    @property
+    def ends_storm_without_proved_cost(self) -> bool:
+        """Whether `after` ends a storm, and chance explains any more misses that it has."""
+        return self.ends_storm and not self.reverse.is_reliably_better
 
     def describe_effects(self) -> tuple[str, str]:
         """Return the gains and the costs, as means per sample."""

@@ -75,10 +75,17 @@ class Experiment:
                 return False
             return comparison.delivers_more if self.seeks_delivery else comparison.is_better
 
+        def restores_storm(combination: Combination) -> bool:
+            """The samples are the worst ones of `best`, which any change tends to improve."""
+            comparison = self.compare_combinations(combination, best)
+            is_subset = set(combination) < set(best) and not self.seeks_delivery
+            return bool(is_subset and comparison and comparison.ends_storm)
+
         for combination in sorted(self.results, key=len):
             is_simpler = set(combination) < set(best) and not is_better(combination, best)
             if (
                 combination not in excluded
+                and not restores_storm(combination)
                 and is_better((), combination)
                 and (is_simpler or is_better(best, combination))
             ):

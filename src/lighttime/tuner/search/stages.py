@@ -167,6 +167,8 @@ class SettingsSearch:
             effect = fresh.compare_combinations(before, after)
             if not effect or effect.is_reliably_better:
                 return effect
+            if before and effect.ends_storm_without_proved_cost:  # the start is compared strictly
+                return effect
             cure = required.compare_combinations(before, after)
             if not cure or not cure.delivers_more or effect.delivers_less:
                 return None
