@@ -68,6 +68,7 @@ Rejected designs are in `experiments/`.
 | [test-stability](test-stability.md) | Intermittent test failures |
 | [tls](tls.md) | TLS between hosts |
 | [transport](transport.md) | Transport |
+| [tuner-few-replays](tuner-few-replays.md) | Tuning in few replays, and under crashes |
 | [tuner-requirements](tuner-requirements.md) | A tuner that keeps requirements |
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
 | [tuner-whole-runs](tuner-whole-runs.md) | The tuner on whole runs |

@@ -54,3 +54,12 @@ Both use the same objects, lists and dictionaries of libpython, so mypyc stays.
 - `-O3` with link-time optimization and `-fno-semantic-interposition` gained 3% to 6% on Halcyon and
   0% to 3% on 120 nodes. The build took 345 CPU seconds instead of 236, so it is not used. mypyc
   already hides its symbols.
+
+## Acyclic classes and the trashcan
+
+Trial workers died with a general protection fault in `pymalloc_alloc`, once in a few hundred replays.
+`PYTHONMALLOC=debug` failed within seconds, in the deallocator of a `Segment`. mypyc 2.5 wraps every
+deallocator in CPython's trashcan, which at a nesting depth of 50 links the object through its GC header. An
+`acyclic` class has none, so the 16 bytes before the object were overwritten. The fault was latent until the
+timers' pairing heap made such depths common. `setup.py` removes the trashcan from those deallocators, so an
+`acyclic` class must not form long chains.

@@ -83,3 +83,4 @@ under a temporary crash.
 
 `compare` keeps its own criteria. It also ranks runs of different scenarios and failed audits, from their
 summaries, whereas the tuner's comparison pairs the classes of one scenario and needs each ledger read again.
+[Later work](tuner-few-replays.md) reversed both decisions.
