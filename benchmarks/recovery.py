@@ -3,7 +3,7 @@
     python benchmarks/recovery.py SCENARIO node,machine [RUN OPTION]...
 
 The second argument lists what is killed: the busiest node, or all processes. Each failure occurs
-just before the next checkpoints are due.
+just before the next checkpoints are due, unless the traffic would end first.
 Each figure is the wall time until all nodes have passed the latest plan time before the failure.
 Memory and disk are the largest drops of the machine's free amounts.
 """
@@ -33,6 +33,8 @@ CHECKPOINT_AGE_SHARE = 0.95  # of the period
 # Shares of the traffic's duration.
 SAMPLE_SHARES = (0.1, 0.3, 0.5)
 FAULT_SHARE = 0.7
+MAX_NODE_FAULT_SHARE = 0.8
+MAX_MACHINE_FAULT_SHARE = 0.92
 
 
 def sample_resources(directory, samples):
@@ -65,18 +67,17 @@ class MeasuredRun:
     def read_cpu_seconds(self, node):
         return read_cpu_seconds(self.rows[node][STATUS_PID])
 
-    def wait_for_old_checkpoints(self):
-        """Return when the nodes are about to replace their checkpoints."""
+    def wait_for_old_checkpoints(self, max_share):
+        """Return when the nodes are about to replace their checkpoints, or at `max_share`."""
         period = compute_period(len(self.rows))
-        age = time.time() % period
-        time.sleep((CHECKPOINT_AGE_SHARE * period - age) % period)
+        deadline = time.time() + (CHECKPOINT_AGE_SHARE * period - time.time()) % period
+        while time.time() < deadline and not self.has_passed(max_share * self.traffic_end):
+            pass
 
     def kill_node(self, node):
         self.host.state.get_node_lock(node).signal_holder(signal.SIGKILL)
 
     def measure_fault(self, name, inject_fault, *arguments):
-        if any(self.host.state.frame_directory.glob("*.checkpoint")):
-            self.wait_for_old_checkpoints()
         plan_time = max(node.plan_time for node in self.host.get_status().nodes)
         start = time.monotonic()
         inject_fault(*arguments)
@@ -105,8 +106,10 @@ def measure_faults(run, samples, faults):
     busiest = max(range(len(run.rows)), key=run.read_cpu_seconds)
     print(f"the busiest node has used {run.read_cpu_seconds(busiest):.0f} CPU s")
     if "node" in faults:
+        run.wait_for_old_checkpoints(MAX_NODE_FAULT_SHARE)
         run.measure_fault("busiest node", run.kill_node, busiest)
     if "machine" in faults:
+        run.wait_for_old_checkpoints(MAX_MACHINE_FAULT_SHARE)
         run.measure_fault("all processes", run.host.kill_processes)
 
 
