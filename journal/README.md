@@ -38,6 +38,7 @@ Rejected designs are in `experiments/`.
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [ltp-events](ltp-events.md) | LTP returns events |
 | [mirroring](mirroring.md) | Mirroring |
+| [node-memory](node-memory.md) | Memory and cold wake-ups of 1,000 processes |
 | [path-schedules](path-schedules.md) | Path bound and schedules |
 | [payload-integrity](payload-integrity.md) | Payload integrity, and troubles of the host |
 | [payload-mover](payload-mover.md) | Payload I/O behind the events |

@@ -88,3 +88,7 @@ The last row missed the contact tables of the input; that term was added afterwa
 A 1,000-node `constellation` week peaked at 36 GB, twice the estimate. It has 399,000 pairs of a node and a
 neighbor, and `multihomed` 5,000. The estimate attributes the whole difference to them, at 45 kB each. That is a
 fit to one run, not a measurement of a neighbor's state.
+
+After the changes in [node-memory](node-memory.md), two days of `multihomed` peaked at 13.4 GB and of `constellation` at
+19.3 GB; the estimates are now 13.4 and 21.9 GB. The second took 18 kB per pair, with half of the neighbors met. The
+constant is 25 kB, which is a guess for a week.

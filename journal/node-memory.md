@@ -1,0 +1,102 @@
+# Memory and cold wake-ups of 1,000 processes
+
+**Problem.** Whole weeks with virtual payloads peaked at 20 GB (`multihomed`), 24 GB (`mars-relay`) and 36 GB
+(`constellation`), against a target of 12 GB. A wake-up cost about 190 µs, several times the same work in one process.
+
+Figures are from compiled builds with CPython 3.11.7 on AMD EPYC VMs, with 8 cores and seed 11 unless stated.
+
+## Cold wake-ups
+
+A wake-up touches about 170 private pages. In `_PyObject_Malloc`, 87% of the samples were on the first reads of a pool's
+header and of its free block.
+
+Whole runs vary by more than these effects. So each run gave a variant to every eighth or eleventh node, the assignment rotated
+over three runs, and a least-squares fit removed the factors of node and run. Slots were off, because polling counts as
+CPU time. The table has the CPU time of a node's main thread, relative to no change.
+
+| Variant | `constellation`, 3 h | `multihomed`, 1 h | Memory per node |
+|---|---|---|---|
+| Code of libpython and the compiled modules in huge pages (chosen) | 0.883 | 0.988 | None |
+| Free blocks of the inherited heap filled | 0.973 | 0.993 | None |
+| Both | 0.881 | | |
+| Also new arenas in private huge pages (`experiments/huge_arenas.patch`) | 0.843 | 0.938 | +2.3 to +3.3 MB |
+| Also the inherited heap in private huge pages, as a bound | | 0.844 | +53 MB |
+
+A `constellation` wake-up went from 349 to 309 µs. The `multihomed` hour is mostly first wake-ups and periodic commits; why
+it gains so little was not established. Private huge pages cost 2 to 3 GB for 5%, and need an allocator in C.
+
+The code is copied to anonymous memory and moved over the original with `mremap`. `MADV_COLLAPSE` on the file mapping would keep
+`perf`'s symbols, but failed with `EAGAIN` for libpython. The compiled modules are linked with 2 MiB segments: without that,
+their last megabyte of code shared a huge page with writable data. The plan's arrays were already in huge pages of
+the page cache. Huge pages for the shared cost tables were not tried.
+
+### Compiler options
+
+The variants of a group ran at the same time on the same 16 cores, each on 400 nodes of `constellation` for 1 h, with code in
+huge pages. Digests were equal.
+
+| Options | µs per wake-up, three runs | Build, CPU seconds |
+|---|---|---|
+| `-O2` (kept) | 247, 237, 248 | 146 |
+| `-O2 -fno-plt` | 252, 242, 246 | 137 |
+| `-O2 -fno-plt -flto` | 246, 237, 250 | 154 |
+| `-Os -fno-plt` | 284, 283, 288 | 109 |
+| `-O2`, second group | 224, 220, 226 | |
+| `-O3` | 226, 209, 232 | 123 |
+| `-O3 -flto` | 223, 217, 231 | 186 |
+
+We had expected `-Os` to win on cold caches. Its library is 30% smaller, and 17% slower. Function ordering was not tried.
+
+## Where the memory was
+
+Private pages were compared with the supervisor's, and live objects were counted by owner.
+
+| Part | MB per node | Change |
+|---|---|---|
+| Inherited pages that were copied on write; in 4.8 MB of them, at most four words differed | 6.2 | None |
+| The same for the flows that a relay's forecast examined and rejected | 2.2 per satellite | It selects flows by source and destination together |
+| Objects created between `gc.freeze` and the fork | 0.3 | The freeze precedes each fork |
+| Free memory in the writer thread's arena, after it had read a log segment | 0.7 to 4.8 | One arena; buffers from 512 kB are unmapped |
+| Cyclic garbage | Up to 2 | A threshold of 4,000 objects instead of 20,000 |
+| Sockets and connections | About 0.008 per neighbor | Idle ones are closed |
+| Empty holdings of periodic flows | 0.8 a day per satellite | At most 512 are cached |
+| Link keys of receivers that once had an outage | 1 a day per satellite | Dropped after the outage |
+| Protocol state of the neighbors met | About 0.01 each, 65 to 100 a day | None |
+| Page tables; other kernel memory | 0.8; 0.4 | None |
+| The launcher's copy of the input | 590 in all | 240 |
+
+The megabyte of `GeneratedPayloads` was a wrong lead: all nodes share it. The ledger buffer is written every 4 s, and stays small.
+Export and audit, after the nodes have ended, took 1.6 GB on 8 cores.
+
+Variants by node, as above, after 3 h of `constellation`:
+
+| Variant | Private memory, MB | CPU time |
+|---|---|---|
+| None | 11.24 | 0.883 |
+| Late freeze, cleared type cache and filled free blocks; only the freeze was kept | 10.85 | 0.881 |
+| Also one arena, and unmapping from 1 MB | 10.31 | 0.876 |
+| From 512 kB, and a lower collection threshold (chosen) | 9.60 | 0.888 |
+| From 128 kB | 9.52 | 0.901 |
+
+### Checkpoints
+
+When all nodes forked at once to write checkpoints, 13 to 14 GB became 24 to 28 GB for several seconds. Pickling in the node instead
+added 2 to 4 GB at each of the first three checkpoints, because the pickler's memo kept every boxed attribute. With batches that
+are cleared, and `malloc_trim`, little is added after the first. That one copies 1.5 MB of inherited pages, for attribute names and class metadata. A full
+collection afterwards saved 0.2 MB more, and was not kept.
+
+## Result
+
+| 1,000 nodes | Before the first checkpoint | Peak |
+|---|---|---|
+| `multihomed`, 2 d | 10.5 GB | 13.4 GB |
+| `constellation`, 2 d | 12.2 GB | 19.3 GB |
+
+No whole week of 1,000 nodes was run. In a week of `multihomed` with 100 nodes (seed 212), a node's private memory was 10.6 MB on day 2 and
+11.2 MB on day 6, and each audit worker that followed the replay grew to 0.3 GB.
+
+## What binds
+
+The target is missed. About 8 MB of each node are inherited pages, copied for a reference count; CPython 3.11 cannot make objects
+immortal. `constellation` still grows by about 2 GB a day, chiefly because a node never releases the state of a neighbor. That state has
+counters and estimates on which results depend, so releasing it needs a compact record in each of its components.
