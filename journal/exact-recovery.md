@@ -225,7 +225,7 @@ The other obstacles were smaller than the prototypes suggested:
 | Plugins may have module state | Any class or function outside a list of packages disables checkpoints. |
 
 Only `CostTables` and `LedgerPrefix` have a `__reduce__`. Nodes that were restored three times gave equal ledgers
-on 46 hand-made scenarios, and twelve times on 60 random fault scenarios.
+on 46 regression scenarios (a 47th, of 800,000 bundles, did not finish in time), and twelve times on 60 random ones.
 
 ### Who writes
 
@@ -240,9 +240,9 @@ The fork was meant to keep the work off the critical path. But all nodes wait fo
 coincide, and then a thousand forks compete for the same cores. Each also copied 11 MB of pages: 1,000 nodes peaked
 at 25 GB, against 16 GB. Staggered forks would each stall the whole run for the fork itself.
 
-Two more changes took pickling from 13 to 4 ms per node of a 60-node plan, and its input from 440 to 220 kB.
-`persistent_id` is called for every integer, so shared containers now enter both memos instead. And the node
-commits its ledger rows first. In a live run, with cold caches, a round then stops 250 nodes for 0.8 s, and 1,000 for 2.4 s.
+`persistent_id` is called for every integer, so shared containers now enter both memos instead. That took pickling
+from 13 to 4 ms per node of a 60-node plan. The node also commits first, since unwritten rows and records were half of
+its state. In a live run, with cold caches, a round then stops 250 nodes for 0.8 s, and 1,000 for 2.4 s.
 
 **The first checkpoint costs each node 2 MB for good.** Reading attributes by name changes reference counts on pages
 that it shared with the supervisor. Neither a warm-up in the supervisor nor filling the allocator's free pools before
@@ -253,7 +253,7 @@ the fork changed that. The sleeping forks took 1.1 GB in a week of 1,000 nodes, 
 A checkpoint drops frames that their receivers have logged, but a power loss can shorten those logs. Syncing each
 receiver's log first would take up to 400 calls per node. Instead a checkpoint names what it relies on, a restart
 verifies that, and a second generation covers the seconds until a background process has synced everything. In a
-real power loss 4 s after a round, 242 of 397 nodes rejected their latest checkpoint, and all had a valid previous one.
+real power loss 5 s after a round, 242 of 397 nodes rejected their latest checkpoint, and all had a valid previous one.
 
 - Chunk checksums are now chained. A log that was cut and written again can reach the same size and time with other content.
 - A coordinator used to delete its logs at a host restart, since nodes emitted everything again. It now keeps them,
