@@ -72,6 +72,15 @@ def test_run_is_the_baseline_if_its_replay_times_out(tmp_path, monkeypatch):
     assert "add a contact" not in str(causes).lower()
 
 
+def test_late_deliveries_get_advice(tmp_path, monkeypatch):
+    monkeypatch.setattr(replay, "try_remedies", partial(try_remedies, executor=InlineExecutor()))
+    flow = make_flow("a", "b", count=3, deadline=700, lifetime=5000)
+    run = create_run(tmp_path, make_run_config(both_ways("a", "b", 1000, 1100), [flow], end=1200))
+    assert run.summary.is_fully_delivered
+    advice = build_run_page(run, find_remedies(run, 600)).callouts[-1]
+    assert re.match("Best: add the pass .* 3 fewer bundles after the deadline", advice.evidence[0])
+
+
 def test_outcome_from_the_ledger_equals_that_of_a_replay(tmp_path):
     run = create_run(tmp_path, make_random_run_config(Random(3), payload_mode="virtual"))
     assert run.summary.restarts

@@ -1,5 +1,6 @@
 """Replays on node processes that stop at their first misses, and the corrections they indicate."""
 
+import errno
 import shutil
 import time
 
@@ -15,6 +16,7 @@ from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import SettingsSearch
 from lighttime.tuner.trials import processes
 from lighttime.tuner.trials.processes import ProcessDriver
+from lighttime.tuner.trials.worker import Trial
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
 from tests.support.tuning import create_runner
@@ -38,6 +40,18 @@ def test_timeout_removes_the_run(tmp_path):
     run_config = make_run_config(CONTACTS, [FLOW], payload_mode="virtual")
     assert ProcessDriver(tmp_path, 0).run_trial(run_config, ReplayLimits(0)) == TrialResult()
     assert not any(tmp_path.iterdir())
+
+
+def test_full_disk_fails_only_the_trial_and_removes_its_run(tmp_path, monkeypatch):
+    def fill_disk(run_config, run_directory, *arguments, **options):
+        run_directory.mkdir()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(processes, "run_on_processes", fill_disk)
+    scenario = make_scenario(CONTACTS, [FLOW])
+    runner = create_runner(scenario, [ProcessDriver(tmp_path, 0)])
+    assert runner.run_trials("", [Trial(scenario.settings, runner.model.own_sample)]) == [None]
+    assert (runner.error_count, list(tmp_path.iterdir())) == (1, [])
 
 
 def test_run_is_too_slow_once_it_would_need_twice_its_timeout():

@@ -77,6 +77,12 @@ def test_gain_must_exceed_chance(wins, losses, expected):
     assert (comparison.is_better, comparison.is_reliably_better) == (True, expected)
 
 
+@pytest.mark.parametrize("miss_count", range(5))
+def test_rare_gain_in_delivery_does_not_hide_a_gain_in_every_sample(miss_count):
+    before = [make_outcome(late=int(index < miss_count)) for index in range(16)]
+    assert Comparison(before, [make_outcome(waste=0)] * 16).is_reliably_better
+
+
 @pytest.mark.parametrize(("miss_count", "expected"), [(0, True), (3, True), (4, False)])
 def test_only_misses_beyond_chance_justify_a_storm(miss_count, expected):
     after = [make_outcome(waste=0, late=int(index < miss_count)) for index in range(16)]

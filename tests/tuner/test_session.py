@@ -6,7 +6,7 @@ import pytest
 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings_file import load_settings
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import AddedContact, Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import CrashModel, ErrorModel
 from lighttime.scenario.resolve import resolve_plan
@@ -169,9 +169,33 @@ def test_tolerate_names_the_fatal_loss_and_the_pass_that_cures_it(tune, tmp_path
     result = tune(scenario, tolerated_losses=["pass"])
     assert result.get_exit_status() == 3
     assert "1 of 1 single losses: the pass a<->b at 100 s" in list_verdicts(result)[0]
+    assert result.diagnosis.is_proved_impossible
     assert [remedy.name for remedy in result.diagnosis.requests] == ["added-passes"]
     remedy = load_scenario(tmp_path / "remedies" / "added-passes")
     assert tune(remedy, tolerated_losses=["pass"]).get_exit_status() == 0
+
+
+def test_loss_of_the_only_relay_is_proved_impossible(tune):
+    diagnosis = tune(make_two_path_scenario(), tolerated_losses=["node"]).diagnosis
+    assert "itself without gate, no settings deliver more than 0 B" in diagnosis.lines[0]
+
+
+def test_tolerate_includes_passes_that_carry_only_acknowledgments(tune):
+    contacts = [("a", "b", 100, 200), ("b", "a", 600, 700), ("a", "b", 1100, 1200)]
+    flow = make_flow("a", "b", count=2, size=20_000, interval=1000)
+    scenario = make_scenario(contacts, [flow], storage={"a": 30_000}, end=3000)
+    result = tune(scenario, tolerated_losses=["pass"])
+    assert result.confirmation.is_on_time
+    assert "the pass a<->b at 10 min (20 kB missed)" in list_verdicts(result)[0]
+
+
+def test_remedy_must_survive_the_loss_of_its_own_passes():
+    scenario = make_scenario(both_ways("a", "b", 900, 1000), [make_flow("a", "b")], end=3000)
+    contacts = (AddedContact(link, 100 * SECOND, 200 * SECOND, 900 * SECOND) for link in (0, 1))
+    remedy = Change("", added_contacts=tuple(contacts))
+    losses = contingencies.SingleLosses(create_runner(scenario), ["pass"])
+    samples = losses.list_required(scenario.settings, (remedy,))
+    assert samples[1].stress.description == "the pass a<->b at 100 s"
 
 
 def test_tolerate_sizes_for_the_loss(tune):
@@ -212,21 +236,35 @@ def test_worst_stress_at_which_changes_miss_more_is_described():
     assert costs.endswith("with load 9 (more misses under 2 of 3 stresses)")
 
 
-def test_change_that_misses_more_only_under_a_temporary_crash_is_not_adopted(tune, monkeypatch):
-    # A pass is shorter than the round trip, so early timeouts repeat the data in the next pass.
+def make_short_pass_scenario(rate=1e5, **options):
+    """A pass is shorter than the round trip, so early timeouts repeat the data in the next pass."""
     contacts = [
         row
         for start in range(1000, 16_000, 2000)
-        for row in both_ways("a", "b", start, start + 100, 1e5, 200)
+        for row in both_ways("a", "b", start, start + 100, rate, 200)
     ]
     flow = make_flow("a", "b", count=4, size=20_000, interval=200, deadline=4000)
+    return make_scenario(contacts, [flow], **options)
+
+
+def test_airtime_saving_that_fails_verification_is_reported():
+    scenario = make_short_pass_scenario(25_000, crashes=[("b", 900, 600)])
+    start = load_settings(None, ["timers.policy=fixed", "timers.round_trip=20s"])
+    search = SettingsSearch(create_runner(scenario), start, start, FixedKeys(scenario.plan, []))
+    assert not search.verify_changes((Change("", ("timers.policy=plan",)),), [Sample(0)], [])
+    (tradeoff,) = search.tradeoffs
+    assert "less wasted airtime" in tradeoff.gain
+    assert tradeoff.cost.startswith("4 more missed submissions")
+
+
+def test_change_that_misses_more_only_under_a_temporary_crash_is_not_adopted(tune, monkeypatch):
     start = load_settings(None, ["timers.policy=fixed", "timers.round_trip=20s"])
     monkeypatch.setattr(contingencies, "REPORTED_LOSS_COUNT", 0)
-    result = tune(make_scenario(contacts, [flow]), settings=start)
+    result = tune(make_short_pass_scenario(), settings=start)
     assert result.settings.timers == start.timers
     (cost,) = {item.cost for item in result.tradeoffs if "down for" in item.cost}
     assert cost.startswith("4 more missed submissions")
-    crashed = make_scenario(contacts, [flow], crashes=[("b", 900, 600)])
+    crashed = make_short_pass_scenario(crashes=[("b", 900, 600)])
     assert [replay_scenario(crashed, item).flows[0].late for item in (start, None)] == [0, 4]
 
 

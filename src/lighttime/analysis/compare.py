@@ -97,7 +97,9 @@ class Comparison:
         """Return a change per family of settings that gives the worse run the better's values."""
         if len(self.runs) > 2 or len(self.best_indexes) > 1:
             return []
-        if self.replayed_run.summary.is_fully_delivered or not self.replayed_run.summary.has_passed:
+        summary = self.replayed_run.summary
+        has_misses = not summary.is_fully_delivered or any(flow.late for flow in summary.flows)
+        if not (has_misses and summary.has_passed):
             return []
         changes = []
         for family in self.families:

@@ -254,10 +254,9 @@ class TuningSession:
             outcomes = dict(zip(checked.samples, checked.outcomes, strict=False)) | required
         if failures := {sample: item for sample, item in outcomes.items() if not item.is_on_time}:
             result.diagnosis = diagnose_misses(
-                self._runner,
+                self._losses,
                 result.settings,
                 failures,
-                list(required),
                 proof,
                 self._search.fixed_keys,
                 self._options.seed,
@@ -278,9 +277,8 @@ class TuningSession:
             for stresses in stress_series
             for trial in sizing.list_stress_trials(settings, sized.settings, stresses)
         ]
-        if not sizing.validate_sizing(
-            runner, sized, result.validation, [*required.keys() & outcomes]
-        ):
+        required_samples = self._losses.list_required(sized.settings)
+        if not sizing.validate_sizing(runner, sized, result.validation, required_samples):
             result.notes.append(
                 "No sized.toml: its values did worse in validation. Raise --margin."
             )

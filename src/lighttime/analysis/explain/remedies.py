@@ -22,9 +22,9 @@ def is_improvable(run: FinishedRun) -> bool:
     """Return whether `run` has a failure that a replay of its flows would reproduce."""
     if not run.summary.has_passed or run.summary.is_stopped:
         return False
-    counts = (run.flow_summaries[stream].bundles for stream in range(len(run.plan.flows)))
-    has_losses = any(item.delivered < item.offered for item in counts)
-    return has_losses or bool(run.plan.flows and find_timer_storms(run))
+    flows = (run.flow_summaries[stream] for stream in range(len(run.plan.flows)))
+    has_misses = any(flow.late or flow.bundles.delivered < flow.bundles.offered for flow in flows)
+    return has_misses or bool(run.plan.flows and find_timer_storms(run))
 
 
 def _describe_change(change: Change) -> str:
@@ -67,8 +67,9 @@ def describe_effect(run: FinishedRun, baseline: Attempt, attempt: Attempt) -> st
     if attempt.wasted_airtime < (1 - _MIN_AIRTIME_SAVING) * baseline.wasted_airtime:
         saving = describe_duration(baseline.wasted_airtime - attempt.wasted_airtime)
         text += f", and saves {saving} of airtime"
-    if (late_count := attempt.late_count - baseline.late_count) > 0:
-        text += f", with {format_count(late_count, 'more bundle')} after the deadline"
+    if late_increase := attempt.late_count - baseline.late_count:
+        noun = "more bundle" if late_increase > 0 else "fewer bundle"
+        text += f", with {format_count(abs(late_increase), noun)} after the deadline"
     return text
 
 

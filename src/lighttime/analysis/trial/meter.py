@@ -68,6 +68,7 @@ class OutcomeMeter:
         self._passes = find_passes(plan.contacts)
         self._pass_keys = self._passes.link + self._passes.start / (plan.end + 1)
         self._pass_bytes = np.zeros((len(PRIORITY_NAMES), len(self._pass_keys)), np.int64)
+        self._is_pass_used = np.zeros(len(self._pass_keys), np.bool_)
         self._uncommitted = {crash.node: b"" for crash in run_config.crashes}
 
     def add_rows(self, ledgers: list[bytes]) -> int:
@@ -117,12 +118,16 @@ class OutcomeMeter:
         self._wasted_airtime += int(airtime[~is_first].sum())
         is_data = is_first & (records["priority"] < len(PRIORITY_NAMES))
         keys = records["link"] + records["start"] / (self._plan.end + 1)
-        passes = self._pass_keys.searchsorted(keys[is_data], "right") - 1
+        passes = self._pass_keys.searchsorted(keys, "right") - 1
+        self._is_pass_used[passes] = True
         priorities, sizes = records["priority"][is_data], records["data_size"][is_data]
-        np.add.at(self._pass_bytes, (priorities, passes), sizes)
+        np.add.at(self._pass_bytes, (priorities, passes[is_data]), sizes)
 
     def _find_critical_passes(self, is_scheduled: NDArray[np.bool_]) -> list[Pass]:
-        """Rank the passes by their bytes times the wait for the sender's next used pass."""
+        """Rank the passes by their bytes times the wait for the sender's next used pass.
+
+        Those with only repairs, reports or custody signals come last, in order of time.
+        """
         plan, passes = self._plan, self._passes
         senders = plan.link_source[passes.link]
         ranks: list[tuple[int, int]] = []
@@ -133,9 +138,13 @@ class OutcomeMeter:
             waits = np.diff(passes.start[rows], append=0) * has_successor
             costs = sizes[rows] * np.maximum(waits, (passes.end - passes.start)[rows]).astype(float)
             ranks += enumerate(rows[np.argsort(-costs)][:CRITICAL_PASSES_PER_PRIORITY].tolist())
+        other_rows = np.flatnonzero(self._is_pass_used & is_scheduled & ~self._pass_bytes.any(0))
+        other_rows = other_rows[passes.start[other_rows].argsort(kind="stable")]
+        ranked_rows = [row for _, row in sorted(ranks)]
+        ranked_rows += other_rows[:CRITICAL_PASSES_PER_PRIORITY].tolist()
         return [
             Pass(passes.link.item(row), passes.start.item(row), passes.end.item(row))
-            for row in dict.fromkeys(row for _, row in sorted(ranks))
+            for row in dict.fromkeys(ranked_rows)
         ]
 
     def _summarize_classes(self, name: str, priority: int, indexes: list[int]) -> ClassOutcome:
@@ -167,6 +176,6 @@ class OutcomeMeter:
             sent_bytes=sent_bytes.tolist(),
             peak_storage=self._peak_storage.tolist(),
             critical_passes=self._find_critical_passes(is_scheduled),
-            used_pass_count=int((self._pass_bytes.any(axis=0) & is_scheduled).sum()),
+            used_pass_count=int((self._is_pass_used & is_scheduled).sum()),
             burst_count=self._burst_count,
         )

@@ -57,7 +57,7 @@ class Outcome(msgspec.Struct, frozen=True):
     sent_bytes: list[int]  # per node
     peak_storage: list[int]  # per node
     critical_passes: list[Pass]  # whose loss would probably delay the most traffic the longest
-    used_pass_count: int = 0  # of the scheduled passes that carried data, per link
+    used_pass_count: int = 0  # of the scheduled passes with any transmission, per link
     burst_count: int = 0  # of `TRANSMIT` records: the replay's cost, independent of the machine
 
     @property

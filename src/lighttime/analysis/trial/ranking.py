@@ -148,13 +148,19 @@ class Comparison:
 
     @property
     def is_reliably_better(self) -> bool:
-        """Whether `after` is better, and in more samples than chance explains (a sign test)."""
+        """Whether `after` is better, and in more samples than chance explains.
+
+        A gain in delivery that is too rare to count does not hide the gains in other samples.
+        """
+        return self.is_better and any(map(self._passes_sign_test, ("delivers_more", "is_better")))
+
+    def _passes_sign_test(self, property_name: str) -> bool:
         pairs = [Comparison([old], [new]) for old, new in zip(*self._sides, strict=True)]
-        criterion = attrgetter("delivers_more" if self.delivers_more else "is_better")
+        criterion = attrgetter(property_name)
         win_count = sum(map(criterion, pairs))
         loss_count = sum(criterion(pair.reverse) for pair in pairs)
         min_lead = MIN_SIGN_DEVIATIONS * math.sqrt(max(1, win_count + loss_count))
-        return self.is_better and win_count - loss_count >= min(min_lead, len(pairs))
+        return bool(win_count - loss_count >= min(min_lead, len(pairs)))
 
     @property
     def ends_storm_without_proved_cost(self) -> bool:
@@ -166,7 +172,7 @@ class Comparison:
         count, size, waste = map(
             self.compute_increase, ("missed_count", "missed_bytes", "wasted_airtime")
         )
-        digits = int(len(self.before) > 1)
+        digits = (len(self.before) > 1) + (abs(count) < 0.05)
         storage = self._storage_increase
         # Each effect has an increase, the least magnitude that is reported, and a template.
         effects = [

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from functools import reduce
 from itertools import cycle
 from typing import Final, Literal
 
@@ -14,10 +15,11 @@ from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_duration
-from lighttime.scenario.changes import Change
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import Crash
+from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
@@ -153,20 +155,29 @@ class SingleLosses:
     runner: TrialRunner
     tolerated_kinds: Collection[LossKind]
 
-    def _replay_scenario(self, settings: Settings) -> Outcome | None:
-        trial = Trial(settings, self.runner.model.own_sample)
+    def _replay_scenario(self, settings: Settings, changes: Combination = ()) -> Outcome | None:
+        (trial,) = list_trials(settings, [self.runner.model.own_sample], changes)
         return self.runner.get_result(trial).outcome or self.runner.run_trials(_LABEL, [trial])[0]
 
     def _create_samples(self, stresses: Iterable[Change]) -> list[Sample]:
         return [structs.replace(self.runner.model.own_sample, stress=item) for item in stresses]
 
-    def _list_samples(self, settings: Settings, kinds: Collection[LossKind]) -> list[Sample]:
-        plan = self.runner.model.scenario.plan
-        outcome = self._replay_scenario(settings) if kinds else None
+    def _list_samples(
+        self, settings: Settings, kinds: Collection[LossKind], changes: Combination = ()
+    ) -> list[Sample]:
+        plan = reduce(change_scenario, changes, self.runner.model.scenario).plan
+        outcome = self._replay_scenario(settings, changes) if kinds else None
         return self._create_samples(_list_losses(plan, outcome, kinds) if outcome else [])
 
-    def list_tolerated(self, settings: Settings) -> list[Sample]:
-        return self._list_samples(settings, self.tolerated_kinds)
+    def list_tolerated(self, settings: Settings, changes: Combination = ()) -> list[Sample]:
+        """Return the losses of `tolerated_kinds` that can affect `settings` with `changes`."""
+        return self._list_samples(settings, self.tolerated_kinds, changes)
+
+    def list_required(self, settings: Settings, changes: Combination = ()) -> list[Sample]:
+        """Return the scenario itself, the observed outages and the tolerated losses."""
+        model = self.runner.model
+        samples = [model.own_sample, *model.list_observed_samples()]
+        return samples + self.list_tolerated(settings, changes)
 
     def _list_reported(self, settings: Settings) -> list[Sample]:
         passes, nodes = (

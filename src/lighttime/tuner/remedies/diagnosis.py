@@ -3,14 +3,18 @@
 from dataclasses import dataclass, field, replace
 from typing import Final
 
+import numpy as np
+
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
+from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import (
     LIFETIME_GROUP,
     describe_links,
@@ -21,8 +25,8 @@ from lighttime.tuner.remedies.sizes import Remedy, find_curing_steps, validate_s
 from lighttime.tuner.search.combinations import Combination, Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import Outcomes, sort_worst_first
-from lighttime.tuner.trials.runner import OutOfTimeError, TrialRunner
-from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.runner import OutOfTimeError
+from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial, build_trial_config
 
 DIAGNOSIS_SAMPLE_COUNT: Final = 2  # of the required samples, and of the drawn ones
@@ -111,27 +115,39 @@ def _add_remedy(diagnosis: Diagnosis, settings: Settings, remedy: Remedy) -> Non
             diagnosis.relaxed_settings = change_settings(settings, remedy.changes)
 
 
+def _build_sample_plan(model: SampleModel, trial: Trial) -> Plan:
+    """Return the flows and actual contacts of `trial`, without the contacts of a lost node."""
+    run_config, stress = build_trial_config(model, trial), trial.sample.stress
+    plan, contacts = run_config.plan, run_config.actual
+    if stress and stress.crash:
+        node = stress.crash.node
+        is_intact = (plan.link_source != node) & (plan.link_destination != node)
+        contacts = select_rows(contacts, np.flatnonzero(is_intact[contacts.link]))
+    return replace(plan, contacts=contacts)
+
+
 def diagnose_misses(
-    runner: TrialRunner,
+    losses: SingleLosses,
     settings: Settings,
     failures: Outcomes,
-    required_samples: list[Sample],
     proof: CapacityBound | None,
     fixed_keys: FixedKeys,
     seed: int,
 ) -> Diagnosis:
-    """`proof` holds for the planned contacts. A remedy must deliver all `required_samples`."""
-    model, samples = runner.model, _select_samples(failures, required_samples)
+    """`proof` holds for the planned contacts. A remedy must survive the tolerated `losses`."""
+    runner = losses.runner
+    model, samples = runner.model, _select_samples(failures, losses.list_required(settings))
     plan, sample = resolve_plan(model.corrected_plan, settings), samples[0]
     outcome, scope = failures[sample], "even without outages"
     subject = "The scenario itself" if sample == model.own_sample else "One sample"
     if sample.stress:
         subject = f"Without {sample.stress.description}, the scenario"
-    elif not proof and not outcome.is_complete:
-        contacts = build_trial_config(model, Trial(settings, sample)).actual
-        proof = prove_impossible(replace(plan, contacts=contacts), settings)
+    if not proof and not outcome.is_complete:
+        proof = prove_impossible(_build_sample_plan(model, Trial(settings, sample)), settings)
         scope = "with the scripted or measured outages"
-        if model.has_random_outages() and sample not in model.list_observed_samples():
+        if sample.stress:
+            scope = f"in the scenario itself without {sample.stress.description}"
+        elif model.has_random_outages() and sample not in model.list_observed_samples():
             scope = "for one sample only, whose outages were drawn at random and not observed"
     diagnosis = describe_proof(plan, proof, scope) if proof else _describe_use(plan, outcome)
     diagnosis.delivered_bytes = outcome.delivered_bytes
@@ -149,7 +165,7 @@ def diagnose_misses(
     experiment = Experiment(runner, "Looking for remedies", settings, samples)
     try:
         for name, steps in find_curing_steps(experiment, series).items():
-            if remedy := validate_steps(experiment, name, steps, required_samples, seed):
+            if remedy := validate_steps(experiment, name, steps, losses, seed):
                 _add_remedy(diagnosis, settings, remedy)
         if not diagnosis.requests:
             diagnosis.lines.append("None of the remedies that were replayed delivers everything.")

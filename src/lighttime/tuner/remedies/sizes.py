@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import (
     DEFERRAL_GROUP,
     EXPIRY_GROUP,
@@ -14,7 +15,6 @@ from lighttime.tuner.remedies.plan_changes import (
 from lighttime.tuner.search.combinations import Combination, Experiment
 from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validation, validate_trials
 from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import list_trials
 
 PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
@@ -92,12 +92,13 @@ def find_curing_steps(experiment: Experiment, series: list[Series]) -> dict[str,
 
 
 def validate_steps(
-    experiment: Experiment, name: str, steps: Steps, required_samples: list[Sample], seed: int
+    experiment: Experiment, name: str, steps: Steps, losses: SingleLosses, seed: int
 ) -> Remedy | None:
-    """Return the first of `steps` that delivers `required_samples` and passes, or the last one."""
+    """Return the first of `steps` that delivers its required samples and passes, or the last."""
     runner, remedy = experiment.runner, None
-    required = Experiment(runner, "Validating remedies", experiment.settings, required_samples)
     for attempt, changes in enumerate(steps[:MAX_VALIDATION_COUNT]):
+        samples = losses.list_required(experiment.settings, changes)
+        required = Experiment(runner, "Validating remedies", experiment.settings, samples)
         required.replay_combinations([changes])
         if not is_cured(changes, required.results.get(changes)):
             continue

@@ -185,7 +185,11 @@ class SettingsSearch:
             gains = [find_gain(subset, best) for subset in subsets]
             if all(gains) and find_gain((), best):
                 return list(map(measure_change, best, filter(None, gains)))
-            best = subsets[max(range(len(best)), key=lambda index: (not gains[index], index))]
+            index = max(range(len(best)), key=lambda index: (not gains[index], index))
+            effect = fresh.compare_combinations(subsets[index], best)
+            if effect and effect.saves_much_airtime and effect.is_worse:
+                self.tradeoffs.append(measure_change(best[index], effect))
+            best = subsets[index]
         return []
 
     def describe_stress_costs(self, changes: list[MeasuredChange], stresses: list[Sample]) -> str:

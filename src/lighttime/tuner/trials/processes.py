@@ -2,6 +2,7 @@
 
 import shutil
 import time
+import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -106,15 +107,25 @@ class ProcessDriver:
 
     directory: Path
     seed: int  # of the scenario itself
+    on_warning: Callable[[str], None] = warnings.warn
     stops_at_miss: bool = False
 
     def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
-        start_time, run_directory = time.monotonic(), self.directory / ".trial-run"
+        run_directory = self.directory / ".trial-run"
+        try:
+            return self._measure_trial(run_config, limits, run_directory)
+        finally:
+            shutil.rmtree(run_directory, ignore_errors=True)  # a failed run can fill the disk
+
+    def _measure_trial(
+        self, run_config: RunConfig, limits: ReplayLimits, run_directory: Path
+    ) -> TrialResult:
+        start_time = time.monotonic()
         if not run_on_processes(
             run_config,
             run_directory,
             limits.seconds,
-            lambda _: None,
+            self.on_warning,
             stops_at_miss=self.stops_at_miss,
         ):
             return TrialResult(limits.seconds)
@@ -127,7 +138,6 @@ class ProcessDriver:
         free_names = [name for name in KEPT_RUN_NAMES if not (self.directory / name).exists()]
         if free_names and run_config.seed == self.seed and not is_rejected:
             run_directory.rename(self.directory / free_names[0])
-        shutil.rmtree(run_directory, ignore_errors=True)
         return TrialResult(
             time.monotonic() - start_time,
             outcome.burst_count if outcome else 0,

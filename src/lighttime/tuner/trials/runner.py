@@ -119,7 +119,7 @@ class TrialRunner:
         if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
             self._executor, self._workers = (
                 InlineExecutor(),
-                [ProcessDriver(directory, self.model.scenario.seed)],
+                [ProcessDriver(directory, self.model.scenario.seed, self.observer.show_message)],
             )
         elif result.outcome and not self.get_result(trial).outcome:
             self._log_result(self._log.compute_key(trial), result)

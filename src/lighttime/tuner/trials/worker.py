@@ -67,7 +67,7 @@ def run_trial(
             build_trial_config(model, trial), limits
         )
     except Exception as exception:
-        if host and isinstance(exception, OSError):
+        if isinstance(host, TrialHost) and isinstance(exception, OSError):
             raise
         return TrialResult(error=traceback.format_exc())
     if result.seconds > MIN_COLLECTED_SECONDS:
