@@ -223,6 +223,29 @@ With 16 MB sources, the history check had 164 to 819 unjustified refusals per ru
 40 MB), five had none, and four had 1 to 3. The traced ones came above 97.5%, while a submission of
 340 to 380 kB waited. Leaving less would let a busy source starve it, so they remain. The check's limit has that term for flows, but not for clients.
 
+## A full relay refused its own submissions
+
+`solar-system` refused a few submissions in 4 of 40 plans of 200 nodes, and 7 in a day of 1,000 nodes (seed 102).
+At each traced refusal the source was a relay full of transit, and held under half of its firm share. That share
+bound only the division. Four things took it:
+
+- Credit overrides the shares, and each neighbor is advertised the same free bytes.
+- The share overlapped the unused floors, which submissions must leave. With 90 classes, those were 1.2 MB, and the share 0.2 MB.
+- A class that holds nothing may add a bundle, and a request adds a floor to a store that is already full.
+- Open blocks may reserve all but 1%.
+
+The share is now subtracted before credit, and the part of it that a submission could use at a division becomes the
+source's floor. A floor of the whole share was rejected on paper: it grows with the backlog, so during an outage it
+would take the floors in transit, which is the model check's deadlock.
+
+| Plans, one run each | Before | After |
+|---|---|---|
+| `solar-system`, 200 nodes, 6 h, seeds 0 to 39: refused submissions | 117 in 4 plans | 0 |
+| The same with 100 nodes and half the stores, seeds 0 to 23 | 79 in 5 plans | 0 |
+| `crossing`, 12 nodes, 12 h, seeds 0 to 11, whole and half stores: delivered | 98.39%, 97.37% | The same |
+| 60 congested plans: delivered | 78.63% | The same |
+| 500 small and 500 wide feasible plans that miss a byte | 0, 4 | The same plans |
+
 ## Open: fault seed 4,861 with `--clients`
 
 In a ring of five full 100 kB stores under `sabr`, two nodes route one fragment to each other, and each grants the

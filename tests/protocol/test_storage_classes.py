@@ -186,6 +186,18 @@ def test_transit_backlog_leaves_storage_for_later_submissions_of_the_relay(own_f
     run_to_full_delivery(make_virtual_config(contacts, flows, storage={"relay": 1_000_000}))
 
 
+def test_overlapping_credits_and_new_classes_leave_storage_for_submissions_of_the_relay():
+    """The router is `cgr`, because `balanced` would reserve paths for so few submissions."""
+    senders, destinations = "abcd", "wxyz"
+    contacts = [link for name in senders for link in both_ways(name, "relay", 0, 8000)]
+    contacts += [link for name in destinations for link in both_ways("relay", name, 5000, 8000)]
+    flows = [make_flow(name, "w", count=100, size=10_000) for name in senders]
+    flows += [make_flow("a", name, size=10_000, start=2000) for name in destinations[1:]]
+    flows.append(make_flow("relay", "w", count=20, size=10_000, start=4000))
+    options = {"storage": {"relay": 1_000_000}, "settings": ["routing.algorithm=cgr"]}
+    run_to_full_delivery(make_virtual_config(contacts, flows, **options))
+
+
 def test_blocks_that_await_repair_cause_no_refusal_of_a_complete_one():
     """Lossy blocks reserve the whole relay, which forwards each bundle at once."""
     contacts = [

@@ -1,5 +1,7 @@
 """Storage that a node keeps free for expedited bundles and for the floors of other classes."""
 
+import pytest
+
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
 from lighttime.protocol.custody.budget import StorageBudget
@@ -9,6 +11,7 @@ from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 CAPACITY = 1_000_000
 CHARGE = 1000
+SOURCE_SHARE = 100 * CHARGE
 
 
 def make_budget():
@@ -64,6 +67,56 @@ def test_bulk_in_transit_leaves_unused_floors_for_expedited_bundles():
     budget.add_usage(bulk_class, budget.measure_space(bulk_class, False, CHARGE, budget.used))
     space = budget.measure_space(expedited_class, True, CHARGE, budget.used)
     assert space == 200 * CHARGE  # it may take the floors of lower priorities
+
+
+def make_relay_budget():
+    """Return a budget with one bundle in transit, and a firm share for 100 submissions."""
+    budget = StorageBudget(CAPACITY, CHARGE)
+    budget.add_usage(get_traffic_class(0, BULK, DAY, DAY), CHARGE)
+    shares = {SOURCE_CLASS: SOURCE_SHARE}
+    budget.set_floors({}, SOURCE_SHARE)
+    budget.set_shares(shares, shares)
+    return budget
+
+
+def fill_with_transit(budget, priority, destination=0):
+    key = get_traffic_class(destination, priority, DAY, DAY)
+    space = budget.measure_space(key, priority == EXPEDITED, CHARGE, budget.used, credit=CAPACITY)
+    budget.add_usage(key, space)
+
+
+@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
+def test_advertised_credit_and_new_classes_leave_the_source_share(priority):
+    budget = make_relay_budget()
+    for destination in range(200):
+        fill_with_transit(budget, priority, destination)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 100
+
+
+def test_open_blocks_leave_the_source_share():
+    budget = make_relay_budget()
+    budget.grow_headroom(50 * CHARGE)
+    while budget.can_reserve(BULK, CHARGE):
+        budget.add_reservation(CHARGE)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 100
+
+
+def test_floor_that_is_added_to_a_full_store_does_not_displace_the_source_share():
+    budget = make_relay_budget()
+    fill_with_transit(budget, BULK)
+    budget.set_floors({get_traffic_class(1, BULK, DAY, DAY): 200 * CHARGE}, SOURCE_SHARE)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 100
+
+
+def test_source_share_does_not_grow_into_an_existing_floor():
+    budget = make_relay_budget()
+    idle_class = get_traffic_class(1, BULK, DAY, DAY)
+    floors = {idle_class: 200 * CHARGE}
+    budget.set_floors(floors, SOURCE_SHARE)
+    fill_with_transit(budget, BULK)
+    budget.set_floors(floors, 3 * SOURCE_SHARE)
+    assert budget.count_submittable(False, CHARGE, CHARGE) == 100
+    assert budget.measure_space(idle_class, False, CHARGE, budget.used) == 200 * CHARGE
 
 
 def test_declined_expedited_bundle_has_a_reserve_before_its_sender_can_request_one():

@@ -92,7 +92,15 @@ class StorageBudget:
             self._min_reserve = min(charge, self.capacity // MAX_PLANNED_DIVISOR)
             self._update_limit()
 
-    def set_floors(self, floors: dict[int, int]) -> None:
+    def set_floors(self, floors: dict[int, int], source_share: int = 0) -> None:
+        """Also raise the source's floor to the part of `source_share` that it may use already.
+
+        That floor thus never grows into another one, and a later one does not displace it.
+        """
+        if source_share:
+            space = self.measure_space(SOURCE_CLASS, False, 0, self.get_stored_size())
+            size = min(source_share, self.class_usage.get(SOURCE_CLASS, 0) + space)
+            floors = floors | {SOURCE_CLASS: max(size, floors.get(SOURCE_CLASS, 0))}
         expedited = {key: size for key, size in floors.items() if is_expedited_class(key)}
         self._floors = Allotment(floors, self.class_usage)
         self._expedited_floors = Allotment(expedited, self.class_usage)
@@ -115,10 +123,15 @@ class StorageBudget:
         `credit` is what the class may add regardless of the shares, because it was advertised.
         """
         usage = self.class_usage.get(storage_class, 0)
+        source_usage = self.class_usage.get(SOURCE_CLASS, 0)
+        source_floor = self._floors.get_unused_size(SOURCE_CLASS, source_usage)
         free_size = self.capacity - used
+        open_size = max(0, used - self.get_stored_size())
         if storage_class == LOCAL_CLASS:
             kept_size = self.expedited_reserve if usage else 0
-            if used > self.get_stored_size() or (used and usage + charge > self.capacity // 2):
+            if open_size:
+                kept_size = max(kept_size, self._expedited_margin + source_floor)
+            elif used and usage + charge > self.capacity // 2:
                 kept_size = max(kept_size, self._expedited_margin)
             return max(0, free_size - (0 if is_expedited else kept_size))
         is_submission = storage_class == SOURCE_CLASS
@@ -129,20 +142,25 @@ class StorageBudget:
         free_size -= headroom + lent_size
         floor = self._floors.get_unused_size(storage_class, usage)
         other_floors = self._floors.unused_size - floor
+        expedited_floors = self._expedited_floors.unused_size
         if is_submission:  # a refusal is final, so a submission disregards the shares
-            if is_expedited:
-                return max(0, free_size - self._expedited_floors.unused_size)
-            # An expedited delivery may use the headroom, and a bundle in transit has a floor.
-            kept_size = max(self.reserve, self.expedited_charge - headroom) - lent_size
-            return max(0, free_size - max(other_floors, kept_size))
-        floor_space = free_size
+            kept_size = expedited_size = expedited_floors
+            if not is_expedited:
+                # An expedited delivery may use the headroom, and a bundle in transit has a floor.
+                expedited_size = max(expedited_floors, self.expedited_charge - headroom - lent_size)
+                kept_size = max(max(other_floors, expedited_size), self.reserve - lent_size)
+            floor_space = min(self.capacity - used, free_size + open_size - expedited_size)
+            return max(max(0, free_size - kept_size), min(floor, floor_space))
+        floor_space = free_size - source_floor
+        # The credits of several neighbors overlap, so they must not include the source's share.
+        source_share = self._firm_shares.get_unused_size(SOURCE_CLASS, source_usage)
+        space = free_size - max(source_floor, source_share)
         if is_expedited:  # lower priorities wait behind it, so they could not use their floors
-            space = free_size - (self._expedited_floors.unused_size - floor)
-            for key in (SOURCE_CLASS, LOCAL_CLASS):
-                space -= self._floors.get_unused_size(key, self.class_usage.get(key, 0))
+            space -= expedited_floors - floor
+            space -= self._floors.get_unused_size(LOCAL_CLASS, self.class_usage.get(LOCAL_CLASS, 0))
         else:
-            space = free_size - self.expedited_reserve - max(other_floors, self.reserve - floor)
-            floor_space -= max(self.expedited_reserve, self._expedited_floors.unused_size)
+            space -= self.expedited_reserve + max(other_floors - source_floor, self.reserve - floor)
+            floor_space -= max(self.expedited_reserve, expedited_floors)
         shares, firm_shares = self.shares, self._firm_shares
         share = shares.get_unused_size(storage_class, usage)
         kept_size = firm_shares.unused_size - firm_shares.get_unused_size(storage_class, usage)

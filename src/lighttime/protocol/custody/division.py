@@ -44,7 +44,10 @@ def choose_floors(total: int, charges: dict[int, int]) -> dict[int, int]:
 
 
 def set_floors(
-    budget: StorageBudget, forecast: TrafficForecast, requested_charges: dict[int, int]
+    budget: StorageBudget,
+    forecast: TrafficForecast,
+    requested_charges: dict[int, int],
+    source_share: int = 0,
 ) -> None:
     """Keep a bundle of each class in transit, then of the node's own, then a reassembly."""
     charges = requested_charges.copy()
@@ -54,7 +57,7 @@ def set_floors(
         charges[SOURCE_CLASS] = charges.pop(SOURCE_CLASS)
     reassembly_size = min(forecast.largest_delivery, budget.capacity // MAX_PLANNED_DIVISOR)
     charges[LOCAL_CLASS] = max(0, reassembly_size - budget.headroom)
-    budget.set_floors(choose_floors(budget.capacity // FORECAST_DIVISOR, charges))
+    budget.set_floors(choose_floors(budget.capacity // FORECAST_DIVISOR, charges), source_share)
 
 
 def apply_forecast(budget: StorageBudget, forecast: TrafficForecast) -> None:
@@ -161,7 +164,6 @@ class StorageDivision:
             self._estimate_needs()
         self._division_time = self._forecast_time
         charges, sizes = self._sum_requests()
-        set_floors(budget, self.forecast, charges)
         needs = self._forecast_shares.copy()
         for key, size in sizes.items():
             needs[key] = max(needs.get(key, 0), size + budget.class_usage.get(key, 0))
@@ -169,6 +171,7 @@ class StorageDivision:
         own_size = budget.class_usage.get(SOURCE_CLASS, 0)
         firm_needs[SOURCE_CLASS] = own_size + firm_needs.get(SOURCE_CLASS, 0)
         firm_shares = share_fairly(budget.shared_limit // 2, firm_needs)
+        set_floors(budget, self.forecast, charges, firm_shares[SOURCE_CLASS])
         shares = share_fairly(budget.shared_limit - sum(firm_shares.values()), needs)
         for key, size in firm_shares.items():
             shares[key] = size + shares.get(key, 0)
