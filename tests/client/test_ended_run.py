@@ -1,9 +1,11 @@
 import re
+import shutil
 from random import Random
 
 import pytest
 
 from lighttime.client import Client, EndpointBusyError
+from lighttime.client.held_bundles import export_held_bundles
 from tests.client.test_send_recv import read_files
 from tests.support.cluster import TIMEOUT_S, wait_until
 from tests.support.commands import capture_command, run_main
@@ -53,6 +55,15 @@ def test_bundles_and_reports_can_be_fetched_after_a_stop(tmp_path, capsys):
     assert read_files(tmp_path / "all") == select_contents(*list(SIZES)[1:])
     assert re.search(r"rover/earth:1: expired at rover.*a copy may have gone on", output)
     assert re.search(r"rover/lander:1: expired at rover.*it was not delivered", output)
+
+    # A run on several hosts has exported files instead of stores.
+    exported = shutil.copytree(run.directory, tmp_path / "exported")
+    for index, node in enumerate(summary["nodes"]):
+        export_held_bundles(exported / "nodes" / node["name"], exported, index)
+    for directory in (exported / "nodes", tmp_path / "all"):
+        shutil.rmtree(directory)
+    assert capture_command(capsys, "extract", exported, "--out", tmp_path / "all") == (0, output)
+    assert read_files(tmp_path / "all") == select_contents(*list(SIZES)[1:])
 
     options = ("--endpoint", "earth", "--out", tmp_path / "out")
     run_command("recv", *options, "--count", 1)

@@ -6,7 +6,7 @@ them to two files, which the launcher collects. See docs/storage.md.
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +15,7 @@ from lighttime.emulator.payload_verifier import match_red_part, zero_gaps
 from lighttime.ledger.schema import CLIENT_STREAM
 from lighttime.plan.errors import InputError
 from lighttime.protocol.bp.header import Header, get_stream_kind, list_header_fields
+from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store import layout, log_format
 from lighttime.store.errors import StoreError
@@ -113,13 +114,20 @@ def export_held_bundles(store_directory: Path, run_directory: Path, node: int) -
     index_path.write_bytes(msgspec.msgpack.encode(index, enc_hook=list_header_fields))
 
 
+def _decode_header(_: type, fields: list[Any]) -> Header:
+    """Invert `list_header_fields`. MessagePack decodes a report's subject as a list."""
+    header = Header(*fields)
+    header.subject = msgspec.convert(header.subject, ReportSubject | None)
+    return header
+
+
 def load_held_bundles(run_directory: Path, node: int, node_name: str) -> HeldBundles:
     index_path = get_index_path(run_directory, node)
     try:
         if not index_path.exists():
             return _read_store(layout.get_store_directory(run_directory, node_name))
         index = msgspec.msgpack.decode(
-            index_path.read_bytes(), type=HeldIndex, dec_hook=lambda _, fields: Header(*fields)
+            index_path.read_bytes(), type=HeldIndex, dec_hook=_decode_header
         )
     except (StoreError, OSError, msgspec.DecodeError) as error:
         raise InputError(
