@@ -93,12 +93,28 @@ def test_checkpoint_is_restored_with_queued_commits_and_without_optional_system_
     monkeypatch.setenv(PERIOD_VARIABLE, "0.2")
     run = FaultyRun(testbed, ring, 1, Random(1))
     faults = ["kill_after_checkpoint", "kill_after_checkpoint", "corrupt_checkpoints"]
-    assert run.inject_faults(faults) == faults
+    assert run.inject_faults(faults[:1]) == faults[:1]
+    # A node rejects a checkpoint whose commits were still queued, so a restore needs two.
+    paths = [run.list_checkpoints(node)[1] for node in range(len(run.plan.nodes))]
+    wait_until(lambda: all(path.exists() for path in paths), "each node has two checkpoints")
+    assert run.inject_faults(faults[1:]) == faults[1:]
     check_result(run, expected)
     output = "".join(path.read_text() for path in run.directory.glob("logs/*.log"))
     assert count_restores(run.directory)
     assert "it is corrupt" in output
     assert "restarting from the frame log" not in output
+
+
+def test_resume_unpickles_no_checkpoint_of_another_user(testbed, ring, expected, monkeypatch):
+    monkeypatch.setenv(PERIOD_VARIABLE, "0.1")
+    run = FaultyRun(testbed, ring, 0, Random(1))
+    wait_until(run.has_advanced, "the nodes run")
+    wait_until(run.list_checkpoints(0)[1].exists, "node 0 has a complete checkpoint")
+    (testbed.directory / "config/lighttime/cluster.key").unlink()
+    run.restart_host(lambda path, size: size)
+    check_result(run, expected)
+    assert "from another user" in (run.directory / f"logs/{run.plan.nodes[0].name}.log").read_text()
+    assert not count_restores(run.directory)
 
 
 def wait_for_phase(host, phase):

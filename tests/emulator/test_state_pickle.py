@@ -19,7 +19,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.solvers import route_samples
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.congested_scenarios import generate_congested_case
-from verification.fault_scenarios import FAULT_PHASE_END, generate_case
+from verification.fault_scenarios import FAULT_PHASE_END, generate_case, generate_listed_case
 
 RESTORE_COUNT = 6
 
@@ -73,7 +73,7 @@ def run_with_restores(run_config, times):
     return simulation.close()
 
 
-@pytest.mark.parametrize("generate", [generate_case, generate_congested_case])
+@pytest.mark.parametrize("generate", [generate_case, generate_congested_case, generate_listed_case])
 @pytest.mark.parametrize("seed", range(4))
 def test_restored_nodes_write_the_same_ledgers(generate, seed):
     payload_mode = "real" if seed % 2 else "virtual"

@@ -29,11 +29,13 @@ from lighttime.emulator.state_pickle import (
 )
 from lighttime.emulator.sync.frame_log import FrameLog, LogPosition
 from lighttime.emulator.sync.synchronizer import SavedState, Synchronizer
+from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.interface import Store
 from lighttime.store.ledger_archive import read_ledger_chunks
+from lighttime.transport.cluster_key import ensure_user_key, read_key
 
 # In wall seconds. All nodes write at the multiples of their period, so that their delays overlap,
 # and a restarted host replays one range of plan time, whose cost tables its nodes share.
@@ -75,9 +77,12 @@ def list_checkpoint_paths(frame_directory: Path, node: int) -> list[Path]:
 
 
 @cache
-def _get_installation_key() -> bytes:
-    """Return a key that differs between installations, even between copies of one image."""
-    key = hashlib.blake2b(sys.version.encode())
+def _get_tag_key() -> bytes:
+    """Return a key that depends on the user's secret and on the installed files.
+
+    Without the secret, any user of the installation could make `resume` unpickle a file.
+    """
+    key = hashlib.blake2b(read_key(ensure_user_key()) + sys.version.encode())
     for path in sorted(Path(__file__).parents[1].rglob("*")):
         if path.suffix in (".py", ".so"):
             attributes = path.stat()
@@ -86,14 +91,18 @@ def _get_installation_key() -> bytes:
 
 
 def _compute_tag(data: bytes) -> bytes:
-    return hashlib.blake2b(data, digest_size=_TAG_SIZE, key=_get_installation_key()).digest()
+    return hashlib.blake2b(data, digest_size=_TAG_SIZE, key=_get_tag_key()).digest()
 
 
 def prepare_checkpoints(run_config: RunConfig) -> SharedObjects | None:
     """Return `NodeContext.shared_objects`. Call it in the parent of the node processes."""
     if run_config.speed is not None:
         return None
-    _get_installation_key()
+    try:
+        _get_tag_key()
+    except (InputError, OSError, RuntimeError) as error:  # the user has no usable home directory
+        _logger.warning("writing no checkpoints: %s", error)
+        return None
     return SharedObjects(run_config)
 
 
@@ -183,7 +192,7 @@ class Checkpoints:
         content = path.read_bytes()
         tag, data = content[:_TAG_SIZE], content[_TAG_SIZE:]
         if tag != _compute_tag(data):
-            raise _InvalidCheckpointError("it is corrupt, or from another installation")
+            raise _InvalidCheckpointError("it is corrupt, or from another user or installation")
         external = {"store": store, "log": log}
         checkpoint: _Checkpoint = decode_state(zstandard.decompress(data), shared, external)
         if not (log.end_time and log.has_prefix(checkpoint.log_position)):
