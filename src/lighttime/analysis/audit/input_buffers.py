@@ -66,7 +66,11 @@ def match_arrivals(evidence: Evidence) -> Evidence:
     # So does the rest of its session, which a checkpoint reopens if the node has forgotten it.
     decisive = arrivals[arrivals.is_decisive > 0]
     keys = [[table.link, table.session, table.time] for table in (decisive, arrivals)]
-    is_decided |= decisive[search_rows(*keys)].is_found
+    decision = decisive[search_rows(*keys)]
+    # A restart ends all reservations of its node.
+    restarts = evidence["restarts"]
+    restart = restarts[search_rows([restarts.node, restarts.time], [arrivals.node, arrivals.time])]
+    is_decided |= decision.is_found & ~(restart.is_found & (restart.time > decision.time))
     is_checkpoint = (arrivals.is_decisive > 0) & (burst.use == schema.USE_CHECKPOINT_RESEND)
     names = ("node", "time", "position", "link", "session", "free_size", "data_size")
     return {
