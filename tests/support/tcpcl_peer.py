@@ -29,7 +29,10 @@ class Peer(contextlib.AbstractContextManager):
         with self._stream, self._reader:
             if exception_type is None:
                 self.write_fields("BBB", 5, 0, 0)
-                assert self.read_fields("BBB") == (5, 1, 0)
+                reply = self.read_fields("BBB")
+                if reply == (5, 0, 0):
+                    raise EOFError("the node sent its own SESS_TERM instead of a reply")
+                assert reply == (5, 1, 0)
                 assert self._reader.read() == b""
 
     def write_fields(self, layout, *values):

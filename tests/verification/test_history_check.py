@@ -8,6 +8,7 @@ from verification.history_check import records
 from verification.history_check.__main__ import parse_options, run_check
 from verification.history_check.checker import HistoryChecker
 from verification.history_check.light_time import ArrivalBound
+from verification.history_check.verdict import is_explained_by_damage
 from verification.history_check.workload import (
     MAX_CONTENDED_REQUESTS,
     compute_digest,
@@ -165,6 +166,21 @@ def test_later_bulk_bundle_must_not_overtake(
         events.append(replace(DELIVERY, number=2, label="e", delivery_time=delivery_time))
     violations = HistoryChecker({("bundles", SINK): events}).find_priority_violations()
     assert len(list(violations)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("counts", "allows_corruption", "expected"),
+    [
+        ({"delivery.corrupt": 2}, False, True),
+        ({"delivery.corrupt": 3}, False, False),
+        ({"delivery.corrupt": 3}, True, True),
+        ({"delivery.corrupt": 2, "delivery.regenerated": 1}, True, False),
+        ({}, True, False),
+    ],
+)
+def test_damage_explains_only_unmirrored_payloads(counts, allows_corruption, expected):
+    violations = [{"check": check, "count": count} for check, count in counts.items()]
+    assert is_explained_by_damage(violations, 2, allows_corruption=allows_corruption) == expected
 
 
 def test_event_log_drops_an_incomplete_line(tmp_path):

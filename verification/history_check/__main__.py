@@ -17,6 +17,7 @@ from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
 from verification.history_check.refusals import RefusalChecker
 from verification.history_check.system import System
+from verification.history_check.verdict import count_flow_repairs, is_explained_by_damage
 from verification.history_check.watchdog import ClientFailureError
 
 MAX_EXAMPLE_COUNT = 3  # printed per promise
@@ -77,11 +78,16 @@ def _drain_network(system: System, timeout: float) -> None:
     system.abort_clients()
 
 
-def _is_verdict_expected(system: System, exit_status: int, outcomes: dict[str, int]) -> bool:
-    """The audit must pass, except that an irreparable payload must fail it."""
-    if exit_status == 1 and system.allows_corruption:
-        violations = read_summary(system.run_directory)["violations"]
-        return [violation["check"] for violation in violations] == ["delivery.corrupt"]
+def _is_verdict_expected(
+    system: System, exit_status: int, outcomes: dict[str, int], *, has_damage: bool
+) -> bool:
+    """The audit must pass, except for a flow's damaged payload or a client's irreparable one."""
+    if exit_status == 1 and has_damage:
+        return is_explained_by_damage(
+            read_summary(system.run_directory)["violations"],
+            count_flow_repairs(system.run_directory),
+            allows_corruption=system.allows_corruption,
+        )
     return exit_status == 0 and not outcomes["reported_corrupt"]
 
 
@@ -118,10 +124,10 @@ def run_check(options: argparse.Namespace) -> dict:
         violations += [Violation("no-exception", text) for text in system.testbed.take_exceptions()]
         read_ledger = partial(read_columns, system.run_directory / "ledger")
         refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)
-        if not _is_verdict_expected(system, exit_status, outcomes):  # the ledger may be missing
-            violations.append(Violation("audit", f"exit status {exit_status}; see logs/stop.txt"))
-        else:
+        if _is_verdict_expected(system, exit_status, outcomes, has_damage=options.damage):
             violations += refusals.find_violations(history)
+        else:  # the ledger may be missing
+            violations.append(Violation("audit", f"exit status {exit_status}; see logs/stop.txt"))
         if not outcomes["delivered"]:
             violations.append(Violation("progress", "no bundle was delivered"))
         system.keeps_stores = bool(violations)
