@@ -90,3 +90,27 @@ A plan update still solves the whole flow again. Mapping the old quotas to the n
 - **An expedited hop change** writes a record per range. The audit would have to follow class queues.
 - **Revisits above 0.1%.** On three such plans, 110 of 114 revisiting bundles had been diverted around a damaged
   pass or resent after one. Waiting for the next pass instead would cost latency.
+
+## Results on new seeds
+
+Commit 6853ed2, compiled, virtual payloads, on eight-core AMD EPYC VMs with 32 GB.
+
+### Ten times the size
+
+CPU seconds in process, with set-up and without the audit, at 1x and 10x; medians of three runs on a fully loaded VM.
+The small `hub-children` has 7 of the 70 children and a tenth of the trunk and store. The small `quota-setup` has no plan updates.
+
+| Case | `balanced` | `sabr` | `cgr` |
+|---|---|---|---|
+| `overbooking-sort` | 0.11, 0.43 | 0.09, 0.55 | 0.07, 0.45 |
+| `outage-rerouting` | 0.08, 0.19 | 0.50, 0.84 | 0.09, 0.41 |
+| `hub-children` | 1.53, 6.60 | 0.52, 5.96 | 0.66, 4.85 |
+| `quota-setup` | 1.67, 6.74 | 0.62, 0.86 | 0.51, 0.79 |
+| `full-relay-rerouting` | 0.07, 0.45 | 0.06, 0.17 | 0.06, 0.33 |
+
+The worst ratio is 11.6, for 11.1 times the copies.
+
+### Plugins
+
+The example router, timer policy and loss model of version 0.2.0 ran unchanged, singly and together, on a Halcyon day and on
+`crossing` at twice the load. They delivered the same bytes as on 0.2.0, passed the audit, and gave one digest under both drivers.
