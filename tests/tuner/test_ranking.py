@@ -94,6 +94,7 @@ def test_screening_does_not_restore_a_storm_for_one_miss_less():
     results = {
         (): [make_outcome(undelivered=50)],
         (sessions,): [make_outcome()],
+        (sessions, Change("retries")): [make_outcome()],
         (sessions, timers): [make_outcome(waste=0, late=1)],
     }
     experiment = Experiment(None, "", None, [], results=results)

@@ -221,6 +221,24 @@ def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypat
     assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
 
 
+def test_second_search_keeps_the_first_result_unless_it_finds_a_better_one(tune, monkeypatch):
+    def draw_samples(_, seed, purpose, count):
+        overload = Change("", load=8) if purpose == "first validation" else None
+        return [Sample(0, stress=overload), *map(Sample, range(1, count))]
+
+    combinations = [(Change("", ("flows.p*.lifetime=",)),), ()]
+
+    def screen_changes(search, samples):
+        search.tried_combinations.add(combinations[0])
+        return combinations.pop(0)
+
+    monkeypatch.setattr(SampleModel, "draw_samples", draw_samples)
+    monkeypatch.setattr(SettingsSearch, "screen_changes", screen_changes)
+    start = load_settings(None, ["flows.p*.lifetime=10s"])
+    result = tune(make_products(range(4), storage={"rover1": 20_000}), settings=start)
+    assert (combinations, result.settings.flows) == ([], {})
+
+
 def test_worst_stress_at_which_changes_miss_more_is_described():
     scenario = make_products(range(4))
     search = SettingsSearch(

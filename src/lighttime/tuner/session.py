@@ -192,9 +192,11 @@ class TuningSession:
         if costs := search.describe_stress_costs(changes, stresses):
             cures = search.select_cures(changes, costs)
             changes = search.verify_changes(cures, fresh_samples, required_samples)
-        self._adopt_changes(changes, search.describe_stress_costs(changes, stresses))
-        result.tried_count, result.tradeoffs = len(search.tried_combinations), search.tradeoffs
-        result.is_search_finished = True
+        # A second search sees only the failures of the first result, which favors any other.
+        if not result.tried_count or search.is_better_than(result.settings, changes, fresh_samples):
+            self._adopt_changes(changes, search.describe_stress_costs(changes, stresses))
+            result.tradeoffs = search.tradeoffs
+        result.tried_count, result.is_search_finished = len(search.tried_combinations), True
 
     def _validate_result(self, purpose: str) -> validation.Validation:
         """Confirm and validate the result. Revert it if it misses more than the start."""

@@ -16,9 +16,13 @@ from lighttime.tuner.trials.worker import list_trials
 Combination = tuple[Change, ...]
 
 
+def _index_groups(changes: Iterable[Change]) -> dict[str | Change, Change]:
+    """Return the last change of each group. A change without a group forms its own."""
+    return {change.group or change: change for change in changes}
+
+
 def _remove_alternatives(changes: Iterable[Change]) -> set[Change]:
-    """Keep the last change of each group."""
-    return set({change.group or change: change for change in changes}.values())
+    return set(_index_groups(changes).values())
 
 
 def combine_mildest(changes: Sequence[Change]) -> Combination:
@@ -78,8 +82,10 @@ class Experiment:
         def restores_storm(combination: Combination) -> bool:
             """The samples are the worst ones of `best`, which any change tends to improve."""
             comparison = self.compare_combinations(combination, best)
-            is_subset = set(combination) < set(best) and not self.seeks_delivery
-            return bool(is_subset and comparison and comparison.ends_storm)
+            omitted_groups = _index_groups(best).keys() - _index_groups(combination)
+            return bool(
+                omitted_groups and not self.seeks_delivery and comparison and comparison.ends_storm
+            )
 
         for combination in sorted(self.results, key=len):
             is_simpler = set(combination) < set(best) and not is_better(combination, best)

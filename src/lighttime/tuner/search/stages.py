@@ -192,6 +192,20 @@ class SettingsSearch:
             best = subsets[index]
         return []
 
+    def is_better_than(
+        self, settings: Settings, changes: list[MeasuredChange], samples: list[Sample]
+    ) -> bool:
+        """Return whether the start with `changes` beats `settings` on `samples`, beyond chance."""
+        changed = change_settings(self.settings, [item.change for item in changes])
+        if changed == settings:
+            return False
+        before, after = (
+            [*measure_samples(self.runner, "Verifying changes", item, samples).values()]
+            for item in (settings, changed)
+        )
+        is_complete = len(before) == len(after) == len(samples)
+        return is_complete and Comparison(before, after).is_reliably_better
+
     def describe_stress_costs(self, changes: list[MeasuredChange], stresses: list[Sample]) -> str:
         """Describe the worst of the `stresses` under which `changes` miss more than the start.
 
