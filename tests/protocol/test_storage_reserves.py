@@ -69,6 +69,17 @@ def test_bulk_in_transit_leaves_unused_floors_for_expedited_bundles():
     assert space == 200 * CHARGE  # it may take the floors of lower priorities
 
 
+def test_class_borrows_up_to_half_of_the_store_beside_an_unused_share():
+    budget = StorageBudget(CAPACITY, CHARGE)
+    busy_class, idle_class = (get_traffic_class(node, BULK, DAY, DAY) for node in (1, 2))
+    budget.add_usage(busy_class, CHARGE)
+    assert budget.measure_space(busy_class, False, CHARGE, CHARGE) == budget.shared_limit - CHARGE
+    budget.set_shares({idle_class: 100 * CHARGE}, {})
+    assert budget.measure_space(busy_class, False, CHARGE, CHARGE) == CAPACITY // 2 - CHARGE
+    budget.set_shares({idle_class: 100 * CHARGE, busy_class: 800 * CHARGE}, {})
+    assert budget.measure_space(busy_class, False, CHARGE, CHARGE) == 799 * CHARGE
+
+
 def make_relay_budget():
     """Return a budget with one bundle in transit, and a firm share for 100 submissions."""
     budget = StorageBudget(CAPACITY, CHARGE)

@@ -167,7 +167,10 @@ class StorageBudget:
         if not is_expedited:
             # A blocked class would not free a loan before its lender needs the storage.
             divisor = 1 if self._blocked_counts.get(storage_class, 0) else LENDING_DIVISOR
-            kept_size += self.reserve + (shares.unused_size - share - kept_size) // divisor
+            lendable_size = shares.unused_size - share - kept_size
+            kept_size += self.reserve + lendable_size // divisor
+            if lendable_size:  # a loan takes a class to at most half of the store
+                kept_size = max(kept_size, free_size + usage - self.capacity // 2)
         space = min(space, max(max(credit, share), free_size - kept_size))
         if not used and charge <= self.capacity:
             return max(space, charge)
