@@ -246,6 +246,34 @@ would take the floors in transit, which is the model check's deadlock.
 | 60 congested plans: delivered | 78.63% | The same |
 | 500 small and 500 wide feasible plans that miss a byte | 0, 4 | The same plans |
 
+## A loan that was never returned
+
+`crossing` with 12 nodes, 12 hours and seed 10 delivered 80.7%; 12d4a8f delivers everything. Before any neighbor had
+requested credit, one bulk class borrowed 74% to 88% of three relays. It then received no more, but still held that 34 hours
+later: at its next hop, another neighbor's contact came first and took all of the class's credit. Opposing bulk
+passed at one bundle per contact.
+
+Each cell is the mean of one run per plan: delivered bytes, and the largest p99 latency of a priority.
+
+| An unblocked class borrows | 36 `crossing` plans | 12 with half the stores | 60 congested plans |
+|---|---|---|---|
+| 3/4 of the unused shares | 99.46%, 14.8 h | 97.4%, 32.0 h | 78.63% |
+| Half of them | 100%, 13.8 h | 97.4%, 32.3 h | 78.59% |
+| **3/4, until it holds half of the store** | 100%, 12.5 h | 100%, 28.9 h | 78.58% |
+| 3/4, until it holds a third | 100%, 13.8 h | 100%, 30.7 h | 78.51% |
+| 3/4, and at most what it leaves free | 100%, 13.0 h | 100%, 29.3 h | 78.57% |
+| All, and at most what it leaves free | 100%, 12.3 h | 98.8%, 29.6 h | 78.60% |
+
+12d4a8f had the same limit; the one rule had deleted it. Dividing a class's credit among neighbors would address the
+starvation itself, but needs accounting per neighbor and class, and was not built. The limit's effect elsewhere:
+
+| Plans | Without | With |
+|---|---|---|
+| 16 `crossing` plans of 30 nodes, p99 latency | 33.9 h | 32.3 h |
+| 16 of 12 nodes with a third of the stores | 85.9% | 88.3% |
+| A sixth of the stores: `mars-relay`, `constellation`, `multihomed` | 100%, 99.74%, 100% | 99.97%, 99.85%, 100% |
+| A sixth of the stores: `solar-system`, `products` | 99.61%, 87.9% | 99.58%, 87.2% |
+
 ## Open: fault seed 4,861 with `--clients`
 
 In a ring of five full 100 kB stores under `sabr`, two nodes route one fragment to each other, and each grants the
