@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from lighttime.ledger import schema
 from lighttime.ledger.columns import convert_rows
+from lighttime.plan.constants import BULK, EXPEDITED
 from lighttime.protocol.bp.header import make_stream
 from tests.support.scenarios import make_run_config
 from verification.history_check import records
@@ -29,20 +30,22 @@ def make_flow_acceptance(creation_time):
     return make_row(schema.ACCEPT, count=1, size=700_000, created=creation_time, interval=1)
 
 
-def make_refusal_row(size):
-    return make_row(schema.REFUSE, stream=make_stream(schema.CLIENT_STREAM, 0, 1), size=size)
+def make_refusal_row(size, priority=BULK):
+    stream = make_stream(schema.CLIENT_STREAM, 0, 1)
+    return make_row(schema.REFUSE, stream=stream, size=size, priority=priority)
 
 
-def list_causes(events, rows, full_intervals):
+def list_causes(events, rows, full_intervals, peer_rows=()):
     run_config = make_run_config(
         [("a", "b", 0, 50)],
         storage={"a": 1_000_000},
         crashes=[("a", 20, 10)],
         settings=["max_bundle_size=1000"],
     )
-    ledger = convert_rows(np.array(rows, "<i8").tobytes())
-    checker = RefusalChecker(run_config, lambda node: ledger, lambda node: full_intervals)
-    violations = [*checker.find_violations({("submit", ATTEMPT.source): events})]
+    ledgers = [convert_rows(np.array(items, "<i8").tobytes()) for items in (rows, peer_rows)]
+    checker = RefusalChecker(run_config, ledgers.__getitem__, lambda node: full_intervals)
+    history = {("submit", ATTEMPT.source): events, ("submit", ATTEMPT.destination): []}
+    violations = [*checker.find_violations(history)]
     return ["violation"] * len(violations) + [*checker.cause_counts]
 
 
@@ -52,6 +55,7 @@ STORE, RECOVER, RELEASE = (
     for kind in (schema.STORE, schema.RECOVER, schema.RELEASE)
 )
 RESTART = make_row(schema.RESTART)
+FLOW_REFUSE = make_row(schema.REFUSE, count=1, size=700_000, created=10, interval=1)
 
 
 @pytest.mark.parametrize(
@@ -62,6 +66,8 @@ RESTART = make_row(schema.RESTART)
         ([FULL], [STORE, RESTART, RECOVER, STORE, REFUSE], [], ["full budget"]),
         ([FULL], [REFUSE, make_flow_acceptance(10)], [], ["full budget"]),
         ([FULL], [REFUSE, make_flow_acceptance(11)], [], ["violation"]),
+        ([FULL], [REFUSE, RESTART, FLOW_REFUSE], [], ["full budget"]),
+        ([FULL], [RESTART, REFUSE, FLOW_REFUSE], [], ["violation"]),
         ([FULL], [STORE, REFUSE, STORE], [], ["violation"]),
         ([FULL], [STORE, STORE, RELEASE, REFUSE], [], ["violation"]),
         ([FULL], [STORE, RESTART, RECOVER, REFUSE], [], ["violation"]),
@@ -86,3 +92,26 @@ def test_external_refusal_has_the_size_of_the_whole_bundle():
     refusal = records.Failed("a-1", "No Resources", "", 50.0, 51.0)
     rows = [STORE, STORE, make_refusal_row(len(generate_payload(attempt)))]
     assert list_causes([attempt, refusal], rows, []) == ["full budget"]
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_delivered", "refused_priority", "expected_cause"),
+    [
+        ({}, False, BULK, "full budget"),
+        ({}, True, BULK, "violation"),
+        ({}, False, EXPEDITED, "violation"),
+        ({"size": 400_000}, False, BULK, "violation"),
+        ({"lifetime": 0}, False, BULK, "violation"),
+        ({"priority": BULK}, False, BULK, "violation"),
+        ({"destination": 1}, False, BULK, "violation"),
+    ],
+)
+def test_source_may_leave_space_for_one_undelivered_expedited_submission(
+    changes, is_delivered, refused_priority, expected_cause
+):
+    identity = {"stream": make_stream(schema.CLIENT_STREAM, 1, 0), "count": 1}
+    fields = {"size": 510_000, "lifetime": 1, "priority": EXPEDITED} | changes
+    rows = [STORE, *[make_row(schema.DELIVER, **identity)] * is_delivered]
+    rows.append(make_refusal_row(100, refused_priority))
+    peer_rows = [make_row(schema.ACCEPT, **identity, **fields)]
+    assert list_causes([ATTEMPT, FULL], rows, [], peer_rows) == [expected_cause]

@@ -10,8 +10,8 @@ import numpy as np
 from lighttime.emulator.tcpcl.addressing import map_external_nodes
 from lighttime.ledger import schema
 from lighttime.ledger.columns import ROW_COLUMN, TIME_COLUMN
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
-from lighttime.plan.fragments import MIN_FRAGMENT_SIZE
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER, SECOND
+from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, choose_fragment_size
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from verification.history_check import records
@@ -22,14 +22,38 @@ from verification.history_check.workload import generate_payload
 MAX_SLOT_COUNT = 3  # that submissions leave beside a full neighbor
 
 
-def _compute_max_charge(size):
-    """Return the storage that `size` bytes take in the smallest fragments."""
-    return size + BUNDLE_STORAGE_OVERHEAD * (size // MIN_FRAGMENT_SIZE + 1)
+def _compute_max_charge(size, fragment_size=MIN_FRAGMENT_SIZE):
+    """Return the most storage that `size` bytes take in fragments of `fragment_size`."""
+    return size + BUNDLE_STORAGE_OVERHEAD * (size // fragment_size + 1)
 
 
 def _get_field(ledger: IntArray, kind: int, name: str) -> IntArray:
     """Return the field `name` of each record of `kind`, and 0 for the other records."""
     return np.where(ledger[1] == kind, ledger[2 + schema.FIELDS[kind].index(name)], 0)
+
+
+def _list_client_rows(ledger: IntArray, kind: int, *names: str) -> list[list[int]]:
+    """Return the time, `stream`, `first` and fields `names` of the clients' records of `kind`."""
+    stream_kinds = _get_field(ledger, kind, "stream") >> schema.STREAM_KIND_SHIFT
+    selected = ledger[:, stream_kinds == schema.CLIENT_STREAM]
+    fields = [_get_field(selected, kind, name) for name in ("stream", "first", *names)]
+    return np.column_stack([selected[0], *fields]).tolist()
+
+
+def _list_flow_offers(ledger: IntArray) -> IntArray:
+    """Return the end row, `count`, `size`, `created` and `interval` of the flows' submissions.
+
+    They are charged from their creation until the end row, although not stored. That row is their
+    ACCEPT record. A restart forgets the charge, and the node may then refuse them instead.
+    """
+    fields = [
+        _get_field(ledger, schema.ACCEPT, name) + _get_field(ledger, schema.REFUSE, name)
+        for name in ("count", "size", "created", "interval")
+    ]
+    rows = np.arange(ledger.shape[1])
+    restart_rows = np.maximum.accumulate(np.where(ledger[1] == schema.RESTART, rows, 0))
+    end_rows = np.where(ledger[1] == schema.ACCEPT, rows, restart_rows)
+    return np.array([end_rows, *fields])[:, fields[-1] > 0]
 
 
 def _compute_storage_use(ledger: IntArray) -> IntArray:
@@ -58,6 +82,8 @@ class RefusalChecker:
     ) -> None:
         self._run_config = run_config
         self._read_ledger = read_ledger
+        self._get_ledger = cache(self._read_ordered_ledger)
+        self._source_nodes: set[int] = set()  # of the submitters
         self._get_full_intervals = cache(list_full_intervals)
         self._get_unmatched_sizes = cache(self._count_budget_refusals)
         self._node_indexes = {
@@ -68,6 +94,7 @@ class RefusalChecker:
         self.cause_counts: Counter[str] = Counter()
 
     def find_violations(self, history: records.History) -> Iterator[Violation]:
+        self._source_nodes = {self._get_node(eid) for role, eid in history if role == "submit"}
         for events in history.values():
             attempts = {}
             for index, event in enumerate(events):
@@ -79,11 +106,18 @@ class RefusalChecker:
                     else:
                         yield Violation("refusal", f"the node was neither full nor down: {event}")
 
+    def _get_node(self, endpoint: str) -> int:
+        return self._node_indexes[int(endpoint.removeprefix("ipn:").partition(".")[0])]
+
+    def _read_ordered_ledger(self, node: int) -> IntArray:
+        columns = self._read_ledger(node)
+        return columns[TIME_COLUMN:, columns[ROW_COLUMN].argsort()]
+
     def _find_cause(
         self, attempt: records.Attempted, events: list[records.Event], index: int
     ) -> str | None:
         refusal = events[index]
-        node = self._node_indexes[int(attempt.source.removeprefix("ipn:").partition(".")[0])]
+        node = self._get_node(attempt.source)
         # An external node is not told the cause. Any other client's must be the true one.
         blames_disk = refusal.error == "DiskFullError"
         blames_crash = refusal.error == "NodeDownError"
@@ -137,26 +171,50 @@ class RefusalChecker:
         slot_size = self._run_config.settings.max_bundle_size + BUNDLE_STORAGE_OVERHEAD
         return capacity - min(capacity / 2, max(reserve, MAX_SLOT_COUNT * slot_size))
 
+    def _list_expedited_charges(self, node: int) -> IntArray:
+        """Return the start times, end times and charges of clients' expedited traffic for `node`.
+
+        A submission ends at its delivery or expiry.
+        """
+        ledger = self._get_ledger(node)
+        delivery_times = {
+            (stream, sequence): time
+            for time, stream, first, count in _list_client_rows(ledger, schema.DELIVER, "count")
+            for sequence in range(first, first + count)
+        }
+        plan, max_bundle_size = self._run_config.plan, self._run_config.settings.max_bundle_size
+        names = ("size", "lifetime", "destination", "priority")
+        rows = []
+        for source in self._source_nodes - {node}:
+            acceptances = _list_client_rows(self._get_ledger(source), schema.ACCEPT, *names)
+            for time, stream, first, size, lifetime, destination, priority in acceptances:
+                if size and (destination, priority) == (node, EXPEDITED):
+                    end_time = min(time + lifetime, delivery_times.get((stream, first), NEVER))
+                    fragment_size = choose_fragment_size(plan, max_bundle_size, source, node, size)
+                    rows.append((time, end_time, _compute_max_charge(size, fragment_size)))
+        return np.array(rows, np.int64).reshape(-1, 3).T
+
     def _count_budget_refusals(self, node: int) -> Counter[int]:
         """Count, by size, the client submissions that `node` refused while they did not fit."""
-        columns = self._read_ledger(node)
-        ledger = columns[TIME_COLUMN:, columns[ROW_COLUMN].argsort()]
+        ledger = self._get_ledger(node)
         storage_use = _compute_storage_use(ledger)
-        # A flow's submission is charged from its creation, which may precede its ACCEPT record.
-        flow_rows = np.flatnonzero(_get_field(ledger, schema.ACCEPT, "interval"))
-        counts, sizes, creation_times, intervals = (
-            _get_field(ledger, schema.ACCEPT, name)[flow_rows]
-            for name in ("count", "size", "created", "interval")
-        )
+        end_rows, counts, sizes, creation_times, intervals = _list_flow_offers(ledger)
         charges = _compute_max_charge(sizes)
         stream_kinds = _get_field(ledger, schema.REFUSE, "stream") >> schema.STREAM_KIND_SHIFT
         refused_sizes = _get_field(ledger, schema.REFUSE, "size")
         min_limit = self._compute_min_limit(node)
+        is_expedited = _get_field(ledger, schema.REFUSE, "priority") == EXPEDITED
+        capacity = self._run_config.plan.nodes[node].bundle_capacity
+        start_times, end_times, expedited_charges = self._list_expedited_charges(node)
         refusal_counts = Counter()
         for row in np.flatnonzero(stream_kinds == schema.CLIENT_STREAM):
             created_counts = np.clip((ledger[0, row] - creation_times) // intervals + 1, 0, counts)
-            pending_charge = (created_counts * charges)[flow_rows > row].sum()
+            pending_charge = (created_counts * charges)[end_rows > row].sum()
             size = int(refused_sizes[row])
-            if storage_use[row] + pending_charge + _compute_max_charge(size) > min_limit:
+            limit = min_limit
+            if not is_expedited[row]:  # it leaves space for one undelivered expedited submission
+                is_undelivered = (start_times <= ledger[0, row]) & (ledger[0, row] < end_times)
+                limit = min(limit, capacity - expedited_charges[is_undelivered].max(initial=0))
+            if storage_use[row] + pending_charge + _compute_max_charge(size) > limit:
                 refusal_counts[size] += 1
         return refusal_counts
