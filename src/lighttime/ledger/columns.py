@@ -40,8 +40,9 @@ def batch_rows(chunks: Iterable[IntArray], row_count: int) -> Iterator[IntArray]
     missing_count = row_count
     for rows in chunks:
         while len(rows) >= missing_count:
-            yield np.concatenate([*parts, rows[:missing_count]])
-            parts, rows, missing_count = [], rows[missing_count:], row_count
+            parts = [np.concatenate([*parts, rows[:missing_count]])]
+            yield parts.pop()  # a suspended generator must retain neither the batch nor its chunks
+            rows, missing_count = rows[missing_count:], row_count
         parts.append(rows)
         missing_count -= len(rows)
     if missing_count < row_count:
