@@ -258,17 +258,65 @@ def test_bookings_of_sent_bytes_are_merged_and_keep_their_airtime():
     assert load.find_idle_time(0, hop.ready_time, BULK, 500) == (expected, 0)
 
 
-def test_costly_plan_is_not_replaced_by_growth_until_it_has_settled():
+@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
+def test_costly_plan_is_not_replaced_by_growth_until_it_has_settled(priority):
     starts = range(1000, 9000, 500)
     planner = create_planner([("source", "sink", start, start + 50, 8000) for start in starts])
-    queue = planner.add_bundles(30).owner
+    queue = planner.add_bundles(30, priority=priority).owner
     assert (queue.planning_time, queue.settling_end > 20 * SECOND) == (0, True)
     planner.advance_clock(10 * SECOND)
-    planner.add_bundles(10)
+    planner.add_bundles(10, priority=priority)
     assert queue.planning_time == 0
     settling_end = queue.settling_end
     planner.advance_clock(settling_end)
     assert queue.planning_time == settling_end
+
+
+def test_bookings_of_an_emptied_queue_delay_no_other_class():
+    planner = create_planner()
+    planner.add_bundles(9, priority=EXPEDITED).move_to(None)
+    assert count_allocated(planner.add_bundles(9)) == {FAST: 9}
+
+
+@pytest.mark.parametrize(("expiry", "expected_time"), [(10**6, 3000), (7600, 120)])
+def test_displacement_waits_for_a_share_of_the_wait_and_of_the_slack(expiry, expected_time):
+    planner = create_planner([("source", "sink", time, time + 100, 8000) for time in (6000, 7000)])
+    bulk = planner.add_bundles(9, expiry=expiry * SECOND)
+    planner.add_bundles(9, priority=EXPEDITED)
+    for time, expected_start in [(expected_time - 1, 6000), (expected_time, 7000)]:
+        planner.advance_clock(time * SECOND)
+        assert list_allocations(bulk)[0].route.hops[0].start == expected_start * SECOND
+
+
+@pytest.mark.parametrize(
+    ("start", "time", "size", "is_reused"),
+    [
+        (0, 50, 10_000, True),
+        (0, 400, 10_000, False),  # the arrival has slipped by over a hop cost
+        (0, 50, 4000, False),
+        (5000, 3000, 10_000, True),
+        (5000, 3600, 10_000, False),
+    ],
+)
+def test_plan_reuses_a_recent_route_for_a_similar_size_and_arrival(start, time, size, is_reused):
+    planner = create_planner([("source", "sink", start, 9000, 8000)])
+    first = planner.add_bundles()
+    queue, route = first.owner, list_allocations(first)[0].route
+    first.move_to(None)
+    planner.advance_clock(time * SECOND)
+    assert planner.add_bundles(size=size).owner is queue
+    assert (queue.planning_time, queue.searched_route is route) == (time * SECOND, is_reused)
+
+
+@pytest.mark.parametrize("obstacle", ["outage", "backlog"])
+def test_route_is_not_reused_through_a_new_obstacle(obstacle):
+    planner = create_planner()
+    planner.add_bundles().move_to(None)
+    if obstacle == "outage":
+        planner.receive_outage(FAST, SINK, 5000)
+    else:
+        planner.add_bundles(9, priority=EXPEDITED)
+    assert get_next_hop(planner.add_bundles()) == SLOW
 
 
 def test_sent_bytes_are_charged_to_the_earliest_quota_of_their_next_hop():

@@ -160,6 +160,7 @@ class ClassForwarder(Forwarder):
         assert isinstance(router, BalancedRouter)
         for queue in self._queues.values():
             self._release_plan(queue)
+            queue.searched_route = None
             queue.request_plan(self.context.now, QUEUED_RETRY)
         router.outages = self.outages
         self._balanced = router
@@ -362,8 +363,15 @@ class ClassForwarder(Forwarder):
 
     def _release_plan(self, queue: PlannedQueue) -> None:
         queue.detach_assignments()
+        self._release_bookings(queue)
+        queue.set_assignments([])
+
+    def _release_bookings(self, queue: PlannedQueue) -> None:
         loads = self._balanced.loads
+        queue.extension_end = 0
         for assignment in queue.planned:
+            if not assignment.is_current:
+                continue
             allocation = assignment.allocation
             assignment.is_current = False
             if allocation.is_booked:
@@ -371,15 +379,22 @@ class ClassForwarder(Forwarder):
                 loads.release_volume(allocation)
             elif allocation.route.compute_airtime(allocation.sent_size) > SECOND:
                 loads.book_sent_volume(self.context.now, allocation)
-        queue.set_assignments([])
+
+    def _release_emptied_queues(self) -> None:
+        """Release the bookings of empty queues. Every projection would otherwise scan them."""
+        while self._schedule.emptied:
+            queue = self._queues.get(self._schedule.emptied.pop())
+            if queue is not None and not queue.size:
+                self._release_bookings(queue)
 
     def _plan_queue(self, queue: PlannedQueue) -> None:
         now, router = self.context.now, self._balanced
         reason = queue.plan_reason if queue.plan_time <= now else QUEUED_CONTACT_ENDED
         previous_peer, was_full = queue.peer, queue.state == STATE_NEIGHBOR_FULL
         self._release_plan(queue)
+        self._release_emptied_queues()
         plan = ClassPlan(router, now, queue, queue.visited, queue.may_return)
-        plan.allocate_routes()
+        plan.allocate_routes(queue.searched_route if now < queue.route_expiry else None)
         for bundle_range in plan.unroutable:
             self._schedule.unroutable.append(bundle_range)
             bundle_range.move_to(self._unroutable)
@@ -410,7 +425,7 @@ class ClassForwarder(Forwarder):
         for volume in router.loads.displaced:
             owner = self._owners.get(volume)
             if owner is not None and owner is not queue:
-                time = round_up(max(now + 1, owner.settling_end), self._period)
+                time = round_up(max(now + 1, owner.find_displacement_time(volume)), self._period)
                 owner.request_plan(time, QUEUED_OVERBOOKED)
         router.loads.displaced.clear()
 

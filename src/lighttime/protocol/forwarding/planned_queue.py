@@ -5,12 +5,14 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.ledger.schema import QUEUED_RETRY
-from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
+from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
+from lighttime.protocol.routing.route import Route, Volume
 from lighttime.protocol.routing.route_finder import MIN_SLACK_HOPS, RouteFinder
 from lighttime.protocol.timers import Scheduler, Timer
 
@@ -20,6 +22,9 @@ _MIN_REUSE_TIME: Final = 5 * SECOND
 # Growth and displacement do not replace a plan for this long per search beyond the first few.
 _SETTLING_TIME_PER_SEARCH: Final = 20 * SECOND
 _FREE_SEARCH_COUNT: Final = 4
+# Nor does displacement for half of the route's wait for its first hop, up to 1/n of its slack.
+_DISPLACEMENT_SLACK_DIVISOR: Final = 16
+_MAX_ROUTE_AGE: Final = HOUR  # released bookings can make another route cheaper
 
 
 class _Review(Timer):
@@ -37,6 +42,7 @@ class PlanSchedule(Scheduler):
         super().__init__(now)
         self.returning: list[BundleRange] = []  # their route leads through `revisited`
         self.unroutable: list[BundleRange] = []  # whose ledger record is due
+        self.emptied: list[int] = []  # the keys of empty queues that still have bookings
 
     def pop_key(self) -> int:
         review = self.pop_timer()
@@ -79,6 +85,8 @@ class PlannedQueue(ClassQueue):
         self.is_complete = False
         self.is_truncated = False
         self.full_hops: list[int] = []
+        self.searched_route: Route | None = None  # the cheapest one at the latest search
+        self.route_expiry = 0  # until when plans may reuse it
         self._valid_until = NEVER
         self._review = _Review(key)
 
@@ -90,6 +98,8 @@ class PlannedQueue(ClassQueue):
         if not self.size:
             self.is_recorded = False
             self._review.cancel()
+            if self.planned and self.planned[0].allocation.is_booked:
+                self.schedule.emptied.append(self._review.key)
 
     def set_assignments(self, assignments: list[RouteAssignment]) -> None:
         self.planned = assignments
@@ -101,7 +111,7 @@ class PlannedQueue(ClassQueue):
         self.plan_time = NEVER if assignments else 0
         if not assignments:
             return
-        search_count = 0 if self.priority == EXPEDITED else plan.finder.search_count
+        search_count = plan.finder.search_count
         self.settling_end = now + (search_count - _FREE_SEARCH_COUNT) * _SETTLING_TIME_PER_SEARCH
         hop_cost = plan.finder.get_hop_cost()
         self.spare_size = plan.spare_size
@@ -119,6 +129,10 @@ class PlannedQueue(ClassQueue):
         route = first.route
         self.avoided_nodes = plan.finder.avoided_nodes
         self.departure_limit = first.departure_limit
+        if not plan.has_reused_route:
+            is_cheapest = first.basis in (BASIS_CHEAPEST, BASIS_VISITED) and not self.avoided_nodes
+            self.searched_route = route if is_cheapest and not plan.is_overloaded else None
+            self.route_expiry = min(first.departure_limit, now + _MAX_ROUTE_AGE)
         queue_delay = route.hops[0].departure - route.hops[0].ready_time
         airtime = route.compute_airtime(min(self.size, first.size)) * len(route.hops)
         self.flush_deadline = first.departure_limit - queue_delay - airtime - _CONNECTION_MARGIN
@@ -141,6 +155,13 @@ class PlannedQueue(ClassQueue):
             self.plan_time, self.plan_reason = min(time, self.plan_time), reason
             if self.size:
                 self.schedule.advance_timer(self._review, time)
+
+    def find_displacement_time(self, volume: Volume) -> int:
+        """Return from when the displacement of its `volume` may replace the plan."""
+        wait = volume.route.hops[0].departure - self.planning_time
+        slack = volume.rank - volume.route.arrival
+        delay = min(wait // 2, slack // _DISPLACEMENT_SLACK_DIVISOR)
+        return max(self.settling_end, self.planning_time + delay)
 
     def find_review_time(self) -> int:
         """Return when a bundle that is still waiting has missed its route."""

@@ -79,6 +79,7 @@ class ClassPlan:
         self.is_overloaded = False  # some bundles will expire
         self.is_complete = False  # the last allocation has the end of the queue
         self.is_truncated = False
+        self.has_reused_route = False
         self._offset = 0  # the bytes of the queue that are allocated or skipped
         self._airtime = 0
         self._quota_excess: dict[int, int] = {}  # by window: bytes that rounding up has added
@@ -86,12 +87,15 @@ class ClassPlan:
         self._waiting_route: Route | None = None  # through a full neighbor
         self._quotas: list[Quota] = []
 
-    def allocate_routes(self) -> None:
+    def allocate_routes(self, previous: Route | None) -> None:
+        """`previous` is the result of an earlier plan's first search, which this one may reuse."""
         queue, finder = self._queue, self.finder
         if finder.priority != EXPEDITED:
             self._quotas = self._router.quotas.list_quotas(self._now, finder.destination)
         head = queue.get_head()
-        route = self._find_route(head, head.expiry)
+        route = None if previous is None or self._quotas else finder.reuse_route(previous, head)
+        self.has_reused_route = route is not None
+        route = route or self._find_route(head, head.expiry)
         if self._may_return and not self._quotas:
             route = finder.allow_return(head, route)
         route = self._allocate_head(route)

@@ -93,6 +93,26 @@ class RouteFinder:
             return self._avoid_risk(route, bundle, expiry)
         return route
 
+    def reuse_route(self, previous: Route, bundle: BundleRange) -> Route | None:
+        """Project `bundle` on `previous`, or return None if that needs another search.
+
+        `previous` was the cheapest route. Time and backlog make no route cheaper, so it stays
+        within a hop cost of the cheapest while its own arrival slips by at most that much.
+        """
+        router, hop_cost, expiry = self.router, self.get_hop_cost(), bundle.expiry
+        if 2 * bundle.encoded_size < previous.size or not previous.can_carry(bundle):
+            return None
+        route = Route(router.search, router.node, [hop.window for hop in previous.hops])
+        route.project_bundle(
+            self.now, bundle.encoded_size, self.ready_times, router.loads, self.priority, expiry
+        )
+        deadline = min(expiry, router.plan_end) - MIN_SLACK_HOPS * hop_cost
+        latest_arrival = min(deadline, previous.arrival + hop_cost)
+        if route.arrival > latest_arrival or self.add_outages(route, {}):
+            self._add_later_windows(route, expiry)
+            return None
+        return self._avoid_risk(route, bundle, expiry)
+
     def allow_return(self, bundle: BundleRange, route: Route | None) -> Route | None:
         """Return `route` or, after an outage, a much earlier one through `visited`."""
         if self._visited < 0 or not self.avoided_nodes:
