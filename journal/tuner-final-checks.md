@@ -10,7 +10,7 @@ This one also lost every pass and relay of each plan in turn. Figures are from e
 |---|---|---|
 | A rare gain in delivery hid a gain in every sample | With 3 min timers for a 23 min round trip, `plan` timers were 58% faster and also cured one miss in 16 samples. The sign test then counted only misses, and one is chance. "Keep your settings" kept 80% of wasted airtime. | Either sign test suffices. The result wastes 3%, and 100 samples are on time instead of 97. |
 | The search restored a storm for two late submissions in one sample | `timer-storm-kept` failed again: 5 min timers, 60% wasted airtime and 50 of 57 samples on time, where the corrections had 3% and 96 of 100. The rule against that covered only subsets of the best changes, and a harmless `max_retries` made it no subset. | It covers every combination that omits a change without an alternative |
-| A second search replaced the first result without a comparison | Reading. Its samples are the failures of the first result, so it could return to the start. | Its result must beat the first on 100 fresh samples |
+| A second search replaced the first result without a comparison | Its samples are the failures of the first result, so it could return to the start. Requiring any gain was not enough: in `timer-storm-kept`, 12 min less airtime bought a second validation, and 96 of 100 became 100 of 100. | Its result must miss less on 100 fresh samples, beyond chance |
 | `--tolerate pass` skipped passes without new data | "Everything is on time after each of 7 single losses", but without one uplink pass the source stayed full and refused 5 submissions | Every pass with a transmission is a loss. The report names that pass, and 20% more storage cures it. |
 | A remedy and `sized.toml` faced only the losses of the unchanged plan | Reading | Each lists the losses of its own replay |
 | "No bound rules it out" after a tolerated loss, where no bound was computed | Reading; now a test with one gateway | The bound is computed without that pass or node |

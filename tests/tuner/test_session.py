@@ -221,12 +221,16 @@ def test_settings_that_failed_validation_are_not_validated_again(tune, monkeypat
     assert (len(result.validation.failed_samples), result.get_exit_status()) == (1, 3)
 
 
-def test_second_search_keeps_the_first_result_unless_it_finds_a_better_one(tune, monkeypatch):
+@pytest.mark.parametrize("change_count", [0, 2])
+def test_second_search_keeps_the_first_result_unless_it_misses_less(
+    tune, monkeypatch, change_count
+):
     def draw_samples(_, seed, purpose, count):
         overload = Change("", load=8) if purpose == "first validation" else None
         return [Sample(0, stress=overload), *map(Sample, range(1, count))]
 
-    combinations = [(Change("", ("flows.p*.lifetime=",)),), ()]
+    changes = Change("", ("flows.p*.lifetime=",)), Change("", ("timers.policy=plan",))
+    combinations = [changes[:1], changes[:change_count]]
 
     def screen_changes(search, samples):
         search.tried_combinations.add(combinations[0])
@@ -234,9 +238,13 @@ def test_second_search_keeps_the_first_result_unless_it_finds_a_better_one(tune,
 
     monkeypatch.setattr(SampleModel, "draw_samples", draw_samples)
     monkeypatch.setattr(SettingsSearch, "screen_changes", screen_changes)
-    start = load_settings(None, ["flows.p*.lifetime=10s"])
-    result = tune(make_products(range(4), storage={"rover1": 20_000}), settings=start)
-    assert (combinations, result.settings.flows) == ([], {})
+    start = load_settings(
+        None, ["flows.p*.lifetime=10s", "timers.policy=fixed", "timers.round_trip=3000s"]
+    )
+    faults = [make_fault("rover1", "earth", 0, 100)]
+    scenario = make_products(range(4), storage={"rover1": 20_000}, faults=faults)
+    result = tune(scenario, settings=start)
+    assert (combinations, [item.change for item in result.changes]) == ([], [changes[0]])
 
 
 def test_worst_stress_at_which_changes_miss_more_is_described():

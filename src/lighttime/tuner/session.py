@@ -193,7 +193,8 @@ class TuningSession:
             cures = search.select_cures(changes, costs)
             changes = search.verify_changes(cures, fresh_samples, required_samples)
         # A second search sees only the failures of the first result, which favors any other.
-        if not result.tried_count or search.is_better_than(result.settings, changes, fresh_samples):
+        # Without fewer misses, a new validation would only be a second chance to pass.
+        if not result.tried_count or search.reduces_misses(result.settings, changes, fresh_samples):
             self._adopt_changes(changes, search.describe_stress_costs(changes, stresses))
             result.tradeoffs = search.tradeoffs
         result.tried_count, result.is_search_finished = len(search.tried_combinations), True

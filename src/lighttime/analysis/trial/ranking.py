@@ -152,7 +152,13 @@ class Comparison:
 
         A gain in delivery that is too rare to count does not hide the gains in other samples.
         """
-        return self.is_better and any(map(self._passes_sign_test, ("delivers_more", "is_better")))
+        return self.reliably_delivers_more or (
+            self.is_better and self._passes_sign_test("is_better")
+        )
+
+    @property
+    def reliably_delivers_more(self) -> bool:
+        return self.delivers_more and self._passes_sign_test("delivers_more")
 
     def _passes_sign_test(self, property_name: str) -> bool:
         pairs = [Comparison([old], [new]) for old, new in zip(*self._sides, strict=True)]

@@ -192,10 +192,10 @@ class SettingsSearch:
             best = subsets[index]
         return []
 
-    def is_better_than(
+    def reduces_misses(
         self, settings: Settings, changes: list[MeasuredChange], samples: list[Sample]
     ) -> bool:
-        """Return whether the start with `changes` beats `settings` on `samples`, beyond chance."""
+        """Return whether the start with `changes` misses less than `settings`, beyond chance."""
         changed = change_settings(self.settings, [item.change for item in changes])
         if changed == settings:
             return False
@@ -204,7 +204,7 @@ class SettingsSearch:
             for item in (settings, changed)
         )
         is_complete = len(before) == len(after) == len(samples)
-        return is_complete and Comparison(before, after).is_reliably_better
+        return is_complete and Comparison(before, after).reliably_delivers_more
 
     def describe_stress_costs(self, changes: list[MeasuredChange], stresses: list[Sample]) -> str:
         """Describe the worst of the `stresses` under which `changes` miss more than the start.
