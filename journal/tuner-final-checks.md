@@ -16,6 +16,7 @@ This one also lost every pass and relay of each plan in turn. Figures are from e
 | "No bound rules it out" after a tolerated loss, where no bound was computed | Reading; now a test with one gateway | The bound is computed without that pass or node |
 | A large airtime saving that failed verification was not reported | Reading | It is listed as not adopted, with its cost |
 | `report` and `compare` tested no change for a run whose only misses were late | Reading | A late submission is a miss there too |
+| `report` masked one `ltp.max_sessions` with 50 keys | `timer-storm-kept` | It raises that key. A global `ltp.block_size` still gets a key per class of hops, because no one value suits them all. |
 | A failed trial on node processes left its run on disk, an `OSError` ended the command without outputs, and warnings about the disk were dropped | Four 1,000-node weeks started on 24 GB of free disk without a warning | The run is removed, only that trial fails, and warnings are shown |
 
 A wrong guess: the tuner's wasted airtime is not the sum of the other categories of `summary.json` (79.9%

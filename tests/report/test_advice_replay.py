@@ -81,6 +81,15 @@ def test_late_deliveries_get_advice(tmp_path, monkeypatch):
     assert re.match("Best: add the pass .* 3 fewer bundles after the deadline", advice.evidence[0])
 
 
+def test_global_session_limit_is_corrected_by_one_key():
+    contacts = both_ways("a", "b", 0, 900) + both_ways("b", "c", 0, 900, 1e7, 100)
+    run_config = make_run_config(contacts, [make_flow("a", "c")], settings=["ltp.max_sessions=1"])
+    outcome = measure_replay(run_config, ReplayLimits()).outcome
+    (change,) = replay.list_candidate_changes(run_config, outcome)
+    (assignment,) = change.assignments
+    assert int(assignment.removeprefix("ltp.max_sessions=")) > 32
+
+
 def test_outcome_from_the_ledger_equals_that_of_a_replay(tmp_path):
     run = create_run(tmp_path, make_random_run_config(Random(3), payload_mode="virtual"))
     assert run.summary.restarts

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import SECOND
@@ -68,6 +69,11 @@ class HopClasses:
         reason = HOP_REASONS[field] + f", times {scale:g}" * (scale != 1)
         assignments = format_assignments(self.plan, "hops", field, values)
         return Change(reason, assignments, "" if groups else field)
+
+    def derive_session_limit(self) -> Change:
+        """Return one `ltp.max_sessions` that suits all hops."""
+        count = max(values["max_sessions"] for values in self._values.values())
+        return Change(HOP_REASONS["max_sessions"], (f"ltp.max_sessions={count}",), "max_sessions")
 
     def get_block_size(self, group: list[HopProfile]) -> int:
         return min(self._values[hop.name]["block_size"] for hop in group)
@@ -133,9 +139,12 @@ def list_corrections(hops: HopClasses, settings: Settings, base: Settings) -> It
             item for item in _list_removals(settings, base, field) if item != "ltp.max_retries="
         )
         rest = change_settings(settings, [Change("", removals)])
-        is_global = field != "max_retries" and getattr(rest.ltp, field)
+        is_global = field == "block_size" and rest.ltp.block_size
         if is_global or any(getattr(hop, field) is not None for hop in rest.hops.values()):
             yield hops.derive_change(field)
+        elif field == "max_sessions" and rest.ltp.max_sessions:
+            change = hops.derive_session_limit()
+            yield structs.replace(change, assignments=change.assignments + removals)
         elif removals:
             yield Change(f"Remove the overrides of {field}", removals, f"{field} overrides")
     yield from restore_stated_limits(hops.plan, settings, base)
