@@ -22,3 +22,24 @@ This one also lost every pass and relay of each plan in turn. Figures are from e
 A wrong guess: the tuner's wasted airtime is not the sum of the other categories of `summary.json` (79.9%
 against 86.2% in that storm), which also count first transmissions that the receiver already had. It equals
 the share of the ledger's `TRANSMIT` records that are not first transmissions.
+
+## Results
+
+At commit 9d9fa6e, before the last changes to the second search and to `ltp.max_sessions`:
+
+- **Sentences.** Fifteen scenarios of 2 to 6 nodes, six of them with `--tolerate`, were tuned in full and with 12%
+  and 50% of that time, and the shorter commands were resumed. All 1,465 comparisons agreed: with audited runs
+  for the figures, remedies and `sized.toml`, and byte for byte for the resumed files. No shorter command
+  contradicted the full one. None printed "Not adopted" or a cost under stress, so only unit tests cover those.
+- **Never worse.** `benchmarks/tuning.py --poor --seed 71`, scenarios 7101 to 7150: 40 results had changes, and none
+  missed more than its start on 20 other seeds, at 1.5 times the load, with a lost pass or with a crash. One kept
+  a start that missed one submission in those seeds, which default settings deliver.
+
+## 1,000 nodes
+
+Seed 2671, the [earlier starts](tuner-few-replays.md#stopping-a-start-that-has-lost), a budget of 45 minutes and
+24 GB of free disk. Plans were shortened where a week could not fit that disk.
+
+| Family | Days | Start stopped after | Confirmed after | Lines of settings |
+|---|---|---|---|---|
+| `constellation` | 3 | 86 s | 1,458 s | 33 |
