@@ -78,3 +78,20 @@ Failures on wide seeds 0 to 1,499, and the mean of the median latencies. Differe
 **Wrong guess.** That margins which are worthless alone can go together. Without the 2 s and the two rows that
 follow the fallback, 3,000 seeds had 35 failures instead of 30, and without the airtime factor too, 45. Without
 only the 2 s, they have 29.
+
+## New seeds, at 315bfcd
+
+| Plans of 1,000 from seed 70,000 that deliver everything | `balanced` | `cgr` | `sabr` | Only `cgr` or `sabr` |
+|---|---|---|---|---|
+| Small | 995 | 687 | 821 | 70159, 70404, 70554, 70844 |
+| Wide | 988 | 343 | 579 | 70330 |
+
+The wide plans miss the target of 995. The four small plans have short passes, and one to three submissions without a
+reservation; three end in a refusal at a full source. On small seeds 0 to 4,999, 622 plans have such a submission.
+
+| Rejected | Failures of those 5,000 |
+|---|---|
+| No change | 8 |
+| A last fallback with no time for repairs | The same 8 |
+| An unreserved submission keeps its source's storage until its deadline | The same 8 |
+| No reservations unless all submissions fit | 14 |
