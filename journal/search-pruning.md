@@ -41,9 +41,28 @@ and the entry rule in 1 of 20,924. Each build is deterministic, but a plan's dig
 All figures here precede a third kept rule, for the *gateways* of a label's region: the senders of its outbound links.
 The patch applies on top of that rule, and their combination was not timed.
 
-## What binds now
+## What bound next
 
-Seed 102 still falls to 70-150x on 8 cores, for up to three plan hours at a time. That was not profiled. On seed
+Seed 102 still fell to 70-150x on 8 cores, for up to three plan hours at a time. That was not profiled. On seed
 103, with the entry rule, stations plan many classes again in one event, and events above 4 ms are over a third of the
 critical path. The kernel takes roughly 40% of such a station's time, now mostly in the destination's own region, and
-`WindowLoad.find_idle_time`, which is linear in the bookings of the uplink, 10%. Only fewer plans would gain much.
+`WindowLoad.find_idle_time`, which is linear in the bookings of the uplink, 10%. Only fewer plans would gain much:
+see [slow-events.md](slow-events.md#plans-behind-a-thin-uplink).
+
+## Later attempts on the kernel, all rejected
+
+The searches of each plan second's slowest node, in hours 2 and 3, were repeated offline: 20,637 on `constellation`
+(seed 922) and 59,865 on `solar-system` (seed 103). On an eight-core VM they take 120-160 µs and 52-70 µs, for 325 and
+172 labels. Runs of the same code differ by 15%.
+
+| Attempt | Result |
+|---|---|
+| A second bound: the destination's next passes, plus static hop distances to their senders | 323 and 135 labels, and no faster. Every terminal has a link to most satellites at some time. |
+| A discount of a quarter of the hop cost, not a sixteenth | 317 and 171 labels, and 3% more hops on `constellation` |
+| No cost estimate for a window whose receiver is dominated | Within the noise |
+| Interpolation search in a node's windows | Within the noise on `constellation` |
+| Constant rates, to bound the cost of cache misses in the "windows" table | About a tenth on `constellation` |
+| The heap in an array of its own, with its keys (`experiments/keyed_heap.patch`) | 13-20% as a prototype; as built, 125-132 µs against 126-141, and 57-58 against 52-54 |
+
+Wrong guess: that cache misses dominate. A `constellation` search makes 5,400 heap comparisons, reads 11,400 table
+entries and scans 650 windows, and no part is most of its time.

@@ -67,3 +67,55 @@ Choosing fragment sizes took 28 s on `solar-system` and 7 s on `constellation`, 
 Samples were routed flow by flow, so a destination's tables were evicted and built again, and each
 was sized for all of its sources. With samples in time order and tables sized for the sampled flows, it
 takes 1.9 s and 2.0 s. The other tables of a 1,000-node week take 1-4 s, as before.
+
+## Plans behind a thin uplink
+
+The first hour hides the slow ones of `solar-system`. Over 25 hours of seed 103, the critical path is 2 to 3 s per plan
+hour, and up to 9 s while commands queue for an uplink of 500 to 2,000 bit/s. Every class is then booked. A log of the
+slowest node's plans showed four causes. Nine in ten of those plans chose the same next hop again.
+
+| Cause | Change |
+|---|---|
+| A class kept its bookings after its queue had emptied, until its next plan. They were never merged, so each projection scanned a booking per class. | They are released before the node's next plan |
+| Short passes at the destination leave a route little tolerance. Classes that would leave in hours were displaced every four minutes, dozens in one event. | Displacement waits for half of the wait, within a sixteenth of the slack |
+| Stations passed an expedited excess to each other, with two plans of 20 searches per bundle | The exception from settling for expedited classes is deleted |
+| Each bundle that entered an empty booked class took three or four searches | The previous route is projected first, and kept if it has slipped by at most a hop cost |
+
+Critical path in seconds, in process and compiled. These are single runs of a prototype with switches, side by side on
+an eight-core VM. Its reused routes had no age limit.
+
+| Seed 103 | Hours 0-24 | Hours 20-24 | Worst hour |
+|---|---|---|---|
+| Before | 94.2 | 34.6 | 9.1 |
+| Only released bookings | 82.6 | 27.3 | 6.9 |
+| Only deferred displacement | 83.5 | 28.0 | 7.4 |
+| Only expedited settling | 88.9 | 29.8 | 7.3 |
+| Those three | 71.4 | 19.4 | 5.5 |
+| And reused routes (kept) | 67.2 | 17.3 | 5.0 |
+
+Reuse by itself took hours 0-3 from 13.0 to 11.3 s. With only the command flows, it saves 28-30% of the slowest nodes' searches.
+
+One day of only the command flows reproduces the cliffs in a fifth of the time. At 1,000 nodes, before → after, with
+equal delivered bytes. Seeds 104 to 106 were not used for development, and ran the final rules with the keyed heap of
+[search-pruning.md](search-pruning.md):
+
+| Seed | Critical path, s | Mean hops | Revisiting bundles | p99 latency, s: normal | Expedited |
+|---|---|---|---|---|---|
+| 101 | 38.8 → 23.8 | 7.45 → 6.97 | 4,462 → 4,444 | 60,417 → 61,025 | 22,007 → 21,795 |
+| 103 | 42.8 → 33.1 | 8.68 → 8.25 | 4,758 → 5,156 | 80,533 → 80,539 | 59,844 → 59,844 |
+| 104 | 33.4 → 28.5 | 6.57 → 6.35 | 3,521 → 3,163 | 30,221 → 30,523 | 11,225 → 11,225 |
+| 105 | 40.2 → 30.7 | 7.35 → 6.98 | 4,572 → 4,330 | 39,095 → 39,083 | 22,900 → 22,015 |
+| 106 | 28.2 → 26.8 | 6.31 → 6.30 | 1,272 → 1,315 | 22,888 → 22,901 | 15,108 → 15,108 |
+
+The latency histogram's buckets are 1% wide. Forty half-day plans of `suite.py`, with up to 60 nodes, deliver everything as before, at
+the same mean hops and p99. The worst share of revisits on `products` rose from 0.14% to 0.36%, by the reuse of routes.
+Sixty congested plans deliver 97.50% of their bound with the prototype, against 97.48%. The same 299 of 300 feasible plans are delivered.
+
+| Rejected | Why |
+|---|---|
+| No plan after a displacement at all | 5% less critical path than deferring it, but [two directed cases](late-binding.md) need it |
+| A fallback route that starts up to 12 hours later, and so serves all fragile passes until then (`experiments/distant_fallbacks.patch`) | Equal hops and latencies. 13% fewer searches with only commands, but 1-5% with all flows, and no less time on three families. |
+
+**What binds now.** Outside those hours, the critical path is 2 to 2.5 s per plan hour on `solar-system` and `mars-relay`. Routing
+is a third of it on `mars-relay`, whose slowest node has seven events in its second. On `constellation` it is 3 to 4 s, and half of
+that is single unrestricted searches of eight to ten hops, which each hop repeats.
