@@ -86,8 +86,14 @@ only the 2 s, they have 29.
 | Small | 995 | 687 | 821 | 70159, 70404, 70554, 70844 |
 | Wide | 988 | 343 | 579 | 70330 |
 
-The wide plans miss the target of 995. The four small plans have short passes, and one to three submissions without a
+The wide plans miss the target of 995. Seven of the 12 failures, and 70330 among them, deliver with
+`experiments/no_speculative_copies.patch`, which stays rejected for its losses under faults. One plan got no
+reservations; the other four were not traced.
+
+The four small plans have short passes, and one to three submissions without a
 reservation; three end in a refusal at a full source. On small seeds 0 to 4,999, 622 plans have such a submission.
+With a tenth of the airtime per byte, all four are wholly reserved, and three deliver. The likely cause is that the
+search needs one window per hop, where the witness may use ten passes. Reserving several windows was not built.
 
 | Rejected | Failures of those 5,000 |
 |---|---|

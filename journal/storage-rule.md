@@ -274,6 +274,49 @@ starvation itself, but needs accounting per neighbor and class, and was not buil
 | A sixth of the stores: `mars-relay`, `constellation`, `multihomed` | 100%, 99.74%, 100% | 99.97%, 99.85%, 100% |
 | A sixth of the stores: `solar-system`, `products` | 99.61%, 87.9% | 99.58%, 87.2% |
 
+## Delivery at 315bfcd
+
+With both changes above, default settings and virtual payloads (real ones for `cases/delivery` and the fault
+seeds), on eight-core VMs. `suite.py`, seeds 7,000 to 7,019, 12 to 100 nodes and two days of traffic (`products`: one):
+all 120 plans deliver every byte. In parentheses is 12d4a8f on the same plans.
+
+| Family | Mean hops / reference | Bundles that revisit a node | Plans with over 0.1% |
+|---|---|---|---|
+| `mars-relay` | 1.10 (1.10) | 0.18% (0.24%) | 8 (12) |
+| `constellation` | 0.97 (0.97) | 0.09% (0.11%) | 8 (8) |
+| `multihomed` | 1.13 (1.14) | 0.05% (0.08%) | 1 (5) |
+| `solar-system` | 1.04 (1.04) | 0.10% (0.20%) | 6 (9) |
+| `crossing` | 1.01 | 0.00% | 0 |
+| `products` | 1.00 | 0.09% | 7 |
+
+Three days of `solar-system` with 1,000 nodes deliver all 4.3 million bundles on seeds 101 and 102, of which 1.2% and
+0.4% revisit a node.
+
+| Halcyon week, seed | 7 | 821 | 931 | 932 | 933 |
+|---|---|---|---|---|---|
+| Bulk p99 latency, h | 3.09 (3.15) | 4.03 (4.03) | 3.44 (3.41) | 4.32 (4.54) | 2.56 (2.97) |
+| Wasted airtime, min | 92 (93) | 145 (145) | 92 (88) | 119 (121) | 54 (55) |
+
+| Failure, at full size | Naive settings | Default settings |
+|---|---|---|
+| Relay overflow | 120 messages expire (120) | The relay peaks at 31.4 GB; all 37.7 GB accepted arrive (37.6) |
+| Timer storm | 64% of the uplink's contact time is spurious (64%) | Under 0.001% |
+| Short contact | 1.25 GB expire (1.25) | Nothing expires |
+
+All 17 of `cases/delivery` deliver everything, and `fragile-hop-unchecked` on 40 of 40 seeds. None of 10,000 fault
+seeds from 1,200,000 fails, nor with `--congested` or `--clients`. The model check passes.
+
+| `compare_routing.py` from seed 7,000: share of the path bound | `balanced` | `cgr` | `sabr` |
+|---|---|---|---|
+| Shared relays | 99.5% | 87.1% | 92.8% |
+| Thin return links | 99.1% | 87.8% | 91.7% |
+| Outages | 98.6% | 87.8% | 92.7% |
+| Tight storage | 98.9% | 90.8% | 94.3% |
+| Tight lifetimes | 98.1% | 85.4% | 92.9% |
+| Two-way traffic | 89.5% | 79.1% | 81.7% |
+
+`balanced` delivers less than another router on 2 of the 120 plans, by 1.1 and 0.1 points.
+
 ## Open: fault seed 4,861 with `--clients`
 
 In a ring of five full 100 kB stores under `sabr`, two nodes route one fragment to each other, and each grants the
