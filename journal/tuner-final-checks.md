@@ -35,6 +35,13 @@ At commit 9d9fa6e, before the last changes to the second search and to `ltp.max_
   missed more than its start on 20 other seeds, at 1.5 times the load, with a lost pass or with a crash. One kept
   a start that missed one submission in those seeds, which default settings deliver.
 
+| Case, after the fixes | Result |
+|---|---|
+| `timer-storm-kept` | Two changes; wasted airtime from 40% to 3.4%; 96 of 100 samples before and after resuming |
+| `no-gain-change` | No change |
+| `remedy-not-validated` | Two remedies, at 100 and 99 of 100 |
+| `mid-size` | 34 lines, provisional; confirmed after 540 s, with 24 of 24 samples. The confirming run took 185 s beside the trials. |
+
 ## 1,000 nodes
 
 Seed 2671, the [earlier starts](tuner-few-replays.md#stopping-a-start-that-has-lost), a budget of 45 minutes and
@@ -43,3 +50,11 @@ Seed 2671, the [earlier starts](tuner-few-replays.md#stopping-a-start-that-has-l
 | Family | Days | Start stopped after | Confirmed after | Lines of settings |
 |---|---|---|---|---|
 | `constellation` | 3 | 86 s | 1,458 s | 33 |
+| `mars-relay` | 4 | 123 s | 970 s | 36 |
+| `multihomed` | 7 | 87 s | No: the replay ended, but its export filled the disk at 1,415 s | |
+| `solar-system` | 7 | 185 s | No: likewise at 1,689 s, with a budget of 60 minutes and no harmless override | |
+
+No whole week was confirmed. An unseen sample needs disk beside `confirmation/`: two failed for `mars-relay`,
+and the command still wrote its result. Linking a run's `ledger` directory to a second disk failed, because the
+export renames files into it. The `constellation` replay used about 90% of its timeout, which is 60% of the budget
+less the earlier replays; a slower one would have left no result.
