@@ -95,6 +95,13 @@ an eight-core VM. Its reused routes had no age limit.
 
 Reuse by itself took hours 0-3 from 13.0 to 11.3 s. With only the command flows, it saves 28-30% of the slowest nodes' searches.
 
+With the final code, hours 0-24 take 32.1 s instead of 42.2 on seed 102, and 32.4 s instead of 45.7 on seed 108, which was
+not used for development. Their worst hours fell from 3.3 s to 2.1 and 1.9 s. That VM was less loaded, so compare only
+within a pair.
+
+On 1,000 node processes and eight cores, CPU time binds instead. The whole command for six hours of seed 103 took 67.7,
+71.3 and 78.4 s before, and 54.4, 70.4 and 72.5 s with the prototype, alternating. That gain is within the VM's noise.
+
 One day of only the command flows reproduces the cliffs in a fifth of the time. At 1,000 nodes, before → after, with
 equal delivered bytes. Seeds 104 to 106 were not used for development, and ran the final rules with the keyed heap of
 [search-pruning.md](search-pruning.md):
@@ -118,4 +125,5 @@ Sixty congested plans deliver 97.50% of their bound with the prototype, against 
 
 **What binds now.** Outside those hours, the critical path is 2 to 2.5 s per plan hour on `solar-system` and `mars-relay`. Routing
 is a third of it on `mars-relay`, whose slowest node has seven events in its second. On `constellation` it is 3 to 4 s, and half of
-that is single unrestricted searches of eight to ten hops, which each hop repeats.
+that is single unrestricted searches of eight to ten hops, which each hop repeats. On the less loaded VM, the first five hours of
+`multihomed` (seed 923) take 1.1 s each, 39% of it routing. Its week on 32 cores takes 3.5 s per plan hour, so slow events do not bind it.
