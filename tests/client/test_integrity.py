@@ -67,6 +67,8 @@ def test_irreparable_bundles_are_reported_and_block_nothing(tmp_path, capsys):
             options = ("--endpoint", node, "--reports", "--count", count)
             _, output = capture_command(capsys, "recv", run.directory, *options)
             assert output.count(f"damaged at {node}") == count
+            if node == "earth":  # a receiver has read one of them before its damage
+                assert "it was not delivered" not in output
         run.command.process.terminate()
         run.command.wait_for_exit(1)
     summary = read_summary(run.directory)

@@ -151,6 +151,14 @@ def test_unmirrored_damage_must_be_declared(is_corrupt, expected):
     assert find_broken_promises(replacements, allows_corruption=True) == expected
 
 
+@pytest.mark.parametrize("allows_corruption", [False, True])
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_reread_differs_only_by_declared_unmirrored_damage(is_corrupt, allows_corruption):
+    replacements = {REREAD: [replace(REREAD, digest=compute_digest(b""), is_corrupt=is_corrupt)]}
+    expected = set() if is_corrupt and allows_corruption else {"numbering"}
+    assert find_broken_promises(replacements, allows_corruption=allows_corruption) == expected
+
+
 @pytest.mark.parametrize(
     ("creation_time", "delivery_time", "lifetime", "expected_count"),
     [(4, 132, None, 1), (4, 131, None, 0), (5, 132, None, 0), (4, None, 128, 1), (4, None, 126, 0)],

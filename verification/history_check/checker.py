@@ -199,13 +199,19 @@ class HistoryChecker:
                     last_number = event.number
                     if first := items.get(event.number):
                         self._reread_count += 1
-                        if replace(event, wall_time=first.wall_time) != first:
+                        if not self._is_valid_reread(first, event):
                             yield Violation("numbering", f"{endpoint}: {first} became {event}")
                     elif isinstance(event, records.Received):
                         self._deliveries[event.label].append((endpoint, event))
                     else:
                         self._reports[event.bundle_id].append((endpoint, event))
                     items.setdefault(event.number, event)
+
+    def _is_valid_reread(self, first: records.Event, event: records.Event) -> bool:
+        """A payload without a mirror may be declared corrupt after its `first` read."""
+        if self._allows_corruption and isinstance(event, records.Received) and event.is_corrupt:
+            return (event.bundle_id, event.digest) == (first.bundle_id, compute_digest(b""))
+        return replace(event, wall_time=first.wall_time) == first
 
     def _is_unanswered(self, label: str) -> bool:
         return len(self._attempts.get(label, ())) > len(self._results.get(label, ()))

@@ -153,15 +153,19 @@ class Converter:
     def build_report(self, entry: ReportEntry) -> ExpiryReport:
         source, destination = get_stream_nodes(entry.stream)
         may_be_forwarded = not entry.flags & REPORT_UNFORWARDED and entry.reporter != destination
+        is_corrupt = bool(entry.flags & REPORT_CORRUPT)
+        if entry.reporter == destination:  # a receiver may have read the copy before its damage
+            may_be_delivered = is_corrupt
+        else:  # after a lost custody signal, an earlier hop may have sent a copy around a relay
+            may_be_delivered = may_be_forwarded or entry.reporter != source
         return ExpiryReport(
             number=entry.number,
             bundle_id=self.format_bundle_id(entry.stream, entry.sequence),
             reporter=self.nodes[entry.reporter].name,
             expiry_time=entry.time / SECOND,
-            is_corrupt=bool(entry.flags & REPORT_CORRUPT),
+            is_corrupt=is_corrupt,
             may_be_forwarded=may_be_forwarded,
-            # After a lost custody signal, an earlier hop may have sent a copy around a relay.
-            may_be_delivered=may_be_forwarded or entry.reporter not in (source, destination),
+            may_be_delivered=may_be_delivered,
         )
 
     def format_bundle_id(self, stream: int, sequence: int) -> str:
