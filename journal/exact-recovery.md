@@ -284,3 +284,60 @@ The first series used periods of 0.1 s on 40 nodes, with the forked writer. Chec
 check's timeout; the period now scales with the node count. In the next 80 runs, the new fault `corrupt_checkpoints`
 waited six times for the supervisor of a run that had already passed its audit. It now needs no supervisor, and the
 same 40 seeds passed. No run had another digest.
+
+## Independent check
+
+### 1,000 nodes on four VMs
+
+`multihomed`, seed 9151, virtual payloads, commit 6853ed2, eight-core VMs; one run. A week was started first. It ran at
+213x, so with a lost host it needed over an hour, and two hosts' stores would have exceeded the 8 GiB volume that can lose
+power. The run therefore had `--duration 4d`. The VMs lost up to 40% of their CPU time to other tenants, and the speed
+varied from 80x to 335x.
+
+A stall ends when all nodes report a plan time beyond the latest one before the failure. Reports are periodic, so
+that takes about 4.5 s even without a failure.
+
+| Failure | Share of the traffic | Stall |
+|---|---|---|
+| SIGKILL of the busiest node (211 CPU seconds), whose checkpoint was 28 s old | 75% | 8.5 s; it ran again after 2.6 s |
+| Power loss of its host, with the 30 busiest nodes; checkpoints 25 s old | 80% | 23 s, of which 9 s passed before the daemon was started |
+| That host destroyed | 87% | **539 s** from `resume` |
+
+The whole summary equalled that of an undisturbed run on one VM (882 s, 14.9 GB of memory, 17.9 GB of disk).
+
+After the host's loss, 548 of the 970 other nodes rejected both checkpoints, because a receiver's frame log was
+gone. Their replay from 0 took 142 s. The moved nodes started only then, and took 397 s at 760x. Overlapping the two
+would save at most a quarter. Both grow with the plan time, so late in a week the stall would be about 950 s.
+
+### The checkpoint key was no secret
+
+It derived from the paths, sizes and change times of the installed files. Every user of a shared installation can
+read those, so `resume` unpickled the checkpoints in another user's run directory. The key now includes the user's
+default cluster key. `audit` and `report` read no checkpoint, and nothing else in a run directory is a pickle.
+
+A search for state that a restore could change found none. It covered module-level caches, maps by `id`, iteration
+over sets, aliases of a `vec`, and collisions between the keys of shared objects. With six restores of every node, 1,500
+new random scenarios gave equal ledgers in the compiled build. A third had listed flows, which the test had omitted.
+
+The test of a restore with queued commits failed once under load. Both killed nodes had only their first checkpoint,
+whose commits were still queued, so they rightly replayed from 0. Its second kill now waits for two checkpoints.
+
+### Stores of earlier releases
+
+Each release started a run, all its processes were killed under load, and the current code resumed it.
+
+| Release | Scenario | Paced, with three client files | Unpaced |
+|---|---|---|---|
+| 12d4a8f | `products`, 29,983 listed submissions | All delivered; files equal | The digest of a new run of the same `input/` |
+| f0a6cc7, which has no listed submissions | Halcyon, 24,230 bundles | The same | The same |
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| 41b54b6, faults wait for the submitters | Stricter |
+| c6469f8, corrupt checkpoints of a paused node | Yes |
+| 4cfddc0, checkpoint periods by node count | The assertion is the same. With 40 nodes, periods are 0.6 to 2.4 s instead of 0.1 to 1 s, so fewer kills meet a write; the test suite keeps 0.02 s. |
+| 004b2d4, `storage.unreserved` | No: it also exempted data after a restart, which ends the reservation. That is counted again. |
+| 21bfef5, a 300 kB relay replaced by three other sizes | No: 300 kB had fallen from 351 to 269 bundles, below the limit of 280. The new sizes also missed that 298, 302 and 305 kB passed only 56, because no schedule was built. |
+| The refusal limit, fee306c and 8da88bd | Looser by two bundles and by the input buffers, both as documented. dc7cf5e and 6beb76d changed the system, not the limit. |

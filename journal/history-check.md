@@ -268,3 +268,26 @@ submissions a second per client, and 40 faults per run. Nodes restarted with up 
 | Nodes died of an assertion, in 2 of 2 runs with 16 MB sources | A client freed storage, and a passive frame arrived before the event that advertises it |
 | Refusals at 97.5% of a store | The lent headroom was added to the reserve, instead of counting toward it |
 | Refusals from 79% of a store, in 5 of 7 runs with 16 MB sources and one with 40 MB | Submissions left the [whole expedited reserve](storage-rule.md#submissions-and-the-expedited-reserve) |
+
+## Repeat after checkpoints, packed headers and late binding
+
+Compiled builds on eight-core VMs, two or three checks at a time.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 9205 | `extract` raised `AttributeError`, so 762 bundles were not saved | Since 87820de, a report that a remote host had exported was decoded with a list as its subject. | The product |
+| 9303 | A report said "it was not delivered" of a bundle that a receiver had read | The unacknowledged copy was damaged afterwards. | The product: damage at the destination denies no delivery. |
+| 9303 | That bundle was read again, marked as corrupt | It had no mirror. | The check allows this only without mirrors. |
+| 9205, 9208 | The audit failed with mirrors and `--damage` | Since 3447d25, a flow's damaged payload fails it by design. | The check requires exactly as many violations as such repairs. |
+| 9205 | Bulk overtook an expedited bundle | A coordinator's death restarted the destination, which lost a block. The scenario was meant to have no restart. | It omits that fault on several hosts. |
+| 9205 | The external client failed an assertion | The stopping node's SESS_TERM crossed its own. | The client reconnects. |
+| 9214 to 9216, 9219, 9220 | 1 to 102 unjustified refusals, with 16 MB sources | See below | The check |
+
+The refusals had two causes. A source leaves space for the largest expedited submission that waits for it, as documented.
+Lowering the limit by the largest client payload would excuse that at all times. The check instead finds, for each
+refusal, the expedited submissions that were undelivered then.
+
+The first version charged those in the smallest fragments, a quarter too much, and every run passed. A unit test showed the
+slack. With exact charges, 40 refusals of seed 9215 were unjustified again. The source had charged flow submissions that it
+had not recorded yet, a restart forgot them, and it then refused them. The check now counts them until that restart.
+All five saved histories pass with both terms.
