@@ -318,6 +318,7 @@ default cluster key. `audit` and `report` read no checkpoint, and nothing else i
 A search for state that a restore could change found none. It covered module-level caches, maps by `id`, iteration
 over sets, aliases of a `vec`, and collisions between the keys of shared objects. With six restores of every node, 1,500
 new random scenarios gave equal ledgers in the compiled build. A third had listed flows, which the test had omitted.
+Another 24 runs of `verification.exact_recovery` on the six families, from seed 91500, were all equal.
 
 The test of a restore with queued commits failed once under load. Both killed nodes had only their first checkpoint,
 whose commits were still queued, so they rightly replayed from 0. Its second kill now waits for two checkpoints.

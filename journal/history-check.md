@@ -291,3 +291,6 @@ The first version charged those in the smallest fragments, a quarter too much, a
 slack. With exact charges, 40 refusals of seed 9215 were unjustified again. The source had charged flow submissions that it
 had not recorded yet, a restart forgot them, and it then refused them. The check now counts them until that restart.
 All five saved histories pass with both terms.
+
+The manual's table has seeds 9401 to 9408, which ran before the report's fix. After it, all six scenarios passed
+again with seeds from 9501. `--hosts` was not repeated.
