@@ -82,7 +82,9 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     for flows, load, is_truncated in _solve_commodities(plan, graph, groups, residual):
         loads[flows[0].destination.node] = load
         truncated_flows += flows * is_truncated
-    fills_store = not residual[graph.window == STORAGE_ARC].all()
+    # A store limits the bytes that it holds, and those that it can grant credit for.
+    is_store_limit = (graph.window == STORAGE_ARC) | (capacity < graph.capacity)
+    fills_store = (graph.capacity - residual >= capacity)[is_store_limit].any()
     if fills_store or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows):
         result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
         if result is not None:
