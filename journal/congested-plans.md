@@ -79,7 +79,12 @@ lose 1.3 points to version 0.2.0, and `hub-children` varies by five points with 
 
 Through a small relay behind a 300 s link, stores of 290, 300, 310, 320 and 400 kB passed 154, 351, 170, 339
 and 240 of 500 bundles on the fine graph, and pass 259, 269, 282, 296 and 368 now. The test that required 280
-at 300 kB now checks three of the other sizes.
+at 300 kB now checks other sizes.
+
+Those five sizes hid a regression: at 298, 302 and 305 kB the plan got no quotas, and passed 56 bundles. Quotas for
+a single source needed a saturated storage arc, but holding bytes at the source or at the relay costs the flow the same.
+A flow that needs more than the receiver's store per round trip now counts as filling it too. The three sizes pass 275,
+271 and 279, and the delivered shares of the 120 plans of `compare_routing.py` did not change.
 
 A plan update still solves the whole flow again. Mapping the old quotas to the new windows was not tried.
 
@@ -94,6 +99,27 @@ A plan update still solves the whole flow again. Mapping the old quotas to the n
 ## Results on new seeds
 
 Commit 6853ed2, compiled, virtual payloads, on eight-core AMD EPYC VMs with 32 GB.
+
+### 1,000 node processes
+
+Whole commands, one run each on an otherwise idle VM, seed 8101. A VM has 23.7 GB of free disk, which limits the days. In the
+rows marked *, old frame logs were deallocated late in the run to make room for the audit; only a recovery reads them. The relay
+is the busiest of the first two hours under `sabr` (`constellation`: half an hour under `balanced`). Every audit passed.
+
+| Family | Variant | Days | Wall, s | CPU, s | Memory, GB | Million copies | Undelivered | Seconds per 12 plan hours |
+|---|---|---|---|---|---|---|---|---|
+| `mars-relay` | Load 2* | 3.5 | 1,517 | 9,731 | 18.5 | 61.5 | 0 | 160 to 260 |
+| `mars-relay` | Half stores* | 7 | 1,881 | 11,702 | 18.6 | 58.7 | 0 | 100 to 140 |
+| `constellation` | Load 2* | 2 | 1,268 | 8,977 | 20.2 | 47.3 | 0 | 280 to 300 |
+| `constellation` | Half stores | 2.5 | 1,006 | 6,975 | 20.3 | 28.0 | 0 | 160 to 200 |
+| `constellation` | Relay down | 2.5 | 1,141 | 7,628 | 21.4 | 28.1 | 0.032% | 200 to 220 |
+| `multihomed` | Load 2* | 4 | 1,424 | 8,654 | 16.2 | 55.1 | 0 | 150 to 200 |
+| `multihomed` | Half stores* | 7 | 1,548 | 8,929 | 15.7 | 48.2 | 0 | 90 to 120 |
+| `multihomed` | Relay down* | 7 | 1,424 | 9,068 | 15.7 | 48.3 | 0.017% | 80 to 110 |
+| `solar-system` | Load 2 | 2.5 | 675 | 4,184 | 15.7 | 48.3 | 0.010% | 120 to 130 |
+| `solar-system` | Half stores | 5 | 1,105 | 7,142 | 15.8 | 47.7 | 0 | 90 to 120 |
+| `solar-system` | Relay down | 5 | 1,070 | 7,121 | 15.5 | 48.0 | 0.002% | 80 to 120 |
+| `stress` | Relay down | 7 | 349 | 2,015 | 11.9 | 60.3 | 0.009% | 10 to 50 |
 
 ### Ten times the size
 
