@@ -36,6 +36,8 @@ PROBE_SERVICE = 99
 CONTACT_GUARD_SECONDS = 0.1
 # A probe whose segment the link loses takes at least three light times.
 RETRANSMITTED_ERROR = 1.9
+# Light times after the last probe: a timeout, a checkpoint's round trip and the repair take five.
+DRAIN_DELAY_COUNT = 7
 
 
 def send_probes(
@@ -110,7 +112,7 @@ def report_delays(directory: Path, options: argparse.Namespace, run_options: lis
         start_run(directory, scenario, speed, run_options) as client,
         ThreadPoolExecutor(len(nodes) + 1) as pool,
     ):
-        deadline = time.monotonic() + seconds + 2 * max_delay
+        deadline = time.monotonic() + seconds + DRAIN_DELAY_COUNT * max_delay
         futures = [pool.submit(receive_probes, client, node.name, deadline) for node in nodes]
         kill = pool.submit(kill_busiest_node, client, seconds / 2) if options.kill else None
         probes = send_probes(client, scenario, speed, seconds)
@@ -122,7 +124,8 @@ def report_delays(directory: Path, options: argparse.Namespace, run_options: lis
     errors = np.abs([(end - probes[index][0]) / probes[index][1] - 1 for index, end in arrivals])
     errors = errors[errors < RETRANSMITTED_ERROR]
     print_errors("observer", len(errors), *np.percentile(errors, [50, 99, 100]))
-    print(f"observer: {len(probes) - len(errors)} more probes were retransmitted or still missing")
+    late_count, missing_count = len(arrivals) - len(errors), len(probes) - len(arrivals)
+    print(f"observer: {late_count} more probes were retransmitted, {missing_count} still missing")
     reported = read_summary(directory / "run").wall_delay_error.deep_space_relative
     print_errors("summary", reported.count, reported.p50, reported.p99, reported.max)
 
