@@ -15,38 +15,40 @@ from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
 
+import numpy as np
+
 from lighttime.cluster.launch.deployment import Deployment, merge_node_statuses
-from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.manifest import MANIFEST_NAME, read_manifest
 
 SAMPLE_PERIOD_SECONDS = 0.5
 PRINT_PERIOD_SECONDS = 10
 
 
 def sample_plan_times(process: subprocess.Popen, run_directory: Path):
-    """Yield the plan seconds that all nodes have reached, without the probes of `status`."""
-    while process.poll() is None and not (run_directory / "run.json").exists():
-        time.sleep(SAMPLE_PERIOD_SECONDS)
+    """Yield the plan seconds that all nodes have reached, until the ledgers are collected."""
     with closing(Deployment.open(run_directory, read_manifest(run_directory))) as deployment:
-        while process.poll() is None:
+        while process.poll() is None and not read_manifest(run_directory).closed_nodes:
             nodes = merge_node_statuses(deployment.layout, deployment.poll_hosts())
             yield min(node.plan_time for node in nodes) / 1e9
             time.sleep(SAMPLE_PERIOD_SECONDS)
 
 
-def sample_progress(process: subprocess.Popen, run_directory: Path, start: float) -> list[float]:
-    """Return the wall seconds since `start` at which the slowest node had advanced."""
-    advance_times = []
+def sample_progress(
+    process: subprocess.Popen, run_directory: Path, start: float
+) -> list[tuple[float, float]]:
+    """Return the wall seconds since `start`, and the plan seconds, of each advance."""
+    advances = []
     plan_time = printed_plan_time = printed_wall_time = 0.0
     for sample in sample_plan_times(process, run_directory):
         wall_time = time.monotonic() - start
         if sample > plan_time:
             plan_time = sample
-            advance_times.append(wall_time)
+            advances.append((wall_time, plan_time))
         if wall_time >= printed_wall_time + PRINT_PERIOD_SECONDS:
             speed = (plan_time - printed_plan_time) / (wall_time - printed_wall_time)
             print(f"{wall_time:.0f} s: {plan_time / 3600:.2f} h, {speed:.0f}x", flush=True)
             printed_plan_time, printed_wall_time = plan_time, wall_time
-    return advance_times
+    return advances
 
 
 def main() -> None:
@@ -58,22 +60,34 @@ def main() -> None:
         with subprocess.Popen(
             [sys.executable, "-m", "lighttime", *arguments], stdout=subprocess.DEVNULL
         ) as process:
-            advance_times = sample_progress(process, run_directory, start)
+            while not (run_directory / MANIFEST_NAME).exists():
+                if process.poll() is not None:
+                    sys.exit(process.returncode)
+                time.sleep(SAMPLE_PERIOD_SECONDS)
+            placement_time = time.monotonic() - start
+            advances = sample_progress(process, run_directory, start)
+            collection_time = time.monotonic() - start
         seconds = time.monotonic() - start
         if process.returncode:
             sys.exit(f"run exited with status {process.returncode}")
-        host_count = len(set(read_manifest(run_directory).layout.node_hosts))
+        manifest = read_manifest(run_directory)
         summary = json.loads((run_directory / "summary.json").read_text())
-    first, last = advance_times[0], advance_times[-1]
-    stall = max((after - before for before, after in pairwise(advance_times)), default=0)
+    wall_times, plan_times = zip(*advances, strict=True)
+    first, last = wall_times[0], wall_times[-1]
+    traffic_end = min(manifest.traffic_end / 1e9, plan_times[-1])
+    speed = (traffic_end - plan_times[0]) / (np.interp(traffic_end, plan_times, wall_times) - first)
+    stall = max((after - before for before, after in pairwise(wall_times)), default=0)
     bundles = summary["bundles"]
     print(
-        f"{seconds:.1f} s wall on {host_count} hosts: "
-        f"start {first:.1f} s, replay {last - first:.1f} s, "
-        f"collection and audit {seconds - last:.1f} s; longest stall {stall:.1f} s; "
+        f"{seconds:.1f} s wall on {len(set(manifest.layout.node_hosts))} hosts: "
+        f"input and placement {placement_time:.1f} s, start {first - placement_time:.1f} s, "
+        f"replay {last - first:.1f} s ({speed:.0f}x under traffic), "
+        f"collection {collection_time - last:.1f} s, audit {seconds - collection_time:.1f} s; "
+        f"longest stall {stall:.1f} s; "
         f"{sum(node['restarts'] for node in summary['nodes'])} restarts, "
         f"{bundles['delivered']}/{bundles['offered']} delivered, digest {summary['digest'][:8]}"
     )
+    print(f"mean hops {summary['mean_hops']}, latency {summary['latency']}")
 
 
 if __name__ == "__main__":
