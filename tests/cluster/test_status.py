@@ -3,16 +3,19 @@
 import threading
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.host import HostStatus
+from lighttime.cluster.launch import monitor
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.local_host import LocalHost
-from lighttime.cluster.manifest import Manifest
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.emulator import context
 from lighttime.plan.constants import HOUR, SECOND
@@ -119,3 +122,17 @@ def test_paced_clock_that_arrived_late_is_advanced_and_never_set_back(hosts, lat
     for host in hosts:
         host.set_elapsed_time(0)
         assert host.get_status().elapsed_time >= HOUR // 2
+
+
+def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
+    tmp_path, hosts, monkeypatch
+):
+    monkeypatch.setattr(monitor, "STALL_TIMEOUT_S", -1)
+    write_record(tmp_path / MANIFEST_NAME, MANIFEST)
+    (tmp_path / "ledger").mkdir()
+    for host in hosts:
+        get_row(host)[context.STATUS_PHASE] = context.PHASE_CLOSED
+        host.collect_results = Mock(side_effect=[None, AssertionError("collected twice")])
+    with closing(Deployment(LAYOUT, hosts)) as deployment:
+        monitor.Monitor(tmp_path, deployment, threading.Event(), Mock()).watch_run()
+    assert [node.pid for node in read_manifest(tmp_path).closed_nodes] == [1000, 1001]

@@ -37,6 +37,10 @@ _MAX_EXPORT_FAILURE_COUNT: Final = 5
 StatusCallback = Callable[[RunStatus], None]
 
 
+def _are_nodes_closed(nodes: list[NodeStatus]) -> bool:
+    return all(node.phase == PHASE_CLOSED for node in nodes)
+
+
 class Monitor:
     """Owns `deployment`, and replaces it when another launcher begins a new epoch."""
 
@@ -104,7 +108,12 @@ class Monitor:
         self._direct_hosts(manifest, statuses)
         self._record_progress(nodes)
         self._report_status(manifest, statuses, is_inspected)
-        return all(node.phase == PHASE_CLOSED for node in nodes) and self._collect_results(nodes)
+        if is_inspected and _are_nodes_closed(nodes):
+            nodes = self._poll_nodes()  # inspection clears the pids, which reveal a restart
+        return _are_nodes_closed(nodes) and self._collect_results(nodes)
+
+    def _poll_nodes(self) -> list[NodeStatus]:
+        return merge_node_statuses(self.deployment.layout, self.deployment.poll_hosts())
 
     def _get_stall_time(self) -> float:
         return time.monotonic() - self._progress_time
@@ -169,7 +178,7 @@ class Monitor:
 
     def _have_nodes_stayed_closed(self, nodes: list[NodeStatus]) -> bool:
         """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
-        return merge_node_statuses(self.deployment.layout, self.deployment.poll_hosts()) == nodes
+        return self._poll_nodes() == nodes
 
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):
