@@ -290,7 +290,8 @@ all 120 plans deliver every byte. In parentheses is 12d4a8f on the same plans.
 | `products` | 1.00 | 0.09% | 7 |
 
 Three days of `solar-system` with 1,000 nodes deliver all 4.3 million bundles on seeds 101 and 102, of which 1.2% and
-0.4% revisit a node.
+0.4% revisit a node. One day of each of the first four families with 1,000 nodes (seed 7,001) delivers everything too.
+At ea02c37, after changes to routing, the 100 two-day plans again deliver every byte.
 
 | Halcyon week, seed | 7 | 821 | 931 | 932 | 933 |
 |---|---|---|---|---|---|
