@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from lighttime.plan.constants import BULK, EXPEDITED, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED, NEVER, SECOND
 from lighttime.protocol.routing import interface
 from lighttime.protocol.routing.quotas import QuotaTable
 from lighttime.protocol.routing.route import Volume, WindowLoads
@@ -329,3 +329,17 @@ def test_sent_bytes_are_charged_to_the_earliest_quota_of_their_next_hop():
         (2, 40),
         (1, 100),
     ]
+
+
+@pytest.mark.parametrize(
+    ("spare_volume", "full_time", "expected"),
+    [(10**6, NEVER, [SLOW, FAST]), (0, NEVER, [SLOW]), (10**6, 0, [SLOW])],
+)
+def test_backlog_for_a_later_quota_may_take_an_idle_link(spare_volume, full_time, expected):
+    run_config = make_run_config(TWO_PATHS, nodes=NODES, payload_mode="virtual")
+    tables = run_config.routing_tables
+    tables["quotas"] = np.array([(SOURCE, SINK, 1000 * SECOND, 0, 2100 * SECOND, 1, 10**6)]).T
+    tables["forecast"] = np.array([[spare_volume] * 4, [full_time] * 4])
+    allocations = list_allocations(ClassPlanner(run_config, SOURCE, SINK).add_bundles(5))
+    assert [item.route.next_hop for item in allocations] == expected
+    assert [item.is_excess for item in allocations] == [hop == FAST for hop in expected]

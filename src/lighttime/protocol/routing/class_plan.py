@@ -8,7 +8,7 @@ from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.queues import RangeQueue
 from lighttime.protocol.routing.balanced import BalancedRouter
-from lighttime.protocol.routing.graph import IS_TRANSIT, TYPE_BIT
+from lighttime.protocol.routing.graph import FULL_TIME, IS_TRANSIT, SPARE_VOLUME, TYPE_BIT
 from lighttime.protocol.routing.interface import (
     BASIS_DEADLINE,
     BASIS_NEIGHBOR_FULL,
@@ -114,6 +114,8 @@ class ClassPlan:
                 self._quotas = []
             bundle, expiry = self._find_bundle(self._offset)
             route = self._find_route(bundle, expiry)
+        if self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
+            self._offer_earliest_route()
         self.valid_until = min(self.valid_until, finder.valid_until)
         while queue.size and not self.allocations:
             self._quotas, self._may_search = [], False
@@ -304,6 +306,27 @@ class ClassPlan:
             self.is_complete = self._offset >= queue.size
             self.spare_size = max(0, route.relay_capacity - size)
             self._book_allocation(allocation)
+
+    def _offer_earliest_route(self) -> None:
+        """Offer the backlog to an idle link that precedes its quotas, if no later hop is in demand.
+
+        Traffic deviates from the forecast, which may have left this class no quota on that link.
+        """
+        queue, forecast = self._queue, self._router.spare_search.forecast
+        head = queue.get_head()
+        route = self.finder.find_unloaded_route(head, False)
+        if (
+            route is None
+            or route.arrival >= min(head.expiry, self.allocations[-1].route.arrival)
+            or route.visits_node(self._visited)
+            or any(item.route.next_hop == route.next_hop for item in self.allocations)
+            or any(forecast.item(SPARE_VOLUME, hop.window) < queue.size for hop in route.hops[1:])
+            or any(forecast.item(FULL_TIME, hop.window) < route.arrival for hop in route.hops)
+        ):
+            return
+        allocation = Allocation(route, head, head.expiry, queue.size, BASIS_SPARE)
+        allocation.is_excess = True
+        self.allocations.append(allocation)
 
     def _book_allocation(self, allocation: Allocation) -> None:
         route, ready_times = allocation.route, self.finder.ready_times
