@@ -30,6 +30,7 @@ Rejected designs are in `experiments/`.
 | [handovers](handovers.md) | Partial custody and selective resending |
 | [history-check](history-check.md) | History check |
 | [hop-costs](hop-costs.md) | Hop costs, cost tables and bookings |
+| [idle-quota-links](idle-quota-links.md) | A downlink that idled beside a backlog |
 | [independent-decoders](independent-decoders.md) | Wire formats and independent decoders |
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
@@ -70,6 +71,7 @@ Rejected designs are in `experiments/`.
 | [tls](tls.md) | TLS between hosts |
 | [transport](transport.md) | Transport |
 | [tuner-few-replays](tuner-few-replays.md) | Tuning in few replays, and under crashes |
+| [tuner-final-checks](tuner-final-checks.md) | An independent check of the tuner |
 | [tuner-requirements](tuner-requirements.md) | A tuner that keeps requirements |
 | [tuner-sizing](tuner-sizing.md) | Sizing a week's limits in ten minutes |
 | [tuner-whole-runs](tuner-whole-runs.md) | The tuner on whole runs |
