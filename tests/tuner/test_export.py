@@ -3,7 +3,10 @@
 import csv
 import json
 import re
+import subprocess
+import tomllib
 from dataclasses import replace
+from pathlib import Path
 
 from lighttime.plan.constants import BULK, EXPEDITED
 from lighttime.plan.settings_file import load_settings
@@ -13,7 +16,6 @@ from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.tuning import tune_scenario
 from tests.support.scenarios import both_ways, make_flow, make_scenario
-from verification.flight_software import read_manual_commands
 
 CONTACTS = [
     *both_ways("a", "relay", 0, 900, 1e6, 1, 0.01),
@@ -23,12 +25,29 @@ FLOWS = [
     make_flow("a", "b", size=100, lifetime=600, priority=BULK),
     make_flow("b", "a", size=100, priority=EXPEDITED),
 ]
+BOUND_PORT_PATTERN = r'"\w*[Bb]ound\w*Port\w*": (\d+)'
 SETTINGS = ["ltp.max_sessions=10", "nodes.*.storage=3.56MB"]
 
 
 def export_files(export, *assignments, contacts=CONTACTS, flows=FLOWS, has_epoch=False):
     plan = replace(make_scenario(contacts, flows).plan, has_epoch=has_epoch)
     return export(ExportModel(plan, load_settings(None, [*SETTINGS, *assignments]))).files
+
+
+def read_manual_commands(target):
+    """Return the manual's scripts that start the nodes of `target`, receive and send."""
+    text = (Path(__file__).parents[2] / "docs" / "exports.md").read_text()
+    section = text.split(f"\n## {target.upper()}\n")[1].split("\n## ")[0]
+    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+
+def read_overlay(files):
+    """Return the files that `links` runs, and the hop and target port of each listening port."""
+    overlay = files | {name[6:]: text for name, text in files.items() if name.startswith("links/")}
+    return overlay, {
+        port["listen_port"]: (port["source"], port["destination"], port["target_port"])
+        for port in tomllib.loads(overlay["ports.toml"])["ports"]
+    }
 
 
 def read_ion_config(files, number):
@@ -89,7 +108,7 @@ def test_hdtn_does_not_ping_a_neighbor_that_cannot_answer():
 
 def test_hdtn_nodes_and_applications_can_share_a_machine():
     files = export_files(export_hdtn)
-    ports = re.findall(r'"\w*[Bb]ound\w*Port\w*": (\d+)', "".join(files.values()))
+    ports = re.findall(BOUND_PORT_PATTERN, "".join(files.values()))
     assert len(ports) == len(set(ports)) == 20
     (sender,) = json.loads(files["send1.json"])["outductVector"]
     assert sender["remotePort"] == read_ducts(files, 1, "induct")[-1]["boundPort"]
@@ -134,6 +153,30 @@ def test_stores_hold_the_smallest_bundles_that_fit_the_budget():
         assert storage["totalStorageCapacityBytes"] == 10_000 * 4096  # each is charged 356 B
         heap_words = read_ion_config(export_files(export_ion, flows=flows), 2)["heapWords"]
         assert 8 * int(heap_words) * 0.4 > 10_000 * 1560
+
+
+def test_ion_overlay_sends_through_the_port_of_each_hop():
+    files, ports = read_overlay(export_files(export_ion))
+    spans = re.findall(r"udplso 127.0.0.1:(\d+)", files["node2/node2.rc"])
+    assert [ports[int(port)] for port in spans] == [("relay", "a", 11113), ("relay", "b", 11115)]
+    assert not ports.keys() & {11113, 11114, 11115}
+
+
+def test_hdtn_overlay_sends_data_and_reports_through_opposite_hops():
+    files, ports = read_overlay(export_files(export_hdtn))
+    outduct, induct = read_ducts(files, 2, "outduct")[1], read_ducts(files, 3, "induct")[0]
+    assert ports[outduct["remotePort"]] == ("relay", "b", induct["boundPort"])
+    assert ports[induct["ltpRemoteUdpPort"]] == ("b", "relay", outduct["ltpSenderBoundPort"])
+    bound_ports = re.findall(BOUND_PORT_PATTERN, "".join(files.values()))
+    assert not ports.keys() & set(map(int, bound_ports))
+
+
+def test_start_scripts_parse_and_use_the_applications_as_the_manual_does():
+    for target, export in ("ion", export_ion), ("hdtn", export_hdtn):
+        script = export_files(export)["links/start.sh"]
+        subprocess.run(["bash", "-n"], input=script, text=True, check=True)
+        for command in read_manual_commands(target)[1:]:
+            assert " ".join(command.rstrip("&\n").split()) in " ".join(script.split())
 
 
 def test_tuner_writes_the_files_that_the_manual_names(tmp_path):

@@ -14,14 +14,23 @@ from lighttime.scenario.formats.hdtn import format_hdtn
 from lighttime.tuner.export.link_timing import HDTN_PING_INTERVAL
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
+    FLOWS_NAME,
     HOST,
     Export,
     ExportedNode,
     ExportedSpan,
     ExportModel,
 )
+from lighttime.tuner.export.ports import (
+    PORTS,
+    PortAllocator,
+    PortSelector,
+    PortsFile,
+    select_direct_port,
+)
+from lighttime.tuner.export.start_script import build_overlay
 
-_PORTS: Final = range(11_113, 32_768)  # below Linux's ephemeral ports
+_STARTUP_SECONDS: Final = 20  # of the nodes and their applications
 _RECEIVE_BUFFER_COUNT: Final = 1000
 # With `enforceBundlePriority`, all bundles pass through storage, which gets half of the pipeline.
 _PIPELINE_FACTOR: Final = 2
@@ -112,7 +121,11 @@ def _compute_storage_capacity(model: ExportModel, node: ExportedNode) -> int:
 
 
 def _build_node(
-    model: ExportModel, node: ExportedNode, applications: list[_Application], ports: Ports
+    model: ExportModel,
+    node: ExportedNode,
+    applications: list[_Application],
+    ports: Ports,
+    select_port: PortSelector,
 ) -> JsonObject:
     settings, ping_seconds = model.settings, HDTN_PING_INTERVAL // SECOND
     inducts = [
@@ -120,7 +133,9 @@ def _build_node(
         | {
             "boundPort": ports["data", span.peer_index, node.index],
             "ltpRemoteUdpHostname": HOST,
-            "ltpRemoteUdpPort": ports["reports", span.peer_index, node.index],
+            "ltpRemoteUdpPort": select_port(
+                node.index, span.peer_index, ports["reports", span.peer_index, node.index]
+            ),
             "ltpReportSegmentMtu": settings.ltp.segment_size,
             "ltpMaxExpectedSimultaneousSessions": span.import_sessions,
             "ltpRxDataSegmentSessionNumberRecreationPreventerHistorySize": span.import_sessions,
@@ -136,7 +151,9 @@ def _build_node(
         | {
             "nextHopNodeId": span.peer_number,
             "remoteHostname": HOST,
-            "remotePort": ports["data", node.index, span.peer_index],
+            "remotePort": select_port(
+                node.index, span.peer_index, ports["data", node.index, span.peer_index]
+            ),
             "ltpSenderBoundPort": ports["reports", node.index, span.peer_index],
             "ltpDataSegmentMtu": settings.ltp.segment_size,
             "ltpCheckpointEveryNthDataSegment": span.checkpoint_interval,
@@ -267,13 +284,17 @@ def _describe_capacities(model: ExportModel) -> str:
     )
 
 
+def _format_documents(documents: dict[str, JsonObject]) -> dict[str, str]:
+    return {name: json.dumps(document, indent=2) + "\n" for name, document in documents.items()}
+
+
 def export_hdtn(model: ExportModel) -> Export:
     applications = _assign_applications(model)
     documents, plan_losses = _build_contact_plans(model, applications)
-    ports: Ports = defaultdict(cycle(_PORTS).__next__)
+    ports: Ports = defaultdict(cycle(PORTS).__next__)
     for node, items in zip(model.nodes, applications, strict=True):
         name = f"node{node.number}"
-        documents[f"{name}.json"] = _build_node(model, node, items, ports)
+        documents[f"{name}.json"] = _build_node(model, node, items, ports, select_direct_port)
         if items:
             outduct = _build_application_outduct(model, node.number, ports["send", node.index])
             documents[f"send{node.number}.json"] = {
@@ -283,6 +304,15 @@ def export_hdtn(model: ExportModel) -> Export:
         for item in items:
             induct = _build_application_induct(ports["receive", node.index, item.service])
             documents[item.receive_config] = {"inductConfigName": name, "inductVector": [induct]}
-    files = {name: json.dumps(document, indent=2) + "\n" for name, document in documents.items()}
-    files["flows.csv"] = _format_flows(model, applications)
+    files = _format_documents(documents)
+    files[FLOWS_NAME] = _format_flows(model, applications)
+    allocator = PortAllocator(model.plan, len(ports))
+    redirected = {
+        f"node{node.number}.json": _build_node(model, node, items, ports, allocator.allocate_port)
+        for node, items in zip(model.nodes, applications, strict=True)
+    }
+    ports_file = PortsFile(allocator.ports, "hdtn")
+    files |= build_overlay(
+        model, files, _format_documents(redirected), ports_file, _STARTUP_SECONDS
+    )
     return Export(files, [*COMMON_LOSSES, *_LOSSES, _describe_capacities(model)], plan_losses)

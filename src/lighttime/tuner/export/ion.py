@@ -8,7 +8,22 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Flow
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.ion import format_ion
-from lighttime.tuner.export.model import COMMON_LOSSES, HOST, Export, ExportedNode, ExportModel
+from lighttime.tuner.export.model import (
+    COMMON_LOSSES,
+    FLOWS_NAME,
+    HOST,
+    Export,
+    ExportedNode,
+    ExportModel,
+)
+from lighttime.tuner.export.ports import (
+    PORTS,
+    PortAllocator,
+    PortSelector,
+    PortsFile,
+    select_direct_port,
+)
+from lighttime.tuner.export.start_script import build_overlay
 
 _WORD_SIZE: Final = 8
 _MEMORY_ALIGNMENT: Final = 16  # ION rejects a working memory of any other size
@@ -27,7 +42,8 @@ _MIN_SDR_WORKING_MEMORY: Final = 4_000_000
 _MAX_SEGMENT_LOSS_RATE: Final = 0.99
 _MIN_RETRIES: Final = 3
 _FIRST_MEMORY_KEY: Final = 1000  # below ION's default and generated keys
-_FIRST_PORT: Final = 11_113
+_MIN_STARTUP_SECONDS: Final = 3
+_LOADING_SECONDS: Final = 1e-6  # per node and squared contact count
 
 _LOSSES: Final = [
     "Storage: ION limits inbound and outbound data in files separately, in whole megabytes; each "
@@ -81,7 +97,7 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
     return "".join(f"{key} {value}\n" for key, value in values.items())
 
 
-def _format_commands(model: ExportModel, node: ExportedNode) -> str:
+def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSelector) -> str:
     settings = model.settings
     megabytes = math.ceil(node.storage / 10**6)
     own_queue_seconds = math.ceil((settings.processing_delay + settings.timers.margin) / SECOND)
@@ -97,17 +113,18 @@ def _format_commands(model: ExportModel, node: ExportedNode) -> str:
     bundle += ["a protocol ltp", f"a induct ltp {node.number} ltpcli"]
     for span in node.spans:
         peer = span.peer_number
+        port = select_port(node.index, span.peer_index, PORTS.start + span.peer_index)
         queue_seconds = math.ceil(2 * (settings.processing_delay + span.margin) / SECOND)
         ltp += [
             f"a span {peer} {factor * span.export_sessions} {factor * span.import_sessions} "
             f"{settings.ltp.segment_size} {span.block_size} {aggregation_seconds} "
-            f"'udplso {HOST}:{_FIRST_PORT + span.peer_index}' "
+            f"'udplso {HOST}:{port}' "
             f"{max(1, queue_seconds - own_queue_seconds)}",
             f"m span {peer} maxretries {max(_MIN_RETRIES, span.max_retries)}",
         ]
         bundle += [f"a outduct ltp {peer} ltpclo", f"a plan ipn:{peer}.0"]
         bundle.append(f"a planduct ipn:{peer}.0 ltp {peer}")
-    ltp.append(f"s 'udplsi {HOST}:{_FIRST_PORT + node.index}'")
+    ltp.append(f"s 'udplsi {HOST}:{PORTS.start + node.index}'")
     sections = {"ionadmin": ion, "ionsecadmin": ["1"], "ltpadmin": ltp, "bpadmin": [*bundle, "s"]}
     return "\n".join(
         "\n".join([f"## begin {program}", *lines, f"## end {program}", ""])
@@ -130,10 +147,17 @@ def export_ion(model: ExportModel) -> Export:
 
     files = {
         "contacts.ionrc": text if plan.has_epoch else f"@ +0\n{text}",
-        "flows.csv": model.format_flows(get_flow_columns),
+        FLOWS_NAME: model.format_flows(get_flow_columns),
     }
+    allocator, redirected_files = PortAllocator(plan, len(plan.nodes)), {}
     for node in model.nodes:
         name = f"node{node.number}"
-        files[f"{name}/{name}.rc"] = _format_commands(model, node)
+        path = f"{name}/{name}.rc"
+        files[path] = _format_commands(model, node, select_direct_port)
+        redirected_files[path] = _format_commands(model, node, allocator.allocate_port)
         files[f"{name}/{name}.ionconfig"] = _format_memory(model, node)
+    loading_seconds = _LOADING_SECONDS * len(plan.nodes) * len(plan.contacts.start) ** 2
+    startup_seconds = _MIN_STARTUP_SECONDS + math.ceil(loading_seconds)
+    ports_file = PortsFile(allocator.ports, "ion")
+    files |= build_overlay(model, files, redirected_files, ports_file, startup_seconds)
     return Export(files, [*COMMON_LOSSES, *_LOSSES], plan_losses)

@@ -20,6 +20,7 @@ from lighttime.tuner.export.bundles import BundleMix, build_bundle_mix
 from lighttime.tuner.export.restrictions import remove_storage_limits
 
 HOST: Final = "127.0.0.1"
+FLOWS_NAME: Final = "flows.csv"
 COMMON_LOSSES: Final = [
     "Lifetimes and the maximum bundle size: the sending application must apply those of flows.csv.",
     "Custody: a node releases a bundle when LTP has delivered it to the next hop.",
