@@ -108,7 +108,8 @@ def test_hdtn_does_not_ping_a_neighbor_that_cannot_answer():
 
 def test_hdtn_nodes_and_applications_can_share_a_machine():
     files = export_files(export_hdtn)
-    ports = re.findall(BOUND_PORT_PATTERN, "".join(files.values()))
+    texts = [text for name, text in files.items() if not name.startswith("links/")]
+    ports = re.findall(BOUND_PORT_PATTERN, "".join(texts))
     assert len(ports) == len(set(ports)) == 20
     (sender,) = json.loads(files["send1.json"])["outductVector"]
     assert sender["remotePort"] == read_ducts(files, 1, "induct")[-1]["boundPort"]

@@ -76,7 +76,7 @@ def test_relay_must_hold_all_that_arrives(tune, target, storage, expected_status
 
 
 def test_store_must_fit_a_pass_that_hdtn_starts_early(tune):
-    """The trials receive 1.1 MB in the first pass, and HDTN up to 2.3 MB."""
+    """The trials receive under 1 MB in the first pass, and HDTN up to 2.3 MB."""
     contacts = [*both_ways("a", "relay", 0, 20), *both_ways("a", "relay", 200, 300)]
     contacts += both_ways("relay", "b", 30, 400, 1e7)
     flow = make_flow("a", "b", size=50_000, count=50, interval=0.001)
@@ -104,10 +104,10 @@ def test_hdtn_pass_starts_when_a_ping_can_be_answered():
     contacts += [("b", "a", 0, 100, 1e6, 10), ("b", "a", 300, 400, 1e6, 10)]
     windows = list_windows(make_scenario(contacts), "hdtn", "timers.round_trip=25s")
     assert [window[:3] for window in windows] == [
-        (0, 50, 100),
-        (0, 340, 400),
-        (2, 50, 100),
-        (2, 350, 400),
+        (0, 55, 100),
+        (0, 345, 400),
+        (2, 55, 100),
+        (2, 355, 400),
     ]
 
 

@@ -83,9 +83,11 @@ def emulate_links(
         ports_file = read_ports_file(options.ports_path, plan, options.address)
     else:
         ports_file = assign_default_ports(plan)
-    if export_directory and not ports_file.program:
-        raise InputError(f"{options.ports_path}:1: missing key 'program'")
-    flows = read_exported_flows(export_directory, plan) if export_directory else []
+    flows = []
+    if export_directory:
+        if not ports_file.program:
+            raise InputError(f"{options.ports_path}:1: missing key 'program'")
+        flows = read_exported_flows(export_directory, plan, ports_file.program)
     with Relay(run_config, ports_file.ports, options.address, options.max_queue_time) as relay:
         write_files(directory, {PORTS_NAME: ports_file.format_text()})
         log = DatagramLog(run_config, directory)

@@ -3,25 +3,34 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from xxhash import xxh3_128_digest
 
 from lighttime.links.relay import Clock
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.tuner.export.model import FLOWS_NAME
+from lighttime.tuner.export.ports import Program
 from lighttime.tuner.export.start_script import parse_flow_rows
+
+# HDTN's `bpsendfile` submits a new file once its size has been constant for 3 s.
+_SENDER_DELAYS: Final[dict[Program, int]] = {"ion": 0, "hdtn": 3 * SECOND}
 
 
 class ExportedFlow(NamedTuple):
     flow: Flow
     destination: str
     max_bundle_size: int
+    sender_delay: int
+
+    def get_file_time(self, sequence_number: int) -> int:
+        """Return when the sender must get a submission's files to submit them on time."""
+        return self.flow.get_time(sequence_number) - self.sender_delay
 
     def list_files(self, sequence_number: int) -> Iterator[tuple[str, int]]:
         """Yield the name and size of each file, and so each bundle, of one submission."""
@@ -37,7 +46,7 @@ class Arrivals(NamedTuple):
     max_submission_lag: int
 
 
-def read_exported_flows(export_directory: Path, plan: Plan) -> list[ExportedFlow]:
+def read_exported_flows(export_directory: Path, plan: Plan, program: Program) -> list[ExportedFlow]:
     path = export_directory / FLOWS_NAME
     rows = parse_flow_rows(read_text(path))
     if [row.get("flow") for row in rows] != [escape_formula(flow.name) for flow in plan.flows]:
@@ -47,7 +56,7 @@ def read_exported_flows(export_directory: Path, plan: Plan) -> list[ExportedFlow
         size = row.get("max_bundle_size") or ""
         if not (row.get("destination") and size.isdecimal() and int(size)):
             raise InputError(f"{path}:{line}: expected a destination and a max_bundle_size above 0")
-        flows.append(ExportedFlow(flow, row["destination"], int(size)))
+        flows.append(ExportedFlow(flow, row["destination"], int(size), _SENDER_DELAYS[program]))
     return flows
 
 
@@ -57,7 +66,7 @@ def write_traffic(directory: Path, flows: list[ExportedFlow], end: int) -> None:
     for index, item in enumerate(flows):
         with (directory / "traffic" / str(index)).open("w") as file:
             file.writelines(
-                f"{item.flow.get_time(number) // 1000} {size} {index}-{name}\n"
+                f"{item.get_file_time(number) // 1000} {size} {index}-{name}\n"
                 for number in range(item.flow.count_submissions(end))
                 for name, size in item.list_files(number)
             )
@@ -75,14 +84,14 @@ def match_arrivals(directory: Path, flows: list[ExportedFlow], clock: Clock, end
     arrival_times, max_lag = [], 0
     for index, item in enumerate(flows):
         for number in range(item.flow.count_submissions(end)):
-            arrival_time = due_time = item.flow.get_time(number)
+            arrival_time = item.flow.get_time(number)
             for name, _ in item.list_files(number):
                 path, sent_time, times = directory / f"sent/{index}/{index}-{name}", end, []
                 if path.exists():
                     sent_time = clock.get_plan_time(path.stat().st_ctime_ns)
                     times = received[item.destination, xxh3_128_digest(path.read_bytes())]
                 arrival_time = max(arrival_time, times.pop() if times else NEVER)
-                max_lag = max(max_lag, sent_time - due_time)
+                max_lag = max(max_lag, sent_time - item.get_file_time(number))
             arrival_times.append(arrival_time)
     return Arrivals(
         end, np.array(arrival_times, np.int64), sum(map(len, received.values())), max_lag

@@ -48,6 +48,8 @@ _LOSSES: Final = [
     "expiry, so a flow with a shorter lifetime would delay the others.",
     "Light time: a duct has one value, the maximum over the plan.",
     "A link is down until a ping is answered. The trials omitted the start of every pass for that.",
+    "Routing: a node keeps a route until one of its own links changes, so bundles can loop after a "
+    "later hop's pass ends. The trials rerouted at once, and can be faster than HDTN.",
 ]
 
 # A port by its use and the indexes of its node and, for a hop or endpoint, its receiver or service.

@@ -66,9 +66,10 @@ def model_ion_links(plan: Plan, settings: Settings, table: ContactTable) -> Cont
 def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, link: int) -> IntArray:
     """Return the time by which a ping is answered in each pass of `link`, or NEVER."""
     node, peer = int(plan.link_source[link]), int(plan.link_destination[link])
-    # An unanswered ping is repeated after the LTP timeout; after the last retry, a new one starts.
+    # An unanswered ping is repeated after the LTP timeout. When the last retry has timed out, the
+    # next ping waits for the ping interval too.
     interval = HopParameters(plan, settings, node, peer).fixed_timeout
-    interval = max(interval, HDTN_PING_INTERVAL) + _CLOCK_PERIOD
+    interval += HDTN_PING_INTERVAL + _CLOCK_PERIOD
     rows = slice(*passes.offsets[link : link + 2])
     first_arrival = passes.start[rows] + passes.delay[rows]
     replies = np.full_like(first_arrival, NEVER)
