@@ -30,7 +30,7 @@ class ExportedFlow(NamedTuple):
 
     def get_file_time(self, sequence_number: int) -> int:
         """Return when the sender must get a submission's files to submit them on time."""
-        return self.flow.get_time(sequence_number) - self.sender_delay
+        return max(0, self.flow.get_time(sequence_number)) - self.sender_delay
 
     def list_files(self, sequence_number: int) -> Iterator[tuple[str, int]]:
         """Yield the name and size of each file, and so each bundle, of one submission."""

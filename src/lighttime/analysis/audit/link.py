@@ -27,7 +27,9 @@ _BIT_NANOSECONDS: Final = 8 * SECOND
 _DELAY_TOLERANCE_DIVISOR: Final = 100
 
 
-def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: IntArray) -> Selection:
+def _find_contacts(
+    table: ContactTable, link: IntArray, start: IntArray, end: IntArray
+) -> Selection:
     """Return the row in which each interval ends, if adjacent rows cover the whole interval."""
     used_links = np.bincount(link).nonzero()[0]
     first_rows = table.offsets.take(used_links)
@@ -44,7 +46,7 @@ def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: Int
     return contacts[np.where(is_covered, contact.index, -1)]
 
 
-def has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
+def _has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
     """Return whether `end - start` equals ceil(size * 8e9 / rate)."""
     duration = bursts.end - bursts.start
     # Both products may wrap around. Their difference is exact if the quotient is close.
@@ -64,13 +66,13 @@ def _check_transmissions(shard: Shard) -> None:
     require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
     require("link.wrong_node", bursts, plan.link_source.take(bursts.link) == bursts.node)
-    planned = find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
-    radio = find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
+    planned = _find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
+    radio = _find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
     is_inside = planned.is_found & radio.is_found & (radio.start <= bursts.start)
     require("link.outside_plan", bursts, is_inside)
     is_consistent = (bursts.start <= bursts.time) & (bursts.time <= bursts.end)
     is_consistent &= (bursts.start <= bursts.last_start) & (bursts.last_start <= bursts.end)
-    is_consistent &= ~is_inside | has_exact_duration(bursts, radio.rate)
+    is_consistent &= ~is_inside | _has_exact_duration(bursts, radio.rate)
     require("link.rate", bursts, is_consistent)
 
     # After an unscripted restart a node may transmit in the same plan interval again.
@@ -91,7 +93,7 @@ def _check_receptions(shard: Shard) -> None:
     received = shard.records[RECEIVE]
     destinations = shard.run_config.plan.link_destination.take(received.link)
     require("link.wrong_node", received, destinations == received.node)
-    contact = find_contacts(
+    contact = _find_contacts(
         shard.run_config.actual, received.link, received.first_start, received.end
     )
     require("link.outside_contact", received, contact.is_found)
