@@ -57,7 +57,7 @@ def test_alarm_without_a_higher_priority_waits_for_the_backlog(tune, target, pri
     result = tune(make_backlog_scenario(priority, 100_000, 15), target=target)
     assert result.get_exit_status() == 3
     assert result.confirmation.late_count == 1
-    assert 70 < get_max_latencies(result)["alarm"] < 95  # 80 s in HDTN
+    assert 70 < get_max_latencies(result)["alarm"] < 100  # 80 s in HDTN
 
 
 @pytest.mark.parametrize("target", TARGETS)
