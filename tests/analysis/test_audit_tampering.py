@@ -36,6 +36,12 @@ def duplicate_record(*arguments):
     return methodcaller("duplicate_record", *arguments)
 
 
+def extend_reception_into_handover(editor):
+    """Move the first reception from the relay, whose acquisition follows the handover, by 1 ns."""
+    index = editor.get_values(EARTH, schema.RECEIVE, "first_start").tolist().index(150 * SECOND)
+    editor.add_to_fields(EARTH, schema.RECEIVE, index, first_start=-1)
+
+
 def extend_bulk_burst(editor):
     """Move the last bulk segment before the first expedited block to just before that block."""
     index = editor.get_values(ROVER, schema.TRANSMIT, "priority").tolist().index(2)
@@ -183,6 +189,9 @@ EDITS = [
     ("link.rate", "relay", add_to_fields(ROVER, schema.TRANSMIT, size=1)),
     ("link.rate", "relay", add_to_fields(ROVER, schema.TRANSMIT, last_start=900 * SECOND)),
     ("link.overlap", "relay", duplicate_record(ROVER, schema.TRANSMIT)),
+    ("link.acquisition", "handover", add_to_fields(ROVER, schema.TRANSMIT, start=-1)),
+    ("link.acquisition", "handover", add_to_fields(EARTH, schema.RECEIVE, first_start=-1)),
+    ("link.antennas", "handover", extend_reception_into_handover),
     ("link.outside_contact", "relay", add_to_fields(EARTH, schema.RECEIVE, first_start=-1)),
     ("link.delay", "relay", add_to_fields(EARTH, schema.RECEIVE, arrival=10 * MILLISECOND + 1)),
     ("link.delay", "relay", add_to_fields(EARTH, schema.RECEIVE, arrival=-10 * MILLISECOND - 1)),

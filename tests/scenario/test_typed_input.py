@@ -1,7 +1,5 @@
 """Values as users type them into a scenario, and plan files that outgrow their scenario."""
 
-import re
-
 import numpy as np
 import pytest
 
@@ -122,22 +120,6 @@ def test_actual_contact_outside_the_plan_causes_a_warning(load_text, tmp_path, r
     (warning,) = scenario.warnings
     assert "from 15 min to 25 min lies outside the plan" in warning
     assert "(1 such contact, 10 min unused)" in warning
-
-
-@pytest.mark.parametrize(
-    ("antennas", "rows", "expected"),
-    [
-        (1, "s,a,0,600,8,60\ns,b,0,600,8,60\na,s,0,60,8,60", ["0 s to 10 min"]),
-        (2, "s,a,0,600,8,60\ns,b,0,600,8,60", []),
-        (1, "a,s,0,600,8,60\ns,b,600,900,8,60", ["10 min to 11 min"]),
-        (1, "a,s,0,600,8,0.01\ns,a,0,600,8,0.01\ns,b,600,900,8,0.01", []),
-        (1, "a,s,0,600,8,60\na,s,900,1500,8,60\ns,b,0,-1,8,0.01", []),
-    ],
-)
-def test_antenna_conflict_names_its_period(load_text, antennas, rows, expected):
-    nodes = f'nodes = [{{name = "s", antennas = {antennas}}}, {{name = "a"}}, {{name = "b"}}]'
-    text = " ".join(load_text(nodes, rows).warnings)
-    assert re.findall(r"antenna conflict: 's'.*'a', 'b'. at once from (.*?);", text) == expected
 
 
 def test_route_through_a_node_without_transit_causes_a_warning(load_text):

@@ -123,6 +123,14 @@ def make_distant_children_run_config():
     return make_run_config(contacts, flows, storage={"hub": 1_000_000}, payload_mode="virtual")
 
 
+def make_handover_run_config():
+    """Earth's antenna serves the rover until 160 s, then acquires the relay. Both are saturated."""
+    contacts = [*both_ways("rover", "earth", 0, 100, 1e6, 60), ("relay", "earth", 50, 200, 1e6, 20)]
+    flows = [make_flow(name, "earth", count=20, size=1_000_000) for name in ("rover", "relay")]
+    options = {"antennas": {"earth": 1}, "acquisition_time": 10, "payload_mode": "virtual"}
+    return make_run_config(contacts, flows, nodes=["rover", "relay"], **options)
+
+
 def divide_ledgers_at_every_commit(monkeypatch):
     monkeypatch.setattr(stages, "SECTION_ROW_COUNT", 1)
     monkeypatch.setattr(stages, "SECTION_GROWTH_FACTOR", 0)

@@ -32,6 +32,7 @@ from lighttime.scenario.model import ErrorModel, LinkFault, Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.revisions import PlanUpdate, build_revised_plan
 from lighttime.scenario.run_config import Crash
+from lighttime.scenario.usable_time import reduce_to_usable_time
 
 
 def to_nanoseconds(seconds):
@@ -117,6 +118,8 @@ def make_scenario(
     crashes=(),
     storage=None,
     non_transit=(),
+    antennas=None,
+    acquisition_time=0,
     plan_updates=(),
     end=None,
     error_model=None,
@@ -137,7 +140,7 @@ def make_scenario(
         plan_end = max(row.end + row.delay for row in rows if row.end < NEVER) + 60 * SECOND
     else:
         plan_end = to_nanoseconds(end)
-    budgets = storage or {}
+    budgets, antennas = storage or {}, antennas or {}
     updates = [
         PlanUpdate(
             to_nanoseconds(time),
@@ -148,7 +151,13 @@ def make_scenario(
     ]
     plan, revisions = build_revised_plan(
         [
-            Node(name, index + 1, budgets.get(name, UNLIMITED), name not in non_transit)
+            Node(
+                name,
+                index + 1,
+                budgets.get(name, UNLIMITED),
+                name not in non_transit,
+                antennas.get(name),
+            )
             for name, index in indexes.items()
         ],
         build_contact_list(rows),
@@ -168,7 +177,7 @@ def make_scenario(
 
     if not isinstance(settings, Settings):
         settings = load_settings(assignments=settings or ())
-    return Scenario(
+    scenario = Scenario(
         name="test",
         plan=plan,
         actual=actual,
@@ -179,6 +188,7 @@ def make_scenario(
         seed=seed,
         revisions=revisions,
     )
+    return reduce_to_usable_time(scenario, to_nanoseconds(acquisition_time))
 
 
 def make_run_config(contacts, flows=(), *, payload_mode="real", speed=None, **options):

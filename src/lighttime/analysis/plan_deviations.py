@@ -49,7 +49,8 @@ def find_delay_deviation(run_config: RunConfig) -> Deviation | None:
 def find_unplanned_contacts(run_config: RunConfig) -> Deviation | None:
     if run_config.unplanned is None:
         return None
-    passes, planned = find_passes(run_config.unplanned), run_config.plan.contacts
+    passes = find_passes(run_config.unplanned)
+    planned = run_config.plan.get_scheduled_plan().contacts
     # The overhang of a pass that was planned is no deviation of its own.
     overhangs, _ = clip_to_windows(passes, planned.offsets, planned.start - 1, planned.end + 1)
     bounds = {*zip(overhangs.link.tolist(), overhangs.start.tolist(), strict=True)}

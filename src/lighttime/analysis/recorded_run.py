@@ -80,12 +80,7 @@ class RecordedRun:
         return self.plan.format_hop(node, peer)
 
     def format_link(self, link: int) -> str:
-        """Return the link's hop, and its type if the hop has parallel links."""
-        plan = self.plan
-        hop = (plan.link_source[link], plan.link_destination[link])
-        if len(plan.find_links(*hop)) == 1:
-            return plan.format_hop(*hop)
-        return f"{plan.format_hop(*hop)} ({plan.link_types[plan.link_type[link]]})"
+        return self.plan.format_link(link)
 
     def describe_outage(self, row: int) -> str:
         start, end = self.outages.start[row], self.outages.end[row]

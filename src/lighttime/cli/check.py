@@ -13,6 +13,8 @@ from lighttime.plan.units import describe_size, parse_duration
 if TYPE_CHECKING:
     from lighttime.plan.model import Plan
 
+_MAX_PASS_COUNT = 10
+
 
 def _print_resources(plan: "Plan", payload_mode: Literal["real", "virtual"]) -> list[str]:
     """Print the disk and memory that a run needs; return what this machine lacks."""
@@ -46,6 +48,7 @@ def check_command(
     assignments: AssignmentsOption = None,
 ) -> None:
     """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
+    from lighttime.analysis.shortened_passes import tabulate_shortened_passes
     from lighttime.cli.feasibility import assess_scenario, check_flows, describe_capacity
     from lighttime.emulator.smoke_test import measure_delivered_size
     from lighttime.plan.document import raise_problems
@@ -76,6 +79,8 @@ def check_command(
         text, capacity_warnings = describe_capacity(capacity.result(), delivered_size)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
         warnings += capacity_warnings + _print_resources(plan, payload)
+        if (shortened := tabulate_shortened_passes(plan, _MAX_PASS_COUNT)).rows:
+            typer.echo(f"\n{shortened.title}\n{shortened.format_text()}\n")
     for warning in group_messages(warnings):
         typer.echo(f"warning: {warning}", err=True)
     raise_problems(problems)

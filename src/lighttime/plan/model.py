@@ -4,8 +4,9 @@ Nodes, links and flows are identified by their index. Times are nanoseconds of p
 are bit/s and sizes are bytes.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from lighttime.plan.constants import DTN_EPOCH, MILLISECOND, NEVER, NORMAL, UNLI
 
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
+UNSTATED: Final = -1  # in an `acquisition_time` column
 
 
 class Node(msgspec.Struct, frozen=True):
@@ -208,11 +210,26 @@ class ContactTable:
     delay: IntArray
     loss: FloatArray  # probability per 1,400-byte segment
     burst: IntArray  # 1,400-byte segments per loss event; 1 is independent loss
+    acquisition_time: IntArray | None = None  # only in contacts from which it is not yet removed
+
+    def get_acquisition_times(self, default: IntArray | int) -> IntArray:
+        """Return each row's acquisition time, or `default` where it states none."""
+        if self.acquisition_time is None:
+            return np.full(len(self.start), default, np.int64)
+        return np.where(self.acquisition_time == UNSTATED, default, self.acquisition_time)
 
     @cached_property
     def link(self) -> IntArray:
         """The link index of each row."""
         return np.repeat(np.arange(len(self.offsets) - 1), np.diff(self.offsets))
+
+
+class Schedule(msgspec.Struct, frozen=True, eq=False):
+    """The planned contacts before antenna limits and acquisition times shortened them."""
+
+    contacts: ContactTable  # the rows of one pass have equal acquisition times
+    blocked: ContactTable  # the parts of `contacts` that have no antenna
+    wired_links: IntArray  # they need no antenna at a node that has other links
 
 
 @dataclass(frozen=True)
@@ -233,6 +250,13 @@ class Plan:
     end: int
     epoch_ms: int = 946_771_200_000  # DTN time of plan time 0; the default is 2030-01-01 UTC
     has_epoch: bool = False  # whether the scenario or its plan file states `epoch_ms`
+    schedule: Schedule | None = None  # if set, `contacts` is its usable time
+
+    def get_scheduled_plan(self) -> "Plan":
+        """Return this plan with its contacts as scheduled."""
+        if self.schedule is None:
+            return self
+        return replace(self, contacts=self.schedule.contacts, schedule=None)
 
     @cached_property
     def link_offsets(self) -> IntArray:
@@ -245,15 +269,18 @@ class Plan:
         return sorted({node.storage_bytes for node in self.nodes}, reverse=True)
 
     @cached_property
+    def min_permanent_duration(self) -> int:
+        """90% of the time from the first contact to the last; `end` includes idle time too."""
+        span = self.contacts.end.max(initial=0) - self.contacts.start.min(initial=self.end)
+        return int(span) * 9 // 10
+
+    @cached_property
     def permanent_duration(self) -> int:
         """The least duration of a pass that is a permanent link, not a scheduled contact.
 
-        It is 90% of the time from the first contact to the last, because `end` includes idle time
-        around them. If every link is up that long, they form a single scheduled pass.
+        If every link is up for `min_permanent_duration`, they form a single scheduled pass.
         """
-        contacts = self.contacts
-        span = contacts.end.max(initial=0) - contacts.start.min(initial=self.end)
-        duration = int(span) * 9 // 10
+        contacts, duration = self.contacts, self.min_permanent_duration
         link_durations = np.bincount(contacts.link, contacts.end - contacts.start)
         return duration if (link_durations < duration).any() else self.end
 
@@ -265,6 +292,13 @@ class Plan:
     def format_hop(self, node: int, peer: int) -> str:
         """Return "NODE->PEER", which is also the hop's key in `Settings.hops`."""
         return f"{self.nodes[node].name}->{self.nodes[peer].name}"
+
+    def format_link(self, link: int) -> str:
+        """Return the link's hop, and its type if the hop has parallel links."""
+        hop = (self.link_source[link], self.link_destination[link])
+        if len(self.find_links(*hop)) == 1:
+            return self.format_hop(*hop)
+        return f"{self.format_hop(*hop)} ({self.link_types[self.link_type[link]]})"
 
     def find_links(self, node: int, peer: int) -> list[int]:
         """Return the links from `node` to `peer`."""

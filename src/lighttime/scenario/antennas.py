@@ -1,68 +1,117 @@
-"""Times at which a plan has a node serve more neighbors than it has antennas."""
+"""Allocation of the nodes' antennas to passes: first come, first served, without preemption."""
 
+from bisect import bisect_left, bisect_right
 from typing import Final
 
 import numpy as np
 
-from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, IntArray, Plan
-from lighttime.plan.units import describe_duration, format_count
-from lighttime.scenario.formats.times import describe_plan_time
-from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.intervals import clip_to_windows, find_passes
 
 _MAX_WIRED_DELAY: Final = SECOND
-_MAX_HANDOVER_OVERLAP: Final = SECOND
-_MAX_NAMED_NEIGHBORS: Final = 4
+
+Interval = tuple[int, int]
 
 
-def _list_service_intervals(plan: Plan, passes: ContactTable, node: int) -> IntArray:
-    """Return the rows neighbor, start and end of the passes that need an antenna at `node`."""
-    links = np.flatnonzero((plan.link_source == node) | (plan.link_destination == node))
-    groups, indexes = expand_counts(np.diff(passes.offsets)[links])
-    links = links[groups]
-    rows = passes.offsets[links] + indexes
-    is_inbound = plan.link_destination[links] == node
-    peers = np.where(is_inbound, plan.link_source[links], plan.link_destination[links])
-    start, end, delay = passes.start[rows], passes.end[rows], passes.delay[rows]
-    is_wired = (end - start >= plan.permanent_duration) & (delay < _MAX_WIRED_DELAY)
-    intervals = np.array([peers, start + delay * is_inbound, end + delay * is_inbound])
-    return intervals if is_wired.all() else intervals[:, ~is_wired]
+def _add_interval(bounds: list[int], start: int, end: int) -> None:
+    """Merge `start:end` into `bounds`, the alternating starts and ends of disjoint intervals."""
+    first, last = bisect_left(bounds, start), bisect_right(bounds, end)
+    bounds[first:last] = [start] * (first % 2 == 0) + [end] * (last % 2 == 0)
 
 
-def _find_conflicts(intervals: IntArray, antenna_count: int) -> IntArray:
-    """Return a (start, end) for each period with more than `antenna_count` neighbors."""
-    peers, times = np.tile(intervals[0], 2), intervals[1:].ravel()
-    steps = np.repeat([1, -1], intervals.shape[1])
-    order = np.lexsort((times, peers))
-    is_served = steps[order].cumsum() > 0
-    times, steps = times[order], np.diff(is_served.astype(np.int64), prepend=0)
-    times, indexes = np.unique(times, return_inverse=True)
-    is_conflict = np.bincount(indexes, steps).cumsum() > antenna_count
-    periods = times[np.diff(is_conflict, prepend=False)].reshape(-1, 2)
-    return np.asarray(periods[periods[:, 1] - periods[:, 0] > _MAX_HANDOVER_OVERLAP])
+class _AntennaPool:
+    """The times at which one node serves each neighbor. A neighbor takes one antenna."""
+
+    def __init__(self, antenna_count: int) -> None:
+        self._antenna_count = antenna_count
+        self._bounds: dict[int, list[int]] = {}  # by neighbor
+
+    def discard_neighbors(self, time: int) -> None:
+        """Discard the neighbors whose reservations all end by `time`."""
+        self._bounds = {peer: bounds for peer, bounds in self._bounds.items() if bounds[-1] > time}
+
+    def reserve_antenna(self, peer: int, start: int, end: int) -> None:
+        _add_interval(self._bounds.setdefault(peer, []), start, end)
+
+    def find_busy_intervals(self, peer: int, start: int, end: int) -> list[Interval]:
+        """Return the parts of `start:end` in which neighbors other than `peer` use all antennas."""
+        events = []
+        for other_peer, bounds in self._bounds.items():
+            if other_peer != peer:
+                first = bisect_right(bounds, start) // 2 * 2
+                for index in range(first, bisect_left(bounds, end), 2):
+                    events += [(max(start, bounds[index]), 1), (min(end, bounds[index + 1]), -1)]
+        intervals, used_count, previous_time = [], 0, start
+        for time, step in sorted(events):
+            if used_count >= self._antenna_count and previous_time < time:
+                intervals.append((previous_time, time))
+            used_count, previous_time = used_count + step, time
+        return intervals
 
 
-def check_antennas(plan: Plan) -> list[str]:
-    """Describe each node's conflicts. A node receives one delay after its neighbor transmits."""
-    limits = {index: node.antennas for index, node in enumerate(plan.nodes) if node.antennas}
-    if not limits:
-        return []
-    passes = find_passes(plan.contacts)
-    warnings = []
-    for node, antenna_count in limits.items():
-        peers, starts, ends = intervals = _list_service_intervals(plan, passes, node)
-        if not len(conflicts := _find_conflicts(intervals, antenna_count)):
-            continue
-        start, end = conflicts[0].tolist()
-        neighbors = np.unique(peers[(starts <= start) & (start < ends)])
-        names = [repr(plan.nodes[peer].name) for peer in neighbors[:_MAX_NAMED_NEIGHBORS]]
-        warnings.append(
-            f"antenna conflict: {plan.nodes[node].name!r} has "
-            f"{format_count(antenna_count, 'antenna')}, but serves {len(neighbors)} neighbors "
-            f"({', '.join(names)}{', ...' * (len(neighbors) > len(names))}) at once from "
-            f"{describe_plan_time(plan, start)} to {describe_plan_time(plan, end)}; "
-            f"{format_count(len(conflicts), 'conflict')} in all, "
-            f"lasting {describe_duration(np.diff(conflicts).sum())}"
-        )
-    return warnings
+def find_wired_links(plan: Plan) -> IntArray:
+    """Return the links of a ground network: permanent but for short gaps, and of low delay."""
+    table, link_count = plan.contacts, len(plan.link_source)
+    durations = np.zeros(link_count, np.int64)
+    np.add.at(durations, table.link, (table.end - table.start) * (table.delay < _MAX_WIRED_DELAY))
+    return np.flatnonzero(durations >= plan.min_permanent_duration)
+
+
+def _find_limited_ends(plan: Plan, wired_links: IntArray) -> np.ndarray:
+    """Return whether each link needs a counted antenna: at its source, and at its destination."""
+    ends = np.array([plan.link_source, plan.link_destination])
+    is_limited: np.ndarray = np.array([bool(node.antennas) for node in plan.nodes])[ends]
+    is_limited[:, wired_links] &= ~np.isin(ends[:, wired_links], np.delete(ends, wired_links, 1))
+    return is_limited
+
+
+def _find_track_starts(pairs: IntArray, start: IntArray, end: IntArray) -> IntArray:
+    """Return the start of each pass's track: the overlapping passes of one pair of nodes."""
+    times, steps = np.append(end, start), np.repeat([-1, 1], len(start))
+    order = np.lexsort((times, np.tile(pairs, 2)))
+    is_first = (steps[order] == 1) & (steps[order].cumsum() == 1)
+    times[order] = times[order][is_first][is_first.cumsum() - 1]
+    return times[len(start) :]
+
+
+def find_blocked_time(plan: Plan, wired_links: IntArray) -> ContactTable:
+    """Return the parts of `plan.contacts` for which either node has no free antenna.
+
+    A pass needs its source's antenna while it lasts, and its destination's one delay later.
+    Tracks are served in the order in which they first need a counted antenna, then in node order.
+    """
+    table, passes = plan.contacts, find_passes(plan.contacts)
+    pass_indexes = clip_to_windows(table, passes.offsets, passes.start, passes.end)[1]
+    min_delays, max_delays = passes.delay.copy(), passes.delay.copy()
+    np.minimum.at(min_delays, pass_indexes, table.delay)
+    np.maximum.at(max_delays, pass_indexes, table.delay)
+    is_limited = _find_limited_ends(plan, wired_links)[:, passes.link]
+    ends = np.array([plan.link_source, plan.link_destination])[:, passes.link]
+    pairs = ends.min(axis=0) * len(plan.nodes) + ends.max(axis=0)
+    shifts = np.where(is_limited[0], 0, min_delays)
+    track_starts = _find_track_starts(pairs, passes.start + shifts, passes.end + shifts)
+    order = np.lexsort((passes.start, pairs, track_starts))
+    order = order[is_limited[:, order].any(axis=0)]
+    columns = track_starts, passes.start, passes.end, min_delays, max_delays, *ends, *is_limited
+
+    pools = [_AntennaPool(node.antennas or 0) for node in plan.nodes]
+    windows: list[tuple[int, int, int]] = []
+    for index, *row in zip(
+        order.tolist(), *(item[order].tolist() for item in columns), strict=True
+    ):
+        track_start, start, end, min_delay, max_delay, source, destination, sends, receives = row
+        uses = [(pools[source], destination, 0, 0)] * sends
+        uses += [(pools[destination], source, min_delay, max_delay)] * receives
+        blocked: list[int] = []
+        for pool, peer, min_shift, max_shift in uses:
+            pool.discard_neighbors(track_start)
+            for first, last in pool.find_busy_intervals(peer, start + min_shift, end + max_shift):
+                _add_interval(blocked, max(start, first - max_shift), min(end, last - min_shift))
+        windows += [(index, *item) for item in zip(blocked[::2], blocked[1::2], strict=True)]
+        for first, last in zip([start, *blocked[1::2]], [*blocked[::2], end], strict=True):
+            for pool, peer, min_shift, max_shift in uses if first < last else ():
+                pool.reserve_antenna(peer, first + min_shift, last + max_shift)
+    indexes, window_starts, window_ends = np.array(sorted(windows), np.int64).reshape(-1, 3).T
+    offsets = indexes.searchsorted(passes.offsets)
+    return clip_to_windows(table, offsets, window_starts, window_ends)[0]

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -23,6 +24,7 @@ from lighttime.scenario.intervals import (
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.schema import FaultTable
+from lighttime.scenario.usable_time import change_schedule
 
 
 class AddedContact(NamedTuple):
@@ -146,18 +148,24 @@ def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
     return structs.replace(flow, interval=-(-count * flow.interval // kept_count))
 
 
-def change_scenario(scenario: Scenario, change: Change) -> Scenario:
-    """Apply all of `change` except its assignments."""
-    plan = scenario.plan
-    if change.added_contacts:
-        added = _tabulate_added_time(plan.contacts, change.added_contacts)
-        plan = replace(plan, contacts=overlay_contacts(plan.contacts, added))
-        revisions = [
+def _add_contacts(scenario: Scenario, contacts: Iterable[AddedContact]) -> Scenario:
+    added = _tabulate_added_time(scenario.plan.contacts, contacts)
+    return replace(
+        scenario,
+        plan=replace(scenario.plan, contacts=overlay_contacts(scenario.plan.contacts, added)),
+        actual=scenario.actual and overlay_contacts(scenario.actual, added),
+        revisions=[
             structs.replace(item, contacts=overlay_contacts(item.contacts, added))
             for item in scenario.revisions
-        ]
-        actual = scenario.actual and overlay_contacts(scenario.actual, added)
-        scenario = replace(scenario, actual=actual, revisions=revisions)
+        ],
+    )
+
+
+def change_scenario(scenario: Scenario, change: Change) -> Scenario:
+    """Apply all of `change` except its assignments."""
+    if change.added_contacts:
+        scenario = change_schedule(scenario, partial(_add_contacts, contacts=change.added_contacts))
+    plan = scenario.plan
     flows = list(plan.flows)
     for index, kept_count in change.kept_counts:
         flows[index] = _thin_flow(plan, flows[index], kept_count)
@@ -165,7 +173,8 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     if change.lost_pass:
         links, time = change.lost_pass
         table = FaultTable("lost", at=time)
-        faults = faults + build_pass_faults(table, list(links), find_passes(plan.contacts))
+        passes = find_passes(plan.get_scheduled_plan().contacts)
+        faults = faults + build_pass_faults(table, list(links), passes)
     return replace(
         scenario,
         plan=scale_traffic(replace(plan, flows=flows), change.load),

@@ -51,6 +51,7 @@ class ContactList:
     first_day: int | None = None  # the number of the day at plan time 0, if the file numbers days
     warnings: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # the rows that they name are omitted
+    acquisition_time: IntArray | None = None  # `UNSTATED` for an empty cell
 
     @cached_property
     def link_order(self) -> tuple[IntArray, IntArray]:
@@ -61,7 +62,8 @@ class ContactList:
         return rows, keys[rows]
 
     def select_rows(self, rows: NDArray[Any]) -> "ContactList":
-        return replace(self, **{name: getattr(self, name)[rows] for name in ROW_COLUMNS})
+        names = ROW_COLUMNS + ("acquisition_time",) * (self.acquisition_time is not None)
+        return replace(self, **{name: getattr(self, name)[rows] for name in names})
 
     def locate_row(self, row: int) -> str:
         return f"{self.path}:{self.line[row]}"
@@ -124,6 +126,7 @@ def _sort_by_link(contacts: ContactList, end: int) -> tuple[IntArray, IntArray]:
 
 
 def _build_table(contacts: ContactList, rows: IntArray, first: IntArray, end: int) -> ContactTable:
+    acquisition_time = contacts.acquisition_time
     return ContactTable(
         offsets=np.append(first, len(rows)),
         start=np.maximum(contacts.start[rows], 0),
@@ -132,6 +135,7 @@ def _build_table(contacts: ContactList, rows: IntArray, first: IntArray, end: in
         delay=contacts.delay[rows],
         loss=contacts.loss[rows],
         burst=np.ones(len(rows), dtype=np.int64),
+        acquisition_time=None if acquisition_time is None else acquisition_time[rows],
     )
 
 
@@ -191,4 +195,5 @@ def list_table_contacts(plan: Plan, table: ContactTable) -> ContactList:
         table.loss,
         plan.link_type[table.link],
         np.zeros_like(table.start),
+        acquisition_time=table.acquisition_time,
     ).select_rows(np.argsort(table.start, kind="stable"))

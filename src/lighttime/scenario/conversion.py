@@ -7,6 +7,7 @@ from typing import Final
 from lighttime.plan.document import describe_unknown_name, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Node
+from lighttime.scenario.acquisition import mark_acquired
 from lighttime.scenario.contact_checks import (
     check_not_empty,
     remove_invalid_contacts,
@@ -46,7 +47,8 @@ def load_planned_contacts(
     scenario = load_scenario(path)
     plan = scenario.plan
     epoch = plan.start_unix_time if plan.has_epoch else None
-    contacts = list_table_contacts(plan, plan.contacts)
+    usable = mark_acquired(plan.contacts, plan.get_scheduled_plan().contacts)
+    contacts = list_table_contacts(plan, usable)
     return replace(contacts, epoch=epoch, warnings=scenario.warnings), plan.nodes
 
 
@@ -59,6 +61,11 @@ def format_plan(
         text = format_csv(contacts)
     elif format_name in _LOSSY_FORMATTERS:
         text, losses = _LOSSY_FORMATTERS[format_name](contacts, nodes)
+        times = contacts.acquisition_time
+        if times is not None and (count := (times > 0).sum()):
+            losses.append(
+                f"the acquisition times of {count} contacts; convert a scenario to subtract them"
+            )
     else:
         raise InputError(describe_unknown_name("format", format_name, ["csv", *_LOSSY_FORMATTERS]))
     if contacts.epoch is not None and format_name != "ion":

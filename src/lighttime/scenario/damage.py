@@ -1,11 +1,14 @@
 """Seeded random damage and scripted faults, applied to contact tables."""
 
+from functools import reduce
+
 import numpy as np
 import xxhash
 
 from lighttime.plan.constants import MILLISECOND
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.overrides import matches_pattern
+from lighttime.scenario.acquisition import remove_acquisitions
 from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
 from lighttime.scenario.model import ErrorModel, LinkFault
 from lighttime.scenario.run_config import Crash
@@ -29,6 +32,7 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
     """
     if not (model.lost or model.late or model.cut_short or model.interrupted):
         return plan.contacts
+    usable, plan = plan.contacts, plan.get_scheduled_plan()
     passes = find_passes(plan.contacts)
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     node_pair = np.minimum(source, destination) * len(plan.nodes) + np.maximum(source, destination)
@@ -48,7 +52,20 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
     )
     rows = np.flatnonzero(~is_intact & (duration < plan.permanent_duration) & (length > 0))
     offsets = rows.searchsorted(passes.offsets)
-    return remove_windows(plan.contacts, offsets, start[rows], (start + length)[rows])
+    windows = offsets, start[rows], (start + length)[rows]
+    actual = remove_windows(usable, *windows)
+    if plan.contacts.acquisition_time is None:
+        return actual
+    return remove_acquisitions(actual, remove_windows(plan.contacts, *windows))
+
+
+def remove_reacquisitions(table: ContactTable, plan: Plan, faults: list[LinkFault]) -> ContactTable:
+    """Return `table` less the acquisition time that follows each outage in `faults`."""
+    scheduled = plan.get_scheduled_plan().contacts
+    outages = [fault for fault in faults if fault.outage and not fault.includes_acquisition]
+    if scheduled.acquisition_time is None or not outages:
+        return table
+    return remove_acquisitions(table, reduce(apply_fault, outages, scheduled))
 
 
 def sample_crashes(plan: Plan, model: ErrorModel, seed: int) -> list[Crash]:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, IntArray
+from lighttime.plan.model import UNSTATED, ContactTable, IntArray
 
 CONTACT_COLUMNS: Final = ("start", "end", "rate", "delay", "loss", "burst")
 
@@ -18,6 +18,8 @@ def select_rows(table: ContactTable, rows: IntArray, **columns: NDArray[Any]) ->
     for name in CONTACT_COLUMNS:
         if name not in columns:
             columns[name] = getattr(table, name)[rows]
+    if table.acquisition_time is not None:
+        columns["acquisition_time"] = table.acquisition_time[rows]
     return ContactTable(offsets=rows.searchsorted(table.offsets), **columns)
 
 
@@ -76,6 +78,9 @@ def overlay_contacts(base: ContactTable, overlay: ContactTable) -> ContactTable:
         name: np.concatenate((getattr(rest, name), getattr(overlay, name)))
         for name in (*CONTACT_COLUMNS, "link")
     }
+    if base.acquisition_time is not None or overlay.acquisition_time is not None:
+        times = [table.get_acquisition_times(UNSTATED) for table in (rest, overlay)]
+        columns["acquisition_time"] = np.concatenate(times)
     order = np.lexsort((columns["start"], columns.pop("link")))
     sorted_columns = {name: column[order] for name, column in columns.items()}
     return replace(rest, offsets=rest.offsets + overlay.offsets, **sorted_columns)

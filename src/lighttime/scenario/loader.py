@@ -20,7 +20,6 @@ from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
-from lighttime.scenario.antennas import check_antennas
 from lighttime.scenario.contact_checks import (
     check_not_empty,
     describe_omitted_contacts,
@@ -43,6 +42,7 @@ from lighttime.scenario.formats.submission_file import read_submission_table
 from lighttime.scenario.listed_flows import build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.scenario.nodes import NodeResolver, build_nodes, parse_node_number
+from lighttime.scenario.pass_losses import list_loss_warnings
 from lighttime.scenario.revisions import (
     PlanUpdate,
     build_revised_plan,
@@ -52,6 +52,7 @@ from lighttime.scenario.revisions import (
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import Entry
 from lighttime.scenario.traffic import build_flows, build_policies
+from lighttime.scenario.usable_time import reduce_to_usable_time
 
 ResultT = TypeVar("ResultT")
 _MAX_CRASH_COUNT: Final = 100_000  # expected, per key of `error_model.crashes`
@@ -348,10 +349,9 @@ class _ScenarioLoader:
         self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
         actual_table = self._build_actual(actual, plan, revisions) if actual else None
-        self.warnings += [f"{planned.path}: {conflict}" for conflict in check_antennas(plan)]
         # msgspec cannot encode the surrogates that stand for a path's undecodable bytes.
         directory_name = os.fsencode(self.directory.resolve().name).decode(errors="replace")
-        return Scenario(
+        scenario = Scenario(
             name=self.table.name or directory_name,
             plan=plan,
             actual=actual_table,
@@ -360,10 +360,12 @@ class _ScenarioLoader:
             error_model=error_model,
             settings=settings,
             seed=self.table.seed,
-            warnings=group_messages(self.warnings),
             flow_locations=flow_locations,
             revisions=revisions,
         )
+        scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
+        self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
+        return replace(scenario, warnings=group_messages(self.warnings))
 
 
 def inspect_scenario(path: Path) -> tuple[Scenario, list[str]]:

@@ -27,6 +27,7 @@ class LinkFault(msgspec.Struct, frozen=True):
     delay: int | None = None
     loss: float | None = None
     burst: int | None = None
+    includes_acquisition: bool = False  # `end` is already that of the acquisition after the outage
 
 
 class CrashModel(msgspec.Struct, frozen=True):

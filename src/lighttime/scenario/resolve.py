@@ -14,7 +14,12 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
-from lighttime.scenario.damage import apply_fault, sample_actual_contacts, sample_crashes
+from lighttime.scenario.damage import (
+    apply_fault,
+    remove_reacquisitions,
+    sample_actual_contacts,
+    sample_crashes,
+)
 from lighttime.scenario.intervals import (
     clip_to_windows,
     overlay_contacts,
@@ -25,6 +30,7 @@ from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
+from lighttime.scenario.usable_time import restore_schedule
 from lighttime.solvers.route_samples import limit_fragment_sizes
 from lighttime.solvers.tables import build_routing_tables
 
@@ -57,6 +63,7 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
     actual = scenario.actual or sample_actual_contacts(scenario.plan, scenario.error_model, seed)
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
+    actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
     if actual is planned:
         return radio, actual
     actual, planned_rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)
@@ -65,16 +72,17 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
     if len(rows):
         columns = {name: getattr(actual, name)[rows] for name in ("start", "end", "rate")}
         radio = overlay_contacts(planned, select_rows(planned, planned_rows[rows], **columns))
-    for fault in scenario.faults:
-        if fault.outage and fault.announced:
-            radio = apply_fault(radio, fault)
-    return radio, actual
+    announced = [fault for fault in scenario.faults if fault.outage and fault.announced]
+    for fault in announced:
+        radio = apply_fault(radio, fault)
+    return remove_reacquisitions(radio, scenario.plan, announced), actual
 
 
 def _find_unplanned_time(scenario: Scenario) -> ContactTable | None:
     if scenario.actual is None:
         return None
-    planned = merge_revisions(scenario.plan, scenario.revisions).contacts
+    scheduled = restore_schedule(scenario)
+    planned = merge_revisions(scheduled.plan, scheduled.revisions).contacts
     unplanned = subtract_contacts(scenario.actual, planned)
     return unplanned if len(unplanned.start) else None
 

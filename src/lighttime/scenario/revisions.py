@@ -54,7 +54,7 @@ def build_revised_plan(
     columns: dict[str, Any] = {
         name: np.concatenate([getattr(item, name) for item in lists]) for name in ROW_COLUMNS
     }
-    plan = build_plan(nodes, replace(lists[0], **columns), [], end)
+    plan = build_plan(nodes, replace(lists[0], acquisition_time=None, **columns), [], end)
     in_force = build_actual_table(plan, contacts)
     revisions = [PlanRevision(0, None, in_force)]
     all_links = np.ones(len(plan.link_source), dtype=np.bool_)

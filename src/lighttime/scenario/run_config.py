@@ -43,6 +43,7 @@ class PlanRevision(msgspec.Struct, frozen=True, eq=False):
     nodes: list[int] | None
     contacts: ContactTable  # on the links of the plan
     routing_tables: dict[str, IntArray] = {}
+    scheduled: ContactTable | None = None  # as `Schedule.contacts`, if the plan has a schedule
 
 
 @dataclass(frozen=True)

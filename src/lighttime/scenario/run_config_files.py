@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file
-from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy
+from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedule
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.run_config import (
@@ -38,6 +38,7 @@ class _PlanFields(msgspec.Struct):
     end: int
     epoch_ms: int
     has_epoch: bool = False
+    schedule: Schedule | None = None
 
     def __post_init__(self) -> None:
         self.has_epoch |= self.epoch_ms != Plan.epoch_ms  # version 1 lacks the field

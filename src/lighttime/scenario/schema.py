@@ -105,6 +105,7 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
     epoch: Any = None
     end: Any = None
+    acquisition_time: PlanTime = 0
     files: FilesTable
     error_model: Any = None
     settings: Any = None

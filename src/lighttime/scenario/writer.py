@@ -28,6 +28,7 @@ from lighttime.scenario.formats.times import format_decimal, format_timestamp
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint
 from lighttime.scenario.run_config import PlanRevision
+from lighttime.scenario.usable_time import restore_schedule
 
 _SUBMISSION_TITLES: Final = (
     "time (s)", "source", "destination", "size (B)", "priority", "lifetime (s)", "flow",
@@ -134,6 +135,7 @@ def _format_submissions(plan: Plan, flows: list[Flow]) -> str:
 
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
+    scenario = restore_schedule(scenario)
     plan, names = scenario.plan, schema.CCSDS_FILES
     nodes = [
         schema.NodeTable(

@@ -8,6 +8,8 @@ from lighttime.protocol.link_scheduler import LinkScheduler
 from lighttime.protocol.ltp.export_session import ExportSession
 from lighttime.protocol.ltp.layout import Burst
 from lighttime.protocol.ltp.send_queue import SendQueue
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import build_run_config
 from tests.support import audit_cases
 from tests.support.audit_cases import ROVER
 from tests.support.defects.registry import register_defect
@@ -87,3 +89,12 @@ def carry_segments_during_outage(patcher):
         channel._actual = ContactCursor(run_config.plan.contacts, link)
 
     patcher.call_after(Channel, "__init__", use_planned_contacts)
+
+
+@register_defect(audit_cases.make_handover_run_config, "link.acquisition", "link.antennas")
+def use_all_scheduled_time(patcher):
+    def replay_schedule(call, run_config):
+        plan = run_config.plan.get_scheduled_plan()
+        return call(build_run_config(Scenario("test", plan), payload_mode="virtual"))
+
+    patcher.wrap_function(audit_cases, "run_in_process", replay_schedule)

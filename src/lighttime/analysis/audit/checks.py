@@ -48,6 +48,8 @@ CHECKS: Final = {
     "link.outside_plan": "a transmission lies outside the planned contacts",
     "link.rate": "a transmission's duration does not match its size and the contact's rate",
     "link.overlap": "two transmissions overlap on one link",
+    "link.acquisition": "data was transmitted or received within a pass's acquisition time",
+    "link.antennas": "a node served or acquired more neighbors at once than it has antennas",
     "link.outside_contact": "received segments lie outside the actual contacts",
     "link.delay": "a delay differs from the actual contact's by more than 1%",
     "link.untransmitted": "received segments match no transmission",

@@ -4,6 +4,7 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.analysis.audit.antennas import check_antennas
 from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.shard import Shard
@@ -12,6 +13,7 @@ from lighttime.analysis.tables import (
     BoolArray,
     Selection,
     Table,
+    concatenate_tables,
     expand_ranges,
     find_maxima,
     join_table,
@@ -21,7 +23,7 @@ from lighttime.analysis.tables import (
 )
 from lighttime.ledger.schema import CANCEL, CANCELLED_NO_STORAGE, RECEIVE, TRANSMIT
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.plan.model import ContactTable, IntArray
+from lighttime.plan.model import ContactTable, IntArray, Schedule
 
 _BIT_NANOSECONDS: Final = 8 * SECOND
 _DELAY_TOLERANCE_DIVISOR: Final = 100
@@ -35,6 +37,8 @@ def _find_contacts(
     first_rows = table.offsets.take(used_links)
     link_ranks, rows = expand_ranges(first_rows, table.offsets.take(used_links + 1) - first_rows)
     contacts = Table(start=table.start, end=table.end, rate=table.rate, delay=table.delay)[rows]
+    times = table.acquisition_time
+    contacts.set_columns(acquisition_time=0 * rows if times is None else times.take(rows))
     is_window_start = np.ones(len(rows), bool)
     is_window_start[1:] = contacts.start[1:] != contacts.end[:-1]
     is_window_start[1:] |= link_ranks[1:] != link_ranks[:-1]
@@ -102,6 +106,28 @@ def _check_receptions(shard: Shard) -> None:
     require("link.delay", received, is_on_time & (received.time >= received.arrival))
 
 
+def _check_schedule(shard: Shard, schedule: Schedule) -> None:
+    """Check that each record had its link and an antenna for one acquisition time before it."""
+    plan, bursts, received = shard.run_config.plan, shard.records[TRANSMIT], shard.records[RECEIVE]
+    names = ("node", "time", "link", "end")
+    parts = [bursts, received.select_columns(*names, start=received.first_start)]
+    uses = concatenate_tables(parts, (*names, "start"))
+    last = _find_contacts(schedule.contacts, uses.link, uses.start, uses.end)
+    start = uses.start - last.acquisition_time
+    shard.findings.require("link.acquisition", uses, ~last.is_found | (start >= last.window_start))
+
+    start = np.maximum(start, last.window_start)
+    first = _find_contacts(schedule.contacts, uses.link, start, start)
+    sources, destinations = plan.link_source.take(uses.link), plan.link_destination.take(uses.link)
+    is_inbound = uses.node == destinations
+    uses.set_columns(
+        peer=np.where(is_inbound, sources, destinations),
+        start=start + is_inbound * first.delay,
+        end=uses.end + is_inbound * last.delay,
+    )
+    check_antennas(shard, uses[last.is_found], schedule.wired_links)
+
+
 def _find_unrecorded_links(shard: Shard) -> Table:
     """Return the links whose TRANSMIT records may be missing from `time` on."""
     plan, incarnations = shard.run_config.plan, shard.incarnations
@@ -125,6 +151,8 @@ def check_links(shard: Shard) -> Evidence:
     """Check each end of a link by itself, and return the records that both ends must agree on."""
     _check_transmissions(shard)
     _check_receptions(shard)
+    if schedule := shard.run_config.plan.schedule:
+        _check_schedule(shard, schedule)
     bursts, received = shard.records[TRANSMIT], shard.records[RECEIVE]
     cancellations = shard.records[CANCEL][shard.records[CANCEL].reason == CANCELLED_NO_STORAGE]
     shard.findings.tally.add_checked("link", len(bursts) + len(received))

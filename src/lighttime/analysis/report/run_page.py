@@ -24,6 +24,7 @@ from lighttime.analysis.report.outages import tabulate_outages
 from lighttime.analysis.report.page import Callout, Level, Listing, Metric, Page, Section
 from lighttime.analysis.report.timeline import build_timeline
 from lighttime.analysis.report.volumes import build_delivery_chart, build_storage_chart
+from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.analysis.summary import Airtime, Summary, format_verdict
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
@@ -37,6 +38,7 @@ _MAX_TIMELINE_LINK_COUNT: Final = 48
 _MAX_LINKS_PER_CAUSE: Final = 8
 _MAX_AIRTIME_LINK_COUNT: Final = 9
 _MAX_HEADLINE_FLOW_COUNT: Final = 2
+_MAX_SHORTENED_PASS_COUNT: Final = 1000
 _STORAGE_FAILURES: Final = (Failure.RELAY_OVERFLOW, Failure.SOURCE_FULL)
 
 
@@ -206,12 +208,17 @@ def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Pa
     charts = [summary_blocks.build_airtime_chart(labels, airtimes, activity.describe_period())]
     if summary.latency:
         charts.append(summary_blocks.build_latency_chart(summary))
+    shortened = tabulate_shortened_passes(plan, _MAX_SHORTENED_PASS_COUNT)
+    shortened_callout = Callout(
+        shortened.title, "listed under Details", [shortened.caption], level="warning"
+    )
     tables = [
         summary_blocks.tabulate_custodians(summary),
         summary_blocks.tabulate_flows(summary),
         summary_blocks.tabulate_links(summary, activity),
         summary_blocks.tabulate_nodes(summary),
         tabulate_outages(run),
+        shortened,
     ]
     settings = Listing("Settings of this run", format_settings(run.run_config.settings))
     return Page(
@@ -224,6 +231,7 @@ def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Pa
         callouts=[
             *list_callouts(run, findings),
             *_list_deviations(run),
+            *([shortened_callout] if shortened.rows else []),
             *_list_remedies(run, findings, remedies),
         ],
         time_axis=scale.build_time_axis([plan]),

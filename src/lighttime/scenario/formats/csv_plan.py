@@ -10,7 +10,7 @@ import polars as pl
 from lighttime.plan.constants import MILLISECOND, NEVER, SECOND
 from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import IntArray
+from lighttime.plan.model import UNSTATED, IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.access_report import remove_stk_path
@@ -48,6 +48,7 @@ _FIELDS: Final = {
     "loss": Field(r"(segment|frame|packet)?loss(rate|ratio|probability)?|plr", "probability"),
     "duration": Field(r"(contact)?duration", "duration"),
     "range": Field(r"(slant)?range|distance", "range"),
+    "acquisition_time": Field(r"(acquisition|acq)(time|duration|delay)?", "duration"),
     **DATE_FIELDS,
 }
 _ERROR_RATE_TITLE: Final = re.compile(r"loss(?!.*db)|error.?rate|\b[bf]er\b|^per\b", re.IGNORECASE)
@@ -122,6 +123,19 @@ def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[s
     return [f"{path}:{header.line}: {note}" for note in notes]
 
 
+def _parse_acquisition_times(table: CsvTable) -> IntArray:
+    """Return the `acquisition_time` column, with `UNSTATED` for a cell that is empty or -1."""
+    numbers = table.cells["acquisition_time"].cast(pl.Float64, strict=False)
+    is_stated = numbers.ne_missing(-1).to_numpy()
+    values = table.parse_column("acquisition_time", "duration")
+    table.reject_cells(
+        "acquisition_time",
+        is_stated & ((values < 0) | (values > times.MAX_PLAN_TIME)),
+        lambda cell: f"{cell!r} is not a duration from 0 to 10 years",
+    )
+    return np.where(is_stated, values, UNSTATED)
+
+
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     header = _find_contact_header(path, text)
     columns = header.columns
@@ -129,6 +143,8 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     if not has_range:
         columns.pop("range", None)
     defaults = {"link_type": DEFAULT_LINK_TYPE} | ({"loss": "0"} if "loss" in columns else {})
+    if "acquisition_time" in columns:
+        defaults["acquisition_time"] = "-1"
     if options.rate is not None:
         defaults["rate"] = f"{options.rate} bit/s"
     if options.delay is not None:
@@ -165,6 +181,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         path,
         warnings=warnings + table.list_warnings(),
         first_day=parser.first_day,
+        acquisition_time=_parse_acquisition_times(table) if "acquisition_time" in columns else None,
     )
     if problems := table.list_problems():
         contacts = replace(contacts.select_rows(table.is_valid), problems=problems)
@@ -195,4 +212,10 @@ def format_csv(contacts: ContactList) -> str:
     ]
     if contacts.loss.any():
         columns.append(pl.Series(contacts.loss))
-    return pl.DataFrame(dict(zip(CCSDS_HEADER, columns, strict=False))).write_csv()
+    titled_columns = dict(zip(CCSDS_HEADER, columns, strict=False))
+    if (values := contacts.acquisition_time) is not None:
+        cells = _format_seconds(values.clip(0))
+        titled_columns["acquisition_time(s)"] = cells.scatter(
+            np.flatnonzero(values == UNSTATED), None
+        )
+    return pl.DataFrame(titled_columns).write_csv()

@@ -6,12 +6,13 @@ import numpy as np
 from msgspec import structs
 
 from lighttime.plan.constants import NORMAL, UNLIMITED
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import Plan
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.usable_time import change_schedule
 
 
 def remove_storage_limits(plan: Plan) -> Plan:
@@ -19,11 +20,11 @@ def remove_storage_limits(plan: Plan) -> Plan:
     return replace(plan, nodes=nodes)
 
 
-def _remove_parallel_contacts(plan: Plan) -> ContactTable:
-    table = plan.contacts
+def _remove_parallel_contacts(scenario: Scenario) -> Scenario:
+    plan, table = scenario.plan, scenario.plan.contacts
     table_rows = np.argsort(table.start, kind="stable")  # the order of `list_table_contacts`
     kept_rows = table_rows[find_dominant_rows(list_table_contacts(plan, table))]
-    return select_rows(table, np.sort(kept_rows))
+    return replace(scenario, plan=replace(plan, contacts=select_rows(table, np.sort(kept_rows))))
 
 
 def _merge_queues(scenario: Scenario) -> Scenario:
@@ -42,11 +43,11 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
 
     Its stores are unlimited, because neither program holds bundles back for a full neighbor.
     """
+    scenario = change_schedule(scenario, _remove_parallel_contacts)
     plan = remove_storage_limits(scenario.plan)
     plan = replace(
         plan,
         nodes=[structs.replace(node, transit=True) for node in plan.nodes],
-        contacts=_remove_parallel_contacts(plan),
         flows=[structs.replace(flow, green_size=0) for flow in plan.flows],
         policies=[],
     )

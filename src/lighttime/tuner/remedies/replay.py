@@ -35,7 +35,8 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
         plan,
         run_config.actual,
         faults=[
-            LinkFault([link], start, end, outage=True, announced=True) for link, start, end in rows
+            LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
+            for link, start, end in rows
         ],
         crashes=run_config.crashes,
         settings=run_config.settings,

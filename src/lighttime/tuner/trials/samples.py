@@ -9,7 +9,12 @@ import xxhash
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.damage import sample_actual_contacts
-from lighttime.scenario.intervals import overlay_contacts, remove_windows, select_rows
+from lighttime.scenario.intervals import (
+    clip_to_windows,
+    overlay_contacts,
+    remove_windows,
+    select_rows,
+)
 from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
 from lighttime.tuner.search.targets import Target
 
@@ -69,9 +74,14 @@ class SampleModel:
         return Sample(self.scenario.seed, is_recorded=True)
 
     def apply_change(self, change: Change) -> "SampleModel":
-        corrected = self.contacts and change_scenario(Scenario("", self.corrected_plan), change)
-        contacts = corrected.plan.contacts if corrected else None
-        return replace(self, scenario=change_scenario(self.scenario, change), contacts=contacts)
+        scenario = change_scenario(self.scenario, change)
+        corrected = Scenario("", replace(self.corrected_plan, schedule=None))
+        contacts = self.contacts and change_scenario(corrected, change).plan.contacts
+        if contacts and scenario.plan.schedule:  # added passes can reallocate antennas
+            usable = scenario.plan.contacts
+            contacts = overlay_contacts(usable, contacts)
+            contacts, _ = clip_to_windows(contacts, usable.offsets, usable.start, usable.end)
+        return replace(self, scenario=scenario, contacts=contacts)
 
     def build_scenario(self, sample: Sample) -> Scenario:
         scenario = replace(self.scenario, actual=self._sample_contacts(sample), seed=sample.seed)
