@@ -37,9 +37,9 @@ def duplicate_record(*arguments):
 
 
 def extend_reception_into_handover(editor):
-    """Move the first reception from the relay, whose acquisition follows the handover, by 1 ns."""
+    """Move the first reception from the relay, whose acquisition follows the handover, by 1 s."""
     index = editor.get_values(EARTH, schema.RECEIVE, "first_start").tolist().index(150 * SECOND)
-    editor.add_to_fields(EARTH, schema.RECEIVE, index, first_start=-1)
+    editor.add_to_fields(EARTH, schema.RECEIVE, index, first_start=-SECOND)
 
 
 def extend_bulk_burst(editor):

@@ -238,7 +238,7 @@ def test_check_lists_the_losses_and_bounds_the_usable_time(load_text, tmp_path, 
     status, output = capture_command(capsys, "check", tmp_path)
     output = " ".join(output.split())
     assert status == 0
-    assert "Capacity bound: 90 kB" in output
+    assert "at most 90 kB of 10 MB" in output
     assert "b->s 50 s 2.5 min 50 s 10 s 60 kB" in output
     assert "loses 50 s ('s' has 1 antenna)" in output
     assert "ends within its acquisition_time of 10 s" in output
