@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from lighttime.analysis.plan_deviations import list_deviations
+from lighttime.analysis.report.run_page import build_run_page
 from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
@@ -233,13 +234,14 @@ def test_convert_applies_acquisition_once(load_text, tmp_path):
 
 def test_check_lists_the_losses_and_bounds_the_usable_time(load_text, tmp_path, capsys):
     text = 'nodes = [{name = "s", antennas = 1}, {name = "a"}, {name = "b"}]\nend = 1000\n'
+    text += "epoch = 2030-01-01T00:00:00Z\n"
     text += 'flows = [{source = "b", destination = "s", size = 1000, interval = 0.1}]'
     load_text("a,s,0,100,8000,1,10\nb,s,50,200,8000,1,10\na,s,300,305,8000,1,10\n", text)
     status, output = capture_command(capsys, "check", tmp_path)
     output = " ".join(output.split())
     assert status == 0
     assert "at most 90 kB of 10 MB" in output
-    assert "b->s 50 s 2.5 min 50 s 10 s 60 kB" in output
+    assert "b->s 2030-01-01T00:00:50Z 2.5 min 50 s 10 s 60 kB" in output
     assert "loses 50 s ('s' has 1 antenna)" in output
     assert "ends within its acquisition_time of 10 s" in output
 
@@ -248,7 +250,8 @@ def test_run_directory_keeps_the_losses(tmp_path):
     run = create_run(tmp_path, audit_cases.make_handover_run_config())
     table = tabulate_shortened_passes(run.plan, 1)
     assert table.rows == [("relay->earth", "50 s", "2.5 min", "1.5 min", "10 s", "12.5 MB")]
-    assert table.caption.startswith("3 of 3 passes lose 15 MB")
+    (callout,) = (item for item in build_run_page(run).callouts if item.title == table.title)
+    assert callout.evidence[0].startswith("3 of 3 passes lose 15 MB")
 
 
 def test_run_directory_with_unenforced_antennas_passes_its_audit(tmp_path):

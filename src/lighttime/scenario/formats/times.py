@@ -54,7 +54,7 @@ def convert_to_unix_time(moment: datetime) -> int:
 
 
 def convert_to_datetime(unix_time: int) -> datetime:
-    return _UNIX_EPOCH + timedelta(microseconds=unix_time // 1000)
+    return _UNIX_EPOCH + timedelta(microseconds=int(unix_time) // 1000)
 
 
 def format_timestamp(unix_time: int) -> str:
