@@ -70,3 +70,13 @@ An 11-node Mars week with 708 passes, a safe mode and a plan update, seed 0. All
 | 2 | 0 | 0 | 7.43 |
 | 1, on 12d4a8f | | 0 | 7.43 |
 | 1 | 45 s | 10.7 GB | 5.16 |
+
+Loading `stress` (1,000 nodes, 1.2 million contacts), three times in a row for each case:
+
+| Case | Seconds |
+|---|---|
+| Neither key | 3.3, 2.6, 2.5 |
+| `acquisition_time = 30` | 4.3, 3.9, 2.8 |
+| Also two antennas at every node | 8.3, 8.4, 7.2 |
+
+The allocation is a Python loop over the passes of limited nodes, once for each revision.
