@@ -110,6 +110,7 @@ is the busiest of the first two hours under `sabr` (`constellation`: half an hou
 |---|---|---|---|---|---|---|---|---|
 | `mars-relay` | Load 2* | 3.5 | 1,517 | 9,731 | 18.5 | 61.5 | 0 | 160 to 260 |
 | `mars-relay` | Half stores* | 7 | 1,881 | 11,702 | 18.6 | 58.7 | 0 | 100 to 140 |
+| `mars-relay` | Relay down* | 7 | 2,486 | 14,437 | 18.9 | 59.5 | 0 | 130 to 210 |
 | `constellation` | Load 2* | 2 | 1,268 | 8,977 | 20.2 | 47.3 | 0 | 280 to 300 |
 | `constellation` | Half stores | 2.5 | 1,006 | 6,975 | 20.3 | 28.0 | 0 | 160 to 200 |
 | `constellation` | Relay down | 2.5 | 1,141 | 7,628 | 21.4 | 28.1 | 0.032% | 200 to 220 |
@@ -119,7 +120,63 @@ is the busiest of the first two hours under `sabr` (`constellation`: half an hou
 | `solar-system` | Load 2 | 2.5 | 675 | 4,184 | 15.7 | 48.3 | 0.010% | 120 to 130 |
 | `solar-system` | Half stores | 5 | 1,105 | 7,142 | 15.8 | 47.7 | 0 | 90 to 120 |
 | `solar-system` | Relay down | 5 | 1,070 | 7,121 | 15.5 | 48.0 | 0.002% | 80 to 120 |
+| `stress` | Load 2 | 7 | 465 | 3,009 | 12.4 | | 0 | 30 to 40 |
+| `stress` | Half stores | 7 | 372 | 2,246 | 11.6 | 57.9 | 0 | 20 to 40 |
 | `stress` | Relay down | 7 | 349 | 2,015 | 11.9 | 60.3 | 0.009% | 10 to 50 |
+| `mars-relay`, seed 8102 | Load 2 | 1 | 742 | 4,972 | 17.7 | 18.3 | 0.002% | 180 to 340 |
+| `mars-relay`, seed 8103 | Load 2 | 1 | 482 | 2,621 | 15.8 | 17.4 | 0 | 180 to 240 |
+| `mars-relay`, seed 8102 | Relay down | 2 | 560 | 3,485 | 16.5 | | 0 | 100 to 170 |
+| `mars-relay`, seed 8103 | Relay down | 2 | 579 | 2,890 | 16.4 | | 0 | 80 to 160 |
+| `multihomed`, seed 8102 | Relay down | 2 | 916 | 4,285 | 15.0 | | 3.4% | 80 to 450 |
+| `solar-system`, seed 8102 | Relay down | 2 | 509 | 2,999 | 15.0 | | 0.094% | 110 to 140 |
+
+Full sources refused the undelivered bytes of both rows with load 2. At 151a0f0, `solar-system` refuses none in the same
+675 s, but one bundle of 1 MB is sent and unconfirmed at the plan's end.
+
+Seed 8102 of `multihomed` has the one cliff. Its relay, `root3`, is a main destination. Twelve hours into the outage the
+speed falls from 500x to as little as 0.8x, for about 100 s in all, with one other root busy. In a profile of that node, `_damp_loop`
+made nearly all attributable searches: it searches once per looping range and outage. The rest of the outage runs at 40x to 160x.
+Version 0.2.0 took 1,374 s. Profiles of the busiest nodes of `mars-relay` and `stress` with a relay down showed no such caller.
+
+### At most 100 nodes
+
+`congested_suite.py`, two days (`products` and `halcyon`: one), single runs on fully loaded VMs; the worst congested variant.
+Seeds from 8211 on ran with the later storage fixes: `products` and `halcyon` with 151a0f0, the others also with the cap on loans.
+
+| Family | Seeds | CPU per copy / uncongested | / `sabr` | Bytes / version 0.2.0 |
+|---|---|---|---|---|
+| `mars-relay` | 8201 to 8203 | 1.35 | 1.24 | 1 |
+| `constellation` | The same | 1.15 | 0.97 | 1 |
+| `multihomed` | The same | 1.43 | 1.55 | 1 |
+| `solar-system` | The same | 1.19 | 1.14 | 1 |
+| `crossing` | The same | 3.01 | 0.49 | 0.896 |
+| `crossing` | 8211 to 8216 | 2.43 | 0.82 | 0.990 |
+| `stress` | All nine | 1.44 | 1.39 | 0.9994 |
+| `products` | 8211 to 8213 | 1.21 | 1.07 | 1 |
+| `halcyon`, runs of under 2 s | The same | 1.24 | 1.85 | 1 |
+
+`sabr` exceeded 300 CPU seconds on `crossing` with 60 nodes, and on `mars-relay` with 100 nodes and its relay down. `products` with 30
+nodes and load 2 ended with SIGKILL on two shared VMs, probably for lack of memory. Five `stress` seeds lose up to 0.06% to 0.2.0 with
+a relay down. In the one examined, the telemetry lifetime equals the outage, and bundles expire awaiting the station's custody signal.
+
+### A ring of 12 nodes
+
+CPU seconds for a week of `crossing`, seeds 8202, 8205 and 8208, and the least delivered share:
+
+| Variant | `balanced` | `sabr` |
+|---|---|---|
+| Uncongested | 7.0, 6.7, 7.8; 100% | 38, 61, 122; 72% |
+| Load 2 | 15, 18, 34; 100% | 103, 91, 188; 39% |
+| Half stores | 21, 16, 25; 82% (96% with the cap on loans) | 86, 146, 320; 22% |
+
+With half the stores, a copy costs up to 3.3 times as much. The profile is flat: there are 2.7 times the custody signals, and 43%
+of all signals advertise grown credit. Two ways to save signals were tried on that row, and neither reached twice the cost:
+
+| Option | CPU seconds | Verdict |
+|---|---|---|
+| None | 19.1, 18.1, 26.1 | |
+| Requested signals at least 2, 5 or 10 s apart | 16.5, 15.7, 25.6; 14.7, 15.7, 20.9; 12.3, 13.5, 19.0 | Rejected: it would limit a relay to one store per interval |
+| Best-effort advertisements within 5 s of another signal | 18.0, 17.2, 28.8 | No gain |
 
 ### Ten times the size
 
