@@ -26,6 +26,9 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.cluster_key import read_key
+from lighttime.tuner.trials.runner import Observer, open_runner
+from lighttime.tuner.trials.samples import SampleModel
+from lighttime.tuner.trials.worker import Trial
 from tests.support.cluster import (
     TIMEOUT_S,
     get_node_pids,
@@ -184,7 +187,7 @@ def test_idle_daemon_exits_when_its_launcher_is_unreachable(testbed, monkeypatch
     monkeypatch.setattr("lighttime.transport.sockets._KEEPALIVE_SECONDS", 1)
     key = read_key(testbed.key_file)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        daemon = HostDaemon(listener, testbed.directory / "host", key)
+        daemon = HostDaemon(listener, testbed.directory / "host", key, Trial.__module__)
         serve_connections = partial(daemon.serve_connections, exit_when_idle=True)
         thread = threading.Thread(target=serve_connections, daemon=True)
         thread.start()
@@ -236,10 +239,13 @@ def test_a_daemon_started_through_ssh_runs_a_trial_and_exits(
         f'ssh = "{getpass.getuser()}@127.0.0.1"\nssh_options = {ssh_options}\n'
         f'command = "{Path(sys.executable).with_name("lighttime")}"\ndirectory = "{directory}"\n'
     )
-    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
-    with open_trial_hosts(hosts_path) as (host,):
-        expected = measure_replay(run_config, ReplayLimits()).outcome
-        assert host.run_trial(run_config, ReplayLimits()).outcome == expected is not None
+    model = SampleModel(load_scenario(scenario_directory))
+    run_config = build_run_config(model.scenario, payload_mode="virtual")
+    observer = Observer()
+    observer.show_message = pytest.fail  # a lost host's trial would be repeated locally
+    with open_runner(model, None, observer, hosts_path=hosts_path) as runner:
+        (outcome,) = runner.run_trials("", [Trial(run_config.settings, model.own_sample)])
+        assert outcome == measure_replay(run_config, ReplayLimits()).outcome is not None
         assert is_file_locked(directory / "daemon.lock")
     wait_until(lambda: not is_file_locked(directory / "daemon.lock"), "the idle daemon has exited")
     assert not list((directory / "trials").iterdir())

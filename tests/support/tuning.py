@@ -2,9 +2,11 @@
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import UNLIMITED
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.trials.log import TrialLog
-from lighttime.tuner.trials.runner import InlineExecutor, Observer, TrialRunner
+from lighttime.tuner.trials.pools import PoolAllocator
+from lighttime.tuner.trials.runner import InlineExecutor, Observer, TrialRunner, create_pool
 from lighttime.tuner.trials.samples import SampleModel
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -19,10 +21,12 @@ def make_relay_scenario(loss=0.0, **options):
     return make_scenario(contacts, [flow], **options)
 
 
-def create_runner(scenario, workers=(None,), memory_bytes=None):
+def create_runner(scenario, core_count=1, memory_bytes=UNLIMITED, executor=None, host_pools=()):
     model = SampleModel(scenario)
-    log = TrialLog(None, model)
-    return TrialRunner(model, log, InlineExecutor(), list(workers), Observer(), memory_bytes)
+    local_pool = create_pool(model, executor or InlineExecutor(), core_count, memory_bytes)
+    allocator = PoolAllocator([local_pool, *host_pools])
+    is_inline = executor is None
+    return TrialRunner(model, TrialLog(None, model), allocator, Observer(), is_inline=is_inline)
 
 
 def replay_scenario(scenario, settings):

@@ -25,7 +25,7 @@ def reduce_sample_counts(monkeypatch):
 
 @pytest.fixture
 def tune(tmp_path, monkeypatch):
-    def confirm_in_process(scenario, target, directory, observer, deadline, settings):
+    def confirm_in_process(scenario, target, directory, observer, deadline, settings, hosts_path):
         scenario = apply_link_timing(scenario, settings, target)
         (run_directory := directory / "pending").mkdir(exist_ok=True)
         return Confirmation(str(run_directory), replay_scenario(scenario, settings))

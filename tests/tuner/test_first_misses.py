@@ -49,7 +49,8 @@ def test_full_disk_fails_only_the_trial_and_removes_its_run(tmp_path, monkeypatc
 
     monkeypatch.setattr(processes, "run_on_processes", fill_disk)
     scenario = make_scenario(CONTACTS, [FLOW])
-    runner = create_runner(scenario, [ProcessDriver(tmp_path, 0)])
+    runner = create_runner(scenario)
+    runner.set_driver(ProcessDriver(tmp_path, 0))
     assert runner.run_trials("", [Trial(scenario.settings, runner.model.own_sample)]) == [None]
     assert (runner.error_count, list(tmp_path.iterdir())) == (1, [])
 
@@ -96,7 +97,8 @@ def test_only_indicated_corrections_are_replayed(
 ):
     scenario = make_scenario(CONTACTS, [FLOW], end=6400)
     start = load_settings(None, [*assignments, "ltp.max_retries=12"])
-    runner = create_runner(scenario, [ProcessDriver(tmp_path, 0)])
+    runner = create_runner(scenario)
+    runner.set_driver(ProcessDriver(tmp_path, 0))
     runner.deadline = time.monotonic() + 6000
     search = SettingsSearch(runner, start, scenario.settings, FixedKeys(scenario.plan, []))
     for _ in range(2):  # the second call reads the log

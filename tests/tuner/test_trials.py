@@ -1,12 +1,10 @@
 import threading
 import time
-from types import SimpleNamespace
 
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.trial import replay
-from lighttime.cluster.remote.trials import TrialHost
 from lighttime.emulator.in_process import run_in_process
 from lighttime.plan.constants import SECOND
 from lighttime.plan.settings import Settings
@@ -16,6 +14,7 @@ from lighttime.tuner.remedies.replay import rebuild_scenario, try_remedies
 from lighttime.tuner.trials.runner import InlineExecutor, Observer, open_runner
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial
+from tests.support.cluster import wait_until
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
 
@@ -46,17 +45,6 @@ def test_streamed_outcome_agrees_with_the_audit(monkeypatch):
     assert outcome.peak_storage == [node.peak_storage_bytes for node in summary.nodes]
 
 
-def test_trial_of_a_lost_host_is_repeated_locally():
-    class LostHost(TrialHost):
-        def run_trial(self, run_config, limits):
-            raise ConnectionResetError
-
-    outcomes = create_runner(
-        make_relay_scenario(), [LostHost(SimpleNamespace(name="lost"), 1, b"")]
-    ).run_trials("", TRIALS)
-    assert [outcome.is_complete for outcome in outcomes] == [True, True]
-
-
 def test_trial_ignores_the_clock_of_its_worker(monkeypatch):
     class OffsetExecutor(InlineExecutor):
         def submit(self, *arguments):
@@ -65,8 +53,8 @@ def test_trial_ignores_the_clock_of_its_worker(monkeypatch):
                     patch.setattr(time, name, lambda clock=clock: clock() + 1e6)
                 return super().submit(*arguments)
 
-    runner = create_runner(make_relay_scenario())
-    runner._executor, runner.deadline = OffsetExecutor(), time.monotonic() + 6000
+    runner = create_runner(make_relay_scenario(), executor=OffsetExecutor())
+    runner.deadline = time.monotonic() + 6000
     assert all(runner.run_trials("", TRIALS))
 
 
@@ -80,11 +68,11 @@ def test_burst_limit_gives_the_same_answer_before_and_after_a_whole_replay():
 def test_fewer_trials_run_at_once_if_one_exceeds_its_share_of_the_memory(monkeypatch):
     monkeypatch.setattr(replay, "DRAIN_INTERVAL", 0)
     monkeypatch.setattr(replay, "STEP_COUNT", 2)
-    runner = create_runner(make_relay_scenario(), [None] * 8, memory_bytes=1000)
+    runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert runner.run_trials("", TRIALS) == [None, None]
     assert (runner.worker_count, runner.error_count) == (1, 2)
     monkeypatch.setattr(replay, "_exceeds_memory", lambda limit: limit < 400)
-    runner = create_runner(make_relay_scenario(), [None] * 8, memory_bytes=1000)
+    runner = create_runner(make_relay_scenario(), 8, memory_bytes=1000)
     assert all(runner.run_trials("", TRIALS))
     assert (runner.worker_count, runner.error_count) == (2, 0)
 
@@ -94,17 +82,20 @@ def test_idle_trial_runs_only_on_a_free_worker_and_its_error_is_not_counted():
     runner.idle_trials = [Trial(Settings(), Sample(-1))]
     runner.run_trials("", TRIALS[:1])
     assert runner.replay_count == 1
-    runner._workers = [None] * 2
+    idle_trials, runner = runner.idle_trials, create_runner(make_relay_scenario(), core_count=2)
+    runner.idle_trials = idle_trials
     runner.run_trials("", TRIALS[1:])
-    assert (runner.replay_count, runner.error_count) == (3, 0)
+    assert (runner.replay_count, runner.error_count) == (2, 0)
     assert (runner.run_trials("", runner.idle_trials), runner.error_count) == ([None], 1)
 
 
-def test_closing_a_pool_with_queued_trials_raises_nothing_in_its_thread(monkeypatch):
+def test_background_trials_refill_the_pool_and_closing_it_raises_nothing(monkeypatch):
     errors = []
     monkeypatch.setattr(threading, "excepthook", errors.append)
     with open_runner(SampleModel(make_relay_scenario()), None, Observer(), 1) as runner:
-        runner.start_trials([Trial(Settings(), Sample(seed)) for seed in range(20)])
+        with runner.run_in_background([Trial(Settings(), Sample(seed)) for seed in range(2000)]):
+            wait_until(lambda: runner.replay_count > 1, "two trials have finished")
+        assert all(runner.run_trials("", TRIALS))
     assert errors == []
 
 

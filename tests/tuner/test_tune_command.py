@@ -8,10 +8,9 @@ from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.confirmation import run_confirmation
 from lighttime.tuner.trials.log import claim_directory
 from lighttime.tuner.trials.processes import ProcessDriver
-from lighttime.tuner.trials.runner import Observer, open_runner
-from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.trials.runner import Observer
+from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial
-from tests.support.cluster import Testbed
 from tests.support.commands import capture_command
 from tests.support.scenarios import make_fault
 from tests.support.tuning import create_runner, make_relay_scenario, replay_scenario
@@ -88,7 +87,7 @@ def test_trial_on_node_processes_equals_the_in_process_one(tmp_path):
     scenario, trial = make_relay_scenario(0.01, seed=1), Trial(Settings(), Sample(1))
     runner = create_runner(scenario)
     runner.select_driver(trial, tmp_path, max_seconds=0)
-    assert isinstance(runner._workers[0], ProcessDriver)
+    assert isinstance(runner.process_driver, ProcessDriver)
     assert (
         runner.run_trials("", [trial]) == create_runner(scenario).run_trials("", [trial]) != [None]
     )
@@ -104,16 +103,3 @@ def test_finished_timing_replay_is_not_repeated(tmp_path):
     runner, trial = create_runner(make_relay_scenario()), Trial(Settings(), Sample(1))
     runner.select_driver(trial, tmp_path, max_seconds=6000)
     assert runner.get_result(trial).outcome.is_complete
-
-
-def test_trial_on_a_host_equals_the_local_one(tmp_path):
-    model, trial = SampleModel(make_relay_scenario(0.01)), Trial(Settings(), Sample(1))
-    messages = []
-    observer = Observer()
-    observer.show_message = messages.append
-    with Testbed(tmp_path) as testbed:
-        hosts_path = testbed.write_hosts_file([testbed.start_daemon("host", port=0)])
-        with open_runner(model, tmp_path, observer, 1, hosts_path) as runner:
-            (outcome,) = runner.run_trials("", [trial])
-    assert messages == []
-    assert [outcome] == create_runner(model.scenario).run_trials("", [trial]) != [None]

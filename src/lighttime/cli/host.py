@@ -87,4 +87,5 @@ def host_command(
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     raise_soft_limits()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    HostDaemon(listener, directory, key).serve_connections(exit_when_idle=exit_when_idle)
+    daemon = HostDaemon(listener, directory, key, "lighttime.tuner.trials.remote_worker")
+    daemon.serve_connections(exit_when_idle=exit_when_idle)

@@ -1,13 +1,22 @@
-"""Control of glibc's allocator. With another C library, the functions do nothing."""
+"""Memory use, and control of glibc's allocator, which does nothing with another C library."""
 
 import ctypes
+import mmap
 from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 _M_TRIM_THRESHOLD: Final = -1
 _M_TOP_PAD: Final = -2
 _M_MMAP_THRESHOLD: Final = -3
 _M_ARENA_MAX: Final = -8
+
+
+def get_resident_bytes(pid: int) -> int:
+    """Return 0 if process `pid` has exited."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+    return 0
 
 
 def release_free_memory() -> None:

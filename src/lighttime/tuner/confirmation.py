@@ -3,6 +3,7 @@
 import shutil
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -12,6 +13,7 @@ from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.search.targets import Target, apply_link_timing
+from lighttime.tuner.trials.host_runs import run_on_hosts
 from lighttime.tuner.trials.processes import KEPT_RUN_NAMES, has_run, run_on_processes
 from lighttime.tuner.trials.runner import Observer
 
@@ -58,6 +60,7 @@ def run_confirmation(
     observer: Observer,
     deadline: float,
     settings: Settings,
+    hosts_path: Path | str | None = None,
 ) -> Confirmation | None:
     """Run the scenario itself on node processes, unless `directory` has that run.
 
@@ -74,6 +77,7 @@ def run_confirmation(
     elif not has_run(run_directory, run_config):
         observer.show_progress("Confirming on node processes", 0, 1)
         seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
-        if not run_on_processes(run_config, run_directory, seconds, observer.show_message):
+        run_scenario = partial(run_on_hosts, Path(hosts_path)) if hosts_path else run_on_processes
+        if not run_scenario(run_config, run_directory, seconds, observer.show_message):
             return None
     return Confirmation(str(run_directory), read_summary(run_directory))

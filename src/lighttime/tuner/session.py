@@ -213,8 +213,9 @@ class TuningSession:
         later_trials = self._losses.list_later_trials(result.settings) if has_later_stages else []
         runner.idle_trials = start_trials + later_trials
         is_promising = not outcome or outcome.is_on_time
-        runner.start_trials(own_trials + (trials if is_promising else trials[:FIRST_BATCH_COUNT]))
-        result.confirmation = self._confirm(result.settings)
+        early_trials = trials if is_promising else trials[:FIRST_BATCH_COUNT]
+        with runner.run_in_background(own_trials + early_trials):
+            result.confirmation = self._confirm(result.settings)
         if result.confirmation:
             runner.observer.show_message(result.confirmation.describe_result())
         result.validation = checked = validate_trials(runner, "Validating", trials)

@@ -110,7 +110,13 @@ def tune_scenario(
         _derive_from_plan(model, options, result)
         if not options.is_plan_only:
             confirm = partial(
-                run_confirmation, scenario, options.target, directory, observer, deadline
+                run_confirmation,
+                scenario,
+                options.target,
+                directory,
+                observer,
+                deadline,
+                hosts_path=options.hosts_path,
             )
             with open_runner(
                 model, directory, observer, options.job_count, options.hosts_path, options.executor

@@ -1,9 +1,8 @@
 """One in-process replay within limits of time and memory."""
 
-import mmap
+import os
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Final
 
 import msgspec
@@ -12,6 +11,7 @@ from lighttime.analysis.trial.meter import OutcomeMeter
 from lighttime.analysis.trial.outcome import FirstMisses, Outcome
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.memory import get_resident_bytes
 from lighttime.scenario.run_config import RunConfig
 
 MAX_TIMEOUT: Final = 1e8  # seconds; within the range of `setitimer`
@@ -38,9 +38,7 @@ class TrialResult(msgspec.Struct, frozen=True):
 
 
 def _exceeds_memory(limit: int | None) -> bool:
-    if limit is None:
-        return False
-    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE > limit
+    return limit is not None and get_resident_bytes(os.getpid()) > limit
 
 
 def stream_replay(

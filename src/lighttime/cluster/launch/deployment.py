@@ -88,6 +88,12 @@ class Deployment:
 
         self.map_hosts(notify_host)
 
+    def remove_run(self) -> None:
+        """Delete the run's files on the daemons that answer."""
+        self.notify_hosts(
+            lambda _, host: host.remove_run() if isinstance(host, RemoteHost) else None
+        )
+
     def poll_hosts(self, *, inspect_processes: bool = False) -> list[HostStatus]:
         def poll_host(_: int, host: Host) -> HostStatus:
             try:

@@ -35,7 +35,6 @@ from lighttime.cluster.manifest import (
     update_manifest,
 )
 from lighttime.cluster.remote.hosts_file import HostsFile
-from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory
@@ -193,9 +192,7 @@ class Launcher:
             write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
             are_stores_unneeded = self._audit_run()
         if are_stores_unneeded and monitor is not None:
-            monitor.deployment.notify_hosts(
-                lambda _, host: host.remove_run() if isinstance(host, RemoteHost) else None
-            )
+            monitor.deployment.remove_run()
 
     def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:
         with hold_file_lock(get_lock_path(self.run_directory, "deployment")):

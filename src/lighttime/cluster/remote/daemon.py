@@ -16,6 +16,7 @@ import msgspec
 
 from lighttime.cluster.remote.daemon_requests import RequestServer
 from lighttime.cluster.remote.run_registry import RunRegistry
+from lighttime.cluster.remote.trial_server import TrialServer
 from lighttime.emulator.client_protocol import CLIENT_SERVICE_PREFIX, get_client_socket_path
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError, open_connection
 from lighttime.transport.framing import AuthenticationError, ProtocolError
@@ -41,11 +42,14 @@ def _copy_messages(source: BlockingConnection, target: BlockingConnection) -> No
 
 
 class HostDaemon:
-    def __init__(self, listener: socket.socket, directory: Path, key: bytes) -> None:
+    def __init__(
+        self, listener: socket.socket, directory: Path, key: bytes, trial_module: str
+    ) -> None:
         self._listener = listener
         self._key = key
         self._registry = RunRegistry(directory, key)
-        self._request_server = RequestServer(self._registry)
+        trial_server = TrialServer(directory / "trials", trial_module)
+        self._request_server = RequestServer(self._registry, trial_server)
         self._launcher_connections: set[BlockingConnection] = set()
         self._route_logs: dict[tuple[str, str], RetryLog] = {}  # of the routes that are failing
         self._idle_deadline = time.monotonic() + _FIRST_REQUEST_TIMEOUT_S

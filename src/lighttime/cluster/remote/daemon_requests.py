@@ -1,11 +1,8 @@
 """Executes the requests that a host daemon receives from authenticated launchers."""
 
-import os
 import select
 import shutil
 import signal
-import tempfile
-import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
@@ -21,6 +18,7 @@ from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
+from lighttime.cluster.remote.trial_server import TrialServer
 from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
@@ -50,9 +48,9 @@ class _Session:
         self.connection.send(msgspec.msgpack.encode(reply))
         return not error_text
 
-    def run_worker(self, *arguments: str | Path) -> None:
+    def run_export(self, directory: Path) -> None:
         """Run `cluster.remote.worker` to its end, or until the launcher disconnects."""
-        worker = spawn_module("lighttime.cluster.remote.worker", *arguments)
+        worker = spawn_module("lighttime.cluster.remote.worker", directory)
         assert worker.stderr is not None
         output = b""
         poller = select.poll()  # `select.select` rejects descriptors from 1024 on
@@ -71,17 +69,14 @@ class _Session:
             # request it can repeat, rather than a failed request.
             self.connection.shutdown()
         if worker.returncode:
-            message = f"the {arguments[0]} ended with status {worker.returncode}"
+            message = f"the export ended with status {worker.returncode}"
             raise RunError(f"{message}\n{output.decode(errors='replace')}".rstrip())
 
 
 class RequestServer:
-    def __init__(self, registry: RunRegistry) -> None:
+    def __init__(self, registry: RunRegistry, trial_server: TrialServer) -> None:
         self._registry = registry
-        self._trial_slots = threading.Semaphore(len(os.sched_getaffinity(0)))
-        self._trial_directory = registry.directory / "trials"
-        for path in self._trial_directory.glob("lighttime-trial-*"):
-            shutil.rmtree(path)
+        self._trial_server = trial_server
 
     def serve_requests(self, connection: BlockingConnection) -> None:
         """Answer requests until the connection ends, which raises OSError."""
@@ -95,8 +90,8 @@ class RequestServer:
 
     def _serve_request(self, session: _Session, request: messages.AnyRequest) -> None:
         match request:
-            case messages.RunTrial():
-                self._serve_trial(session)
+            case messages.RunTrial(arguments):
+                self._serve_trial(session, arguments)
             case messages.UploadInput(run_id):
                 state = self._registry.create_run(run_id).state
                 if state.assignment_path.exists():  # nodes may have mapped the files
@@ -155,7 +150,7 @@ class RequestServer:
         return host
 
     def _export_ledgers(self, session: _Session, run_id: str) -> None:
-        session.run_worker("export", self._get_run(run_id).state.directory)
+        session.run_export(self._get_run(run_id).state.directory)
 
     def _remove_run(self, host: LocalHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""
@@ -165,14 +160,14 @@ class RequestServer:
             if path != host.state.control_directory:
                 shutil.rmtree(path)
 
-    def _serve_trial(self, session: _Session) -> None:
+    def _serve_trial(self, session: _Session, arguments: bytes) -> None:
         def run_trial(directory: Path) -> None:
-            with self._trial_slots:
-                session.run_worker("trial", directory)
+            if not self._trial_server.run_trial(directory, arguments, lambda: session.is_closed):
+                session.connection.shutdown()  # the launcher repeats the trials of a lost host
 
-        self._trial_directory.mkdir(exist_ok=True)
-        with tempfile.TemporaryDirectory("", "lighttime-trial-", self._trial_directory) as name:
-            messages.receive_files(session.connection, Path(name, "input"))
-            if session.send_result(partial(run_trial, Path(name))):
-                ledgers = Path(name, "ledger")
-                messages.send_files(session.connection, ledgers, ledgers.iterdir())
+        with self._trial_server.create_directory() as name:
+            directory = Path(name)
+            messages.receive_files(session.connection, directory)
+            if session.send_result(partial(run_trial, directory)):
+                result_path = directory / messages.TRIAL_RESULT_NAME
+                messages.send_files(session.connection, directory, [result_path])

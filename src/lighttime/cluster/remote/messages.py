@@ -14,8 +14,9 @@ from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 4
+PROTOCOL_VERSION: Final = 5
 HEARTBEAT_INTERVAL_S: Final = 0.5
+TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
 
 
@@ -30,7 +31,9 @@ class DescribeMachine(Request, frozen=True):
 
 
 class RunTrial(Request, frozen=True):
-    """A replay's files follow. One compressed ledger per node follows the reply."""
+    """The input files follow. The file `TRIAL_RESULT_NAME` follows the reply."""
+
+    arguments: bytes
 
 
 class ListRuns(Request, frozen=True):

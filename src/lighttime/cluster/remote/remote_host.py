@@ -31,6 +31,7 @@ class DaemonClient:
         self.entry = entry
         self._key = key
         self._connection: BlockingConnection | None = None
+        self._is_aborted = False
 
     def describe_machine(self) -> Machine:
         reply = self.send_request(messages.DescribeMachine(messages.PROTOCOL_VERSION))
@@ -73,6 +74,12 @@ class DaemonClient:
             return path
         return path.with_stem(f"{path.stem}-{encode_file_name(self.entry.name)}")
 
+    def abort_requests(self) -> None:
+        """From any thread, make the current request and all later ones raise OSError."""
+        self._is_aborted = True
+        if connection := self._connection:
+            connection.shutdown()
+
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
@@ -84,6 +91,8 @@ class DaemonClient:
             if self._connection is None:
                 address = (self.entry.address, self.entry.port)
                 self._connection = open_connection(address, self._key, CONNECT_TIMEOUT_S)
+            if self._is_aborted:
+                raise ConnectionAbortedError("the request was aborted")
             yield self._connection
         except BaseException as error:
             self.close()

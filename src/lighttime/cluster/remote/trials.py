@@ -1,61 +1,71 @@
-"""Runs in-process trials on the hosts of a hosts file. Only data crosses the network."""
+"""The client side of the hosts' trial service. Only data crosses the network."""
 
 import contextlib
 import tempfile
+import threading
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Final
 
-import msgspec
-
-from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
+from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.placement.layout import HostEntry
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import read_hosts_file
-from lighttime.cluster.remote.messages import RunTrial
-from lighttime.cluster.remote.remote_host import DaemonClient
-from lighttime.scenario.run_config import RunConfig
-from lighttime.scenario.run_config_files import load_run_config, save_run_config
+from lighttime.cluster.remote.messages import TRIAL_RESULT_NAME, RunTrial
+from lighttime.cluster.remote.remote_host import DaemonClient, probe_daemons
 from lighttime.transport.cluster_key import read_key
 
-_LIMITS_NAME: Final = "limits.json"
-_RESULT_NAME: Final = "result.json"
+PROBE_INTERVAL_S: Final = 5.0
+_MAX_PROBE_INTERVAL_S: Final = 300.0
 
 
-@dataclass(frozen=True)
 class TrialHost:
-    """A daemon that runs up to `core_count` trials at once. Any thread or process may use it."""
+    """A daemon that runs one trial per core. Any thread may use it."""
 
-    entry: HostEntry
-    core_count: int
-    key: bytes = field(repr=False)
+    def __init__(self, entry: HostEntry, machine: Machine, key: bytes) -> None:
+        self.entry = entry
+        self.machine = machine
+        self.is_lost = False
+        self._key = key
+        self._closed = threading.Event()
+        self._clients: set[DaemonClient] = set()
+        self._probe_interval = PROBE_INTERVAL_S
 
-    def run_trial(self, run_config: RunConfig, limits: ReplayLimits) -> TrialResult:
-        """Return what `measure_replay` returns on this host.
+    def run_trial(self, input_directory: Path, arguments: bytes) -> bytes:
+        """Return the encoded result, or b"" if the host has too little memory for its trials.
 
-        Raise OSError if the host is lost, so that the trial can be retried elsewhere, and
-        `RunError` if the trial itself fails.
+        Raise OSError if the host is lost, and `RunError` if the trial's process fails.
         """
-        with (
-            tempfile.TemporaryDirectory(prefix="lighttime-trial-") as name,
-            contextlib.closing(DaemonClient(self.entry, self.key)) as client,
-        ):
-            save_run_config(run_config, Path(name, "input"))
-            Path(name, "input", _LIMITS_NAME).write_bytes(msgspec.json.encode(limits))
-            client.send_request(RunTrial(), Path(name, "input"))
-            client.download_files(Path(name, "output"))
-            result = Path(name, "output", _RESULT_NAME).read_bytes()
-        return msgspec.json.decode(result, type=TrialResult)
+        with contextlib.ExitStack() as resources:
+            directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
+            client = DaemonClient(self.entry, self._key)
+            self._clients.add(client)
+            resources.callback(self._clients.remove, client)
+            resources.callback(client.close)
+            if self._closed.is_set():
+                client.abort_requests()
+            client.send_request(RunTrial(arguments), input_directory)
+            client.download_files(directory)
+            return (directory / TRIAL_RESULT_NAME).read_bytes()
 
+    def mark_lost(self) -> None:
+        """Set `is_lost` until the daemon accepts a connection again."""
+        self.is_lost = True
+        threading.Thread(target=self._wait_until_reachable, daemon=True).start()
 
-def serve_trial(directory: Path) -> None:
-    """Replay `directory/input`, and write the result to `directory/ledger` for the daemon."""
-    input_directory = directory / "input"
-    limits = msgspec.json.decode((input_directory / _LIMITS_NAME).read_bytes(), type=ReplayLimits)
-    result = measure_replay(load_run_config(input_directory), limits)
-    (directory / "ledger").mkdir()
-    (directory / "ledger" / _RESULT_NAME).write_bytes(msgspec.json.encode(result))
+    def close(self) -> None:
+        """Make all calls of `run_trial` raise OSError. The daemon kills their processes."""
+        self._closed.set()
+        for client in self._clients.copy():
+            client.abort_requests()
+
+    def _wait_until_reachable(self) -> None:
+        while not self._closed.wait(self._probe_interval):
+            if not probe_daemons([self.entry], self._key):
+                # A host with a full disk accepts connections, and drops every trial.
+                self._probe_interval = min(2 * self._probe_interval, _MAX_PROBE_INTERVAL_S)
+                self.is_lost = False
+                return
 
 
 @contextlib.contextmanager
@@ -63,12 +73,12 @@ def open_trial_hosts(hosts_path: Path) -> Iterator[list[TrialHost]]:
     """Reach or start the daemons in `hosts_path`; those started here exit after the block."""
     hosts_file = read_hosts_file(hosts_path)
     key = read_key(hosts_file.key_file)
-    clients = [DaemonClient(entry, key) for entry in hosts_file.hosts]
-    try:
+    with contextlib.ExitStack() as resources:
+        clients = [
+            resources.enter_context(contextlib.closing(DaemonClient(entry, key)))
+            for entry in hosts_file.hosts
+        ]
         yield [
-            TrialHost(entry, machine.core_count, key)
+            resources.enter_context(contextlib.closing(TrialHost(entry, machine, key)))
             for entry, machine in zip(hosts_file.hosts, reach_daemons(clients, key), strict=True)
         ]
-    finally:
-        for client in clients:
-            client.close()

@@ -1,4 +1,4 @@
-"""A host daemon's subprocess for heavy work: `export DIRECTORY` or `trial DIRECTORY`."""
+"""A host daemon's subprocess, which exports the ledgers of the run directory in its argument."""
 
 import os
 import sys
@@ -6,12 +6,6 @@ import threading
 from pathlib import Path
 
 from lighttime.plan.garbage_collection import reduce_garbage_collection
-
-
-def run_trial(directory: Path) -> None:
-    from lighttime.cluster.remote.trials import serve_trial
-
-    serve_trial(directory)
 
 
 def export_run(directory: Path) -> None:
@@ -28,4 +22,4 @@ def _exit_with_daemon() -> None:
 if __name__ == "__main__":
     reduce_garbage_collection()
     threading.Thread(target=_exit_with_daemon, daemon=True).start()
-    {"trial": run_trial, "export": export_run}[sys.argv[1]](Path(sys.argv[2]))
+    export_run(Path(sys.argv[1]))

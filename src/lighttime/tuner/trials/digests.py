@@ -19,11 +19,11 @@ def _encode_array(array: object) -> bytes:
 
 
 @functools.cache
-def _compute_source_digest() -> str:
+def compute_source_digest() -> str:
     """Identify the package's code: a result is valid only for the code that produced it."""
     sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
     return compute_digest([source.read_bytes() for source in sources])
 
 
 def compute_context_digest(value: object) -> str:
-    return compute_digest((value, _compute_source_digest()))
+    return compute_digest((value, compute_source_digest()))

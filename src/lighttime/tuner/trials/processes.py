@@ -1,5 +1,6 @@
 """Runs on node processes, which give the same outcome as in-process replays."""
 
+import contextlib
 import shutil
 import time
 import warnings
@@ -12,11 +13,14 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.trial.first_misses import find_first_misses, find_interval_end
 from lighttime.analysis.trial.recorded import measure_run
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
+from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import RunStatus
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError, read_manifest
+from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.constants import NEVER, SECOND
+from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.trials.digests import compute_context_digest
 
@@ -33,6 +37,16 @@ def has_run(run_directory: Path, run_config: RunConfig) -> bool:
     """Return whether `run_on_processes` of this code has finished `run_config` there."""
     path = run_directory / _KEY_NAME
     return path.exists() and path.read_text() == compute_context_digest(run_config)
+
+
+def remove_run(run_directory: Path) -> None:
+    """Delete `run_directory` if it exists, and the run's stores on the hosts that answer."""
+    with contextlib.suppress(InputError):  # there is no manifest, or no cluster key
+        manifest = read_manifest(run_directory)
+        if manifest.layout.hosts:
+            with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
+                deployment.remove_run()
+    shutil.rmtree(run_directory, ignore_errors=True)
 
 
 class _RunTimeoutError(RunError):
@@ -70,12 +84,15 @@ def run_on_processes(
     on_warning: Callable[[str], None],
     *,
     stops_at_miss: bool = False,
+    hosts_file: HostsFile | None = None,
+    on_poll: Callable[[], None] = lambda: None,
 ) -> bool:
     """Replace `run_directory` by an audited run. Remove it and return False after `seconds`."""
-    shutil.rmtree(run_directory, ignore_errors=True)
+    remove_run(run_directory)
     start_time = time.monotonic()
 
     def check_status(status: RunStatus) -> None:
+        on_poll()
         if status.state in ("starting", "running", "stalled"):
             elapsed_seconds = time.monotonic() - start_time
             if elapsed_seconds > seconds:
@@ -88,15 +105,15 @@ def run_on_processes(
 
     watcher = _MissWatcher(Launcher(run_directory, check_status, on_warning))
     try:
-        watcher.launcher.start_run(run_config)
+        watcher.launcher.start_run(run_config, hosts_file)
     except _RunTimeoutError:
-        shutil.rmtree(run_directory)
+        remove_run(run_directory)
         return False
     manifest = read_manifest(run_directory)
     if manifest.plan_time >= manifest.plan_end:
         (run_directory / _KEY_NAME).write_text(compute_context_digest(run_config))
     elif not watcher.has_stopped_run:
-        shutil.rmtree(run_directory)
+        remove_run(run_directory)
         raise KeyboardInterrupt("a run on node processes was stopped")
     return True
 

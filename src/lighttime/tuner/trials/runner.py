@@ -4,11 +4,20 @@ import contextlib
 import math
 import multiprocessing
 import signal
+import tempfile
+import threading
 import time
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
+from concurrent.futures import (
+    FIRST_COMPLETED,
+    Executor,
+    Future,
+    ProcessPoolExecutor,
+    ThreadPoolExecutor,
+    wait,
+)
 from dataclasses import replace
+from functools import partial
 from multiprocessing import forkserver, resource_tracker
 from pathlib import Path
 from typing import Final, TypeVar
@@ -16,13 +25,16 @@ from typing import Final, TypeVar
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import MAX_TIMEOUT, ReplayLimits, TrialResult
 from lighttime.cluster.local.resources import describe_machine
-from lighttime.cluster.remote.trials import TrialHost, open_trial_hosts
+from lighttime.cluster.remote.trial_server import HOST_MEMORY_SHARE
+from lighttime.cluster.remote.trials import open_trial_hosts
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size
 from lighttime.tuner.trials import worker
 from lighttime.tuner.trials.log import TrialLog
+from lighttime.tuner.trials.pools import PoolAllocator, Reservation, WorkerPool
 from lighttime.tuner.trials.processes import ProcessDriver
+from lighttime.tuner.trials.remote import save_model, submit_remote_trial
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -31,8 +43,8 @@ WORKER_BASE_MEMORY: Final = 400_000_000
 WORKER_MEMORY_PER_CONTACT: Final = 1000
 ABORT_TIMEOUT: Final = 2  # seconds after a deadline for which a batch awaits its aborted trials
 TIMING_SECONDS: Final = 10
+POLL_INTERVAL: Final = 0.2  # seconds between checks for a returned host, a deadline or a stop
 _R = TypeVar("_R")
-Worker = TrialHost | ProcessDriver | None
 
 
 class Observer:
@@ -61,30 +73,42 @@ class InlineExecutor(Executor):
         return future
 
 
-class TrialRunner:
-    """`workers` has one entry per concurrent trial: its host, or None to replay in `executor`.
+def create_pool(
+    model: SampleModel,
+    executor: Executor,
+    core_count: int = 1,
+    memory_bytes: int = UNLIMITED,
+    driver: ProcessDriver | None = None,
+) -> WorkerPool:
+    def submit_trial(trial: Trial, limits: ReplayLimits) -> Future[TrialResult]:
+        return executor.submit(worker.run_trial, model, trial, driver, limits)
 
-    If `memory_bytes` is set, the trials share it, and fewer run at once if one exceeds its share.
-    A batch returns the same outcomes whatever the workers, the clock and the log, or it raises.
+    return WorkerPool(submit_trial, core_count, memory_bytes)
+
+
+class TrialRunner:
+    """A batch returns the same outcomes whatever the pools, the clock and the log, or it raises.
+
+    With `is_inline`, submitting a trial blocks until it has finished.
     """
 
     def __init__(
         self,
         model: SampleModel,
         log: TrialLog,
-        executor: Executor,
-        workers: list[Worker],
+        allocator: PoolAllocator,
         observer: Observer,
-        memory_bytes: int | None = None,
+        *,
+        is_inline: bool,
     ) -> None:
         self.model = model
         self.observer = observer
+        self.process_driver: ProcessDriver | None = None
         self._log = log
-        self._executor = executor
-        self._workers = workers
-        self._memory_bytes = memory_bytes
-        # The key and host of each running trial, and the worker count when it started.
-        self._running: dict[Future[TrialResult], tuple[str, Worker, int]] = {}
+        self._allocator = allocator
+        self._is_inline = is_inline
+        self._running: dict[Future[TrialResult], tuple[str, Trial, Reservation]] = {}
+        self._pending: dict[str, Trial] = {}  # by key, in the order of submission
         self._failed_keys: set[str] = set()
         self._min_seconds = 0.0  # the shortest whole replay on node processes
         self.deadline = math.inf  # in monotonic time
@@ -102,12 +126,8 @@ class TrialRunner:
         return max(0, self.deadline - time.monotonic())
 
     @property
-    def process_driver(self) -> ProcessDriver | None:
-        return driver if isinstance(driver := self._workers[0], ProcessDriver) else None
-
-    @property
     def worker_count(self) -> int:
-        return len(self._workers)
+        return self._allocator.count_workers()
 
     def get_result(self, trial: Trial) -> TrialResult:
         return self._log.results.get(self._log.compute_key(trial), TrialResult())
@@ -117,12 +137,14 @@ class TrialRunner:
         self.observer.show_progress("Timing a replay", 0, 1)
         result = worker.run_trial(self.model, trial, None, ReplayLimits(TIMING_SECONDS))
         if result.seconds * self.model.scenario.plan.end > max_seconds * result.plan_time:
-            self._executor, self._workers = (
-                InlineExecutor(),
-                [ProcessDriver(directory, self.model.scenario.seed, self.observer.show_message)],
-            )
+            seed = self.model.scenario.seed
+            self.set_driver(ProcessDriver(directory, seed, self.observer.show_message))
         elif result.outcome and not self.get_result(trial).outcome:
             self._log_result(self._log.compute_key(trial), result)
+
+    def set_driver(self, driver: ProcessDriver) -> None:
+        self.process_driver, self._is_inline = driver, True
+        self._allocator = PoolAllocator([create_pool(self.model, InlineExecutor(), driver=driver)])
 
     def probe_trial(self, label: str, trial: Trial, seconds: float) -> TrialResult:
         """Run `trial` on `process_driver` until its first misses, for at most `seconds`.
@@ -139,11 +161,24 @@ class TrialRunner:
             self._report_errors([key])
         return result
 
-    def start_trials(self, trials: Sequence[Trial]) -> None:
-        """Queue `trials` and `idle_trials` in the executor, for a later `run_trials` to collect."""
-        if not isinstance(self._executor, InlineExecutor):
-            pending = self._list_pending([*trials, *self.idle_trials], UNLIMITED)
-            self._submit_trials(pending, UNLIMITED, len(pending) + len(self._running))
+    @contextlib.contextmanager
+    def run_in_background(self, trials: Sequence[Trial]) -> Iterator[None]:
+        """Run `trials` and `idle_trials` during the block, which must not use this runner."""
+        stop_event = threading.Event()
+
+        def dispatch_trials() -> None:
+            self._set_pending([*trials, *self.idle_trials], UNLIMITED)
+            while not (self._is_inline or stop_event.is_set()):
+                self._advance_trials(UNLIMITED)
+
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(dispatch_trials)
+            try:
+                yield
+            finally:
+                stop_event.set()
+        with contextlib.suppress(OutOfTimeError):
+            future.result()
 
     def cancel_trials(self) -> None:
         for future in self._running:
@@ -156,26 +191,23 @@ class TrialRunner:
         max_burst_count: int = UNLIMITED,
         next_trials: Sequence[Trial] = (),
     ) -> list[Outcome | None]:
-        """Run `trials` in order. `next_trials` only occupy the workers that are idle meanwhile.
+        """Run `trials` by descending load. `next_trials` only occupy workers that are idle.
 
         The outcome of a trial that failed or exceeded `max_burst_count` is None.
         """
         for future in [item for item in self._running if item.done()]:
             self._collect_result(future)
         batch = {self._log.compute_key(trial): trial for trial in trials}
-        pending = self._list_pending([*trials, *next_trials, *self.idle_trials], max_burst_count)
+        ordered_trials = sorted(trials, key=lambda trial: -trial.load)
+        self._set_pending([*ordered_trials, *next_trials, *self.idle_trials], max_burst_count)
         while open_keys := {key for key in batch if not self._is_final(key, max_burst_count)}:
             self._report_errors(batch)
             self.observer.show_progress(label, len(batch) - len(open_keys), len(batch))
-            self._submit_trials(pending, max_burst_count)
-            seconds = min(self.deadline - time.monotonic() + ABORT_TIMEOUT, MAX_TIMEOUT)
-            if not (done := wait(self._running, seconds, FIRST_COMPLETED).done):
-                raise OutOfTimeError
-            for future in done:
-                key = self._running[future][0]
-                self._collect_result(future)
-                if key in open_keys and not self._is_final(key, max_burst_count):
-                    pending.appendleft((key, batch[key]))
+            while not (ended_keys := self._advance_trials(max_burst_count)):
+                pass
+            for key in ended_keys & open_keys:
+                if not self._is_final(key, max_burst_count):  # it had an earlier batch's limits
+                    self._pending = {key: batch[key]} | self._pending
         self._report_errors(batch)
         results = map(self.get_result, trials)
         return [item.outcome if item.burst_count <= max_burst_count else None for item in results]
@@ -184,47 +216,59 @@ class TrialRunner:
         result = self._log.results.get(key, TrialResult())
         return bool(result.outcome or result.error or result.burst_count > max_burst_count)
 
-    def _list_pending(
-        self, trials: Sequence[Trial], max_burst_count: int
-    ) -> deque[tuple[str, Trial]]:
+    def _set_pending(self, trials: Sequence[Trial], max_burst_count: int) -> None:
         running_keys = {key for key, *_ in self._running.values()}
-        return deque(
-            (key, trial)
-            for key, trial in {self._log.compute_key(trial): trial for trial in trials}.items()
+        self._pending = {
+            key: trial
+            for key, trial in zip(map(self._log.compute_key, trials), trials, strict=True)
             if key not in running_keys and not self._is_final(key, max_burst_count)
-        )
+        }
 
-    def _submit_trials(
-        self, pending: deque[tuple[str, Trial]], max_burst_count: int, depth: int = 1
-    ) -> None:
-        """Submit until each worker has `depth` trials. Workers get durations, never times."""
-        free_workers = self._workers * depth
-        for _, host, _ in self._running.values():
-            if host in free_workers:
-                free_workers.remove(host)
-        memory_bytes = self._memory_bytes and self._memory_bytes // self.worker_count
-        while pending and free_workers and (seconds := self.remaining_seconds) > self._min_seconds:
-            (key, trial), host = pending.popleft(), free_workers.pop(0)
-            limits = ReplayLimits(min(seconds, MAX_TIMEOUT), memory_bytes, max_burst_count)
-            future = self._executor.submit(worker.run_trial, self.model, trial, host, limits)
-            self._running[future] = key, host, self.worker_count
+    def _advance_trials(self, max_burst_count: int) -> set[str]:
+        """Fill the free workers, and return the keys of the trials that end in `POLL_INTERVAL`."""
+        self._submit_trials(max_burst_count)
+        done, running = wait(self._running, POLL_INTERVAL, FIRST_COMPLETED)
+        if not done and (not running or time.monotonic() > self.deadline + ABORT_TIMEOUT):
+            raise OutOfTimeError
+        return {self._collect_result(future) for future in done}
 
-    def _collect_result(self, future: Future[TrialResult]) -> None:
-        """Log the result of `future`, unless its trial must be repeated with fewer workers."""
-        key, host, worker_count = self._running.pop(future)
-        if isinstance(host, TrialHost) and isinstance(error := future.exception(), OSError):
-            if host in self._workers:
-                self.observer.show_message(f"warning: host {host.entry.name} is lost: {error}")
-                self._workers = [item for item in self._workers if item != host] or [None]
-            return
-        result = future.result()
-        if result.is_out_of_memory:
-            if worker_count > 1:
-                del self._workers[worker_count // 2 :]
-                return
-            size = describe_size(self._memory_bytes or 0)
-            result = TrialResult(error=f"MemoryError: it needs more than {size}; use --duration")
-        self._log_result(key, result)
+    def _submit_trials(self, max_burst_count: int) -> None:
+        """Submit the pending trials that fit, in order. Workers get durations, never times."""
+        max_load = math.inf
+        for key, trial in list(self._pending.items()):
+            seconds = min(self.remaining_seconds, MAX_TIMEOUT)
+            if seconds <= self._min_seconds or not self._allocator.has_free_core():
+                break
+            if trial.load >= max_load:
+                continue
+            if reservation := self._allocator.reserve_worker(trial.load):
+                limits = ReplayLimits(seconds, reservation.memory_bytes, max_burst_count)
+                future = reservation.pool.submit_trial(self._pending.pop(key), limits)
+                self._running[future] = key, trial, reservation
+            else:
+                max_load = trial.load
+
+    def _collect_result(self, future: Future[TrialResult]) -> str:
+        """Log the result of `future`, or make its trial pending again. Return the trial's key."""
+        key, trial, reservation = self._running.pop(future)
+        self._allocator.release_worker(reservation)
+        if (host := reservation.pool.host) and isinstance(error := future.exception(), OSError):
+            if not host.is_lost:
+                host.mark_lost()
+                self.observer.show_message(
+                    f"warning: host {host.entry.name} is lost: {error}; its running trials are "
+                    "repeated, and it gets new ones when it answers again"
+                )
+            self._pending = {key: trial} | self._pending
+        elif not future.result().is_out_of_memory:
+            self._log_result(key, future.result())
+        elif self._allocator.increase_required_memory(reservation):
+            self._pending = {key: trial} | self._pending
+        else:
+            size = describe_size(reservation.pool.memory_bytes)
+            message = f"MemoryError: it needs more than {size}; use --duration"
+            self._log_result(key, TrialResult(error=message))
+        return key
 
     def _log_result(self, key: str, result: TrialResult) -> None:
         self._log.append_result(key, result)
@@ -281,6 +325,24 @@ def check_worker_options(
 
 
 @contextlib.contextmanager
+def _open_host_pools(
+    model: SampleModel, hosts_path: Path, job_count: int | None
+) -> Iterator[list[WorkerPool]]:
+    """Yield a pool for each host, by descending core speed. A trial occupies one thread here."""
+    with contextlib.ExitStack() as resources, open_trial_hosts(hosts_path) as hosts:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
+        save_model(model, directory)
+        pools = []
+        for host in sorted(hosts, key=lambda host: -host.machine.core_speed):
+            core_count = min(job_count or UNLIMITED, host.machine.core_count)
+            executor = resources.enter_context(ThreadPoolExecutor(core_count))
+            submit_trial = partial(submit_remote_trial, executor, host, directory)
+            memory_bytes = int(HOST_MEMORY_SHARE * host.machine.memory_bytes)
+            pools.append(WorkerPool(submit_trial, core_count, memory_bytes, host))
+        yield pools
+
+
+@contextlib.contextmanager
 def open_runner(
     model: SampleModel,
     directory: Path | None,
@@ -291,23 +353,21 @@ def open_runner(
 ) -> Iterator[TrialRunner]:
     """`job_count` limits the concurrent trials per machine or in `executor`; default: the cores."""
     machine = describe_machine(directory or Path())
-    memory_bytes = None
-    workers: list[Worker] = [None] * (job_count or machine.core_count)
+    memory_bytes = UNLIMITED if executor else int(MEMORY_SHARE * machine.memory_bytes)
+    contact_count = len(model.scenario.plan.contacts.start)
+    min_trial_bytes = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
+    core_count = min(job_count or machine.core_count, max(1, memory_bytes // min_trial_bytes))
     with contextlib.ExitStack() as resources:
+        local_executor = executor or resources.enter_context(_open_process_pool(core_count))
+        pools = [create_pool(model, local_executor, core_count, memory_bytes)]
         if hosts_path:
-            hosts = resources.enter_context(open_trial_hosts(Path(hosts_path)))
-            indexes = range(job_count or max(host.core_count for host in hosts))
-            workers = [
-                host for index in indexes for host in hosts if job_count or index < host.core_count
-            ]
-        elif executor is None:
-            memory_bytes = int(MEMORY_SHARE * machine.memory_bytes)
-            contact_count = len(model.scenario.plan.contacts.start)
-            worker_memory = WORKER_BASE_MEMORY + WORKER_MEMORY_PER_CONTACT * contact_count
-            del workers[max(1, memory_bytes // worker_memory) :]
-        pool = executor or resources.enter_context(_open_process_pool(len(workers)))
+            pools += resources.enter_context(_open_host_pools(model, Path(hosts_path), job_count))
         runner = TrialRunner(
-            model, TrialLog(directory, model), pool, workers, observer, memory_bytes
+            model,
+            TrialLog(directory, model),
+            PoolAllocator(pools, min_trial_bytes),
+            observer,
+            is_inline=isinstance(executor, InlineExecutor),
         )
         # A terminated `ProcessPoolExecutor` fails its pending futures, and raises
         # `InvalidStateError` for a cancelled one.

@@ -1,6 +1,7 @@
 """One trial: an in-process replay with virtual payloads, in a worker."""
 
 import gc
+import math
 import multiprocessing
 import os
 import signal
@@ -12,7 +13,6 @@ from typing import Final
 import msgspec
 
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
-from lighttime.cluster.remote.trials import TrialHost
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.resolve import build_run_config
@@ -28,6 +28,12 @@ class Trial(msgspec.Struct, frozen=True):
     settings: Settings
     sample: Sample
     plan_changes: tuple[Change, ...] = ()
+
+    @property
+    def load(self) -> float:
+        """The factor by which its traffic exceeds the scenario's."""
+        changes = (*self.plan_changes, self.sample.stress)
+        return math.prod(change.load for change in changes if change)
 
 
 def list_trials(
@@ -59,16 +65,13 @@ def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
 
 
 def run_trial(
-    model: SampleModel, trial: Trial, host: TrialHost | ProcessDriver | None, limits: ReplayLimits
+    model: SampleModel, trial: Trial, driver: ProcessDriver | None, limits: ReplayLimits
 ) -> TrialResult:
-    """Replay `trial` here or on `host`. Raise OSError if `host` is lost."""
+    """Replay `trial` in this process, or on the node processes of `driver`."""
+    measure_trial = driver.run_trial if driver else measure_replay
     try:
-        result = (host.run_trial if host else measure_replay)(
-            build_trial_config(model, trial), limits
-        )
-    except Exception as exception:
-        if isinstance(host, TrialHost) and isinstance(exception, OSError):
-            raise
+        result = measure_trial(build_trial_config(model, trial), limits)
+    except Exception:
         return TrialResult(error=traceback.format_exc())
     if result.seconds > MIN_COLLECTED_SECONDS:
         gc.collect()  # nodes are reference cycles

@@ -1,0 +1,32 @@
+"""The trial code of `lighttime host`. Its fork server imports this module once for all trials."""
+
+import os
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from lighttime.analysis.trial.replay import TrialResult
+from lighttime.plan.garbage_collection import reduce_garbage_collection
+from lighttime.protocol.routing import factory
+from lighttime.tuner.trials import worker
+from lighttime.tuner.trials.digests import compute_source_digest
+from lighttime.tuner.trials.remote import TrialArguments, load_model
+
+_SOURCE_DIGEST: Final = compute_source_digest()
+factory.warm_up()
+
+
+def serve_trial(input_directory: Path, encoded_arguments: bytes) -> bytes:
+    worker.initialize_worker()
+    reduce_garbage_collection()
+    arguments = msgspec.msgpack.decode(encoded_arguments, type=TrialArguments)
+    if arguments.source_digest == _SOURCE_DIGEST:
+        model = load_model(input_directory)
+        result = worker.run_trial(model, arguments.trial, None, arguments.limits)
+    else:
+        result = TrialResult(
+            error=f"RunError: the daemon on {os.uname().nodename} has different source code; "
+            "install the launcher's version of lighttime there, and restart the daemon"
+        )
+    return msgspec.msgpack.encode(result)
