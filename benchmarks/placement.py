@@ -1,4 +1,4 @@
-"""Shows the placements of a scenario on eight-core hosts: `python benchmarks/placement.py DIR`."""
+"""Shows how a scenario is spread over eight-core hosts: `python benchmarks/placement.py DIR`."""
 
 import sys
 import time
@@ -20,8 +20,8 @@ def main():
     for host_count in (1, 4, 16):
         start = time.perf_counter()
         weights = [8] * host_count
-        groups, used_weights = choose_groups(forecast, weights, lambda _: True)
-        hosts = np.array(place_nodes(forecast, groups, used_weights))
+        groups = choose_groups(forecast, weights, lambda _: True)
+        hosts = np.array(place_nodes(forecast, groups, weights))
         print(
             f"{len(set(hosts))} of {host_count} hosts, {len(groups)} groups: "
             f"{sizes[hosts[senders] != hosts[receivers]].sum() / sizes.sum():.0%} of bytes cut, "

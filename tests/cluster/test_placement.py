@@ -1,14 +1,20 @@
 import random
 from collections import Counter
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
+from lighttime.cluster.launch.preflight import ResourceModel
+from lighttime.cluster.launch.provisioning import create_layout
+from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
 from lighttime.cluster.placement.load import LoadForecast, compute_link_coupling
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
 from lighttime.cluster.placement.nodes import place_nodes
-from lighttime.plan.constants import SECOND
+from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.plan.constants import SECOND, UNLIMITED
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 
@@ -20,24 +26,48 @@ def place_singletons(forecast, host_weights):
     return place_nodes(forecast, [[node] for node in range(len(forecast.graph))], host_weights)
 
 
-def forecast_ring(node_count, size, interval):
+def make_ring_config(node_count):
     """Each node of an always-connected ring sends to the next for a day."""
     pairs = [(f"n{index}", f"n{(index + 1) % node_count}") for index in range(node_count)]
     contacts = [contact for pair in pairs for contact in both_ways(*pair, 0, 90_000, 1e9, 0.01)]
-    options = {"count": 86_400 // interval, "size": size, "interval": interval}
-    return forecast_load(contacts, [make_flow(*pair, **options) for pair in pairs])
+    options = {"count": 8640, "size": 100, "interval": 10}
+    return make_run_config(contacts, [make_flow(*pair, **options) for pair in pairs])
 
 
-@pytest.mark.parametrize(
-    ("node_count", "size", "can_leave_empty", "expected_host_count"),
-    [(400, 100, True, 4), (8, 1_000_000, True, 1), (8, 1_000_000, False, 4)],
-)
-def test_coupled_network_is_split_if_that_is_faster_or_required(
-    node_count, size, can_leave_empty, expected_host_count
-):
-    forecast = forecast_ring(node_count, size, 10)
-    groups, weights = choose_groups(forecast, [4] * 4, lambda _: can_leave_empty)
-    assert len(set(place_nodes(forecast, groups, weights))) == expected_host_count
+def create_ring_layout(machines, weight=None, **options):
+    run_config = replace(make_ring_config(400), **options)
+    hosts = [HostEntry("127.0.0.1", index + 1, weight=weight) for index in range(len(machines))]
+    model = ResourceModel(run_config.plan, run_config.payload_mode)
+    return create_layout(run_config, model, HostsFile(hosts, Path(), mirror=True), machines)
+
+
+def make_machine(core_speed=1.0, memory_bytes=UNLIMITED, disk_bytes=UNLIMITED):
+    return Machine(4, UNLIMITED, UNLIMITED, memory_bytes, disk_bytes, core_speed)
+
+
+@pytest.mark.parametrize(("payload_mode", "expected_host"), [("real", 1), ("virtual", 2)])
+def test_run_takes_the_first_or_the_fastest_host_that_it_fits(payload_mode, expected_host):
+    machines = [make_machine(9, disk_bytes=1), make_machine(1), make_machine(2), make_machine(9, 1)]
+    layout = create_ring_layout(machines, payload_mode=payload_mode)
+    assert (set(layout.node_hosts), layout.mirror_hosts) == ({expected_host}, [])
+
+
+@pytest.mark.parametrize(("memory_bytes", "weight"), [(3_000_000_000, None), (UNLIMITED, 1)])
+def test_run_is_spread_if_it_fits_no_host_or_a_weight_is_stated(memory_bytes, weight):
+    layout = create_ring_layout([make_machine(memory_bytes=memory_bytes)] * 4, weight)
+    assert set(layout.node_hosts) == {0, 1, 2, 3}
+
+
+def test_paced_run_on_one_host_is_mirrored_on_the_others():
+    layout = create_ring_layout([make_machine()] * 3, speed=60)
+    assert (set(layout.node_hosts), set(layout.mirror_hosts)) == ({0}, {1, 2})
+
+
+def test_coupled_pairs_stay_whole_if_that_is_acceptable():
+    contacts = [c for pair in ("ab", "cd") for c in both_ways(*pair, 0, 90_000, 1e6, 0.01)]
+    forecast = forecast_load(contacts, [make_flow("c", "d", count=1000, interval=60)])
+    assert choose_groups(forecast, [4, 4], lambda _: True) == [[0, 1], [2, 3]]
+    assert len(choose_groups(forecast, [4, 4], lambda _: False)) == 4
 
 
 def test_the_pair_with_the_most_traffic_gets_the_fastest_host():

@@ -21,6 +21,7 @@ from lighttime.cluster.placement.layout import (
     HostEntry,
     Layout,
     Origin,
+    choose_mirror_host,
     relocate_nodes,
 )
 from lighttime.cluster.placement.load import LoadForecast
@@ -50,6 +51,7 @@ def create_layout(
     hosts_file: HostsFile | None,
     machines: list[Machine],
 ) -> Layout:
+    """Use one host if the run fits it and no host states a weight; otherwise use all hosts."""
     names = [node.name for node in run_config.plan.nodes]
     layout = Layout(secrets.token_hex(8), names, [0] * len(names), run_config.speed)
     if hosts_file is None:
@@ -57,20 +59,31 @@ def create_layout(
     hosts = hosts_file.hosts
     layout = msgspec.structs.replace(layout, hosts=hosts)
     weights = _weigh_hosts(hosts, machines)
+    has_weights = any(host.weight for host in hosts)
+    is_mirrored = hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None
 
-    def can_leave_empty(node_hosts: list[int]) -> bool:
-        if any(host.weight for host in hosts):
-            return False
+    def is_acceptable(node_hosts: list[int]) -> bool:
+        if has_weights:
+            return len(set(node_hosts)) == len(hosts)
         candidate = msgspec.structs.replace(layout, node_hosts=node_hosts)
         result = check_machines(model, candidate, machines)
         return not result.problems and not result.warnings
 
-    forecast = LoadForecast(run_config)
-    groups, weights = choose_groups(forecast, weights, can_leave_empty)
-    if hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None:
-        node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
+    # With real payloads the disk binds, which `weights` do not measure, so the file's order stays.
+    indexes = list(range(len(hosts)))
+    if run_config.payload_mode == "virtual":
+        indexes.sort(key=lambda index: -weights[index])
+    mirror_hosts: list[int] = []
+    if node_hosts := next(filter(is_acceptable, ([index] * len(names) for index in indexes)), None):
+        if is_mirrored:
+            mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
     else:
-        node_hosts, mirror_hosts = place_nodes(forecast, groups, weights), []
+        forecast = LoadForecast(run_config)
+        groups = choose_groups(forecast, weights, is_acceptable)
+        if is_mirrored:
+            node_hosts, mirror_hosts = place_mirrored_nodes(forecast, groups, weights)
+        else:
+            node_hosts = place_nodes(forecast, groups, weights)
     return msgspec.structs.replace(layout, node_hosts=node_hosts, mirror_hosts=mirror_hosts)
 
 
@@ -103,10 +116,10 @@ def check_machines(
     model: ResourceModel, layout: Layout, machines: list[Machine]
 ) -> PreflightResult:
     combined = PreflightResult()
-    for index, machine in enumerate(machines):
+    for index in sorted(set(layout.node_hosts)):
         estimate = model.estimate_nodes(layout.get_nodes(index))
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
-        result = check_resources(estimate, machine, name)
+        result = check_resources(estimate, machines[index], name)
         combined.problems.extend(result.problems)
         combined.warnings.extend(result.warnings)
     return combined
