@@ -41,7 +41,7 @@ def run_command(
     settings_path: SettingsOption = None,
     assignments: AssignmentsOption = None,
     hosts_path: Annotated[
-        Path | None, typer.Option("--hosts", help="Spread the nodes over the hosts in this file.")
+        Path | None, typer.Option("--hosts", help="Place the nodes on the hosts in this file.")
     ] = None,
     require_delivery: RequireDeliveryOption = False,
     in_process: Annotated[
