@@ -48,8 +48,8 @@ class HostDaemon:
         self._listener = listener
         self._key = key
         self._registry = RunRegistry(directory, key)
-        trial_server = TrialServer(directory / "trials", trial_module)
-        self._request_server = RequestServer(self._registry, trial_server)
+        self._trial_server = TrialServer(directory / "trials", trial_module)
+        self._request_server = RequestServer(self._registry, self._trial_server)
         self._launcher_connections: set[BlockingConnection] = set()
         self._route_logs: dict[tuple[str, str], RetryLog] = {}  # of the routes that are failing
         self._idle_deadline = time.monotonic() + _FIRST_REQUEST_TIMEOUT_S
@@ -72,6 +72,7 @@ class HostDaemon:
                     target=self._serve_socket, args=(stream, peer[0]), daemon=True
                 ).start()
         finally:
+            self._trial_server.close()
             self._registry.close()
 
     def _is_idle(self) -> bool:

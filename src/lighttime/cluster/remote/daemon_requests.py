@@ -36,7 +36,10 @@ class _Session:
 
     def send_result(self, operation: Callable[[], object]) -> bool:
         """Run `operation`, sending heartbeats and then its reply. Return whether it succeeded."""
-        future = self._executor.submit(operation)
+        try:
+            future = self._executor.submit(operation)
+        except RuntimeError as error:  # the daemon is exiting
+            raise ConnectionAbortedError(str(error)) from error
         while wait([future], messages.HEARTBEAT_INTERVAL_S).not_done:
             self.connection.send(b"")
         value, error_text = None, ""

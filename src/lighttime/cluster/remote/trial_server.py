@@ -41,6 +41,7 @@ class TrialServer:
         self._process_lock = threading.Lock()
         self._processes: list[BaseProcess] = []  # by start time
         self._memory_limit = 0
+        self._is_closed = False
         for path in directory.glob(f"{_DIRECTORY_PREFIX}*"):
             shutil.rmtree(path)
 
@@ -63,7 +64,7 @@ class TrialServer:
             is_out_of_memory = False
             while not wait([process.sentinel], HEARTBEAT_INTERVAL_S):
                 is_out_of_memory |= self._exceeds_memory(process)
-                if is_out_of_memory or is_cancelled() or not threading.main_thread().is_alive():
+                if is_out_of_memory or is_cancelled() or self._is_closed:
                     process.kill()
             with self._process_lock:
                 self._processes.remove(process)
@@ -75,6 +76,10 @@ class TrialServer:
         elif status:
             raise RunError(f"the trial ended with status {status}; see the daemon's error output")
         return True
+
+    def close(self) -> None:
+        """Interrupt all running and later trials."""
+        self._is_closed = True
 
     def _start_process(self, process: BaseProcess) -> None:
         with self._process_lock:
