@@ -63,6 +63,24 @@ def test_relocated_nodes_reach_the_end_of_the_plan(testbed, scenario_directory, 
     assert {node.host for node in wait_for_status(run_directory, "finished").nodes} == {"a"}
 
 
+def test_unused_host_joins_a_run_only_when_the_used_one_is_lost(
+    testbed, scenario_directory, expected_digest, capsys
+):
+    used, unused = (testbed.start_daemon(name) for name in "ab")
+    hosts_path = testbed.write_hosts_file([used, unused])
+    hosts_path.write_text(hosts_path.read_text().replace("weight = 1", ""))
+    run_directory = testbed.directory / "run"
+    for arguments in ("run", scenario_directory, "--out"), ("resume",):
+        with patch.object(Monitor, "watch_run", side_effect=SystemExit):
+            capture_command(capsys, *arguments, run_directory, "--hosts", hosts_path)
+        layout = read_manifest(run_directory).layout
+        assert ([host.name for host in layout.hosts], layout.epoch) == (["a"], 0)
+    used.cut_power()
+    hosts_path = testbed.write_hosts_file([unused])
+    assert capture_command(capsys, "resume", run_directory, "--hosts", hosts_path)[0] == 0
+    assert read_summary(run_directory)["digest"] == expected_digest
+
+
 def test_status_names_a_partition_and_recovery_survives_a_lost_host(
     testbed, scenario_directory, capsys
 ):

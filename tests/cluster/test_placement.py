@@ -45,11 +45,10 @@ def make_machine(core_speed=1.0, memory_bytes=UNLIMITED, disk_bytes=UNLIMITED):
     return Machine(4, UNLIMITED, UNLIMITED, memory_bytes, disk_bytes, core_speed)
 
 
-@pytest.mark.parametrize(("payload_mode", "expected_host"), [("real", 1), ("virtual", 2)])
-def test_run_takes_the_first_or_the_fastest_host_that_it_fits(payload_mode, expected_host):
-    machines = [make_machine(9, disk_bytes=1), make_machine(1), make_machine(2), make_machine(9, 1)]
-    layout = create_ring_layout(machines, payload_mode=payload_mode)
-    assert (set(layout.node_hosts), layout.mirror_hosts) == ({expected_host}, [])
+def test_run_takes_only_the_first_host_that_it_fits():
+    small_machines = [make_machine(disk_bytes=1), make_machine(memory_bytes=1)]
+    layout = create_ring_layout([*small_machines, make_machine(), make_machine(core_speed=2)])
+    assert ([host.port for host in layout.hosts], set(layout.node_hosts)) == ([3], {0})
 
 
 @pytest.mark.parametrize(("memory_bytes", "weight"), [(3_000_000_000, None), (UNLIMITED, 1)])

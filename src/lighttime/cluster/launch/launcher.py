@@ -83,6 +83,8 @@ class Launcher:
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
             model = ResourceModel(run_config.plan, run_config.payload_mode)
             layout = provisioning.create_layout(run_config, model, hosts_file, machines)
+            if hosts_file:
+                machines = [machines[hosts_file.hosts.index(host)] for host in layout.hosts]
             if preflight and not in_process:
                 result = provisioning.check_machines(model, layout, machines)
                 raise_problems(result.problems)

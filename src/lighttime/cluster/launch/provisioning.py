@@ -51,7 +51,7 @@ def create_layout(
     hosts_file: HostsFile | None,
     machines: list[Machine],
 ) -> Layout:
-    """Use one host if the run fits it and no host states a weight; otherwise use all hosts."""
+    """Use the first host that the run fits or, if none does or one states a weight, all hosts."""
     names = [node.name for node in run_config.plan.nodes]
     layout = Layout(secrets.token_hex(8), names, [0] * len(names), run_config.speed)
     if hosts_file is None:
@@ -69,14 +69,12 @@ def create_layout(
         result = check_machines(model, candidate, machines)
         return not result.problems and not result.warnings
 
-    # With real payloads the disk binds, which `weights` do not measure, so the file's order stays.
-    indexes = list(range(len(hosts)))
-    if run_config.payload_mode == "virtual":
-        indexes.sort(key=lambda index: -weights[index])
     mirror_hosts: list[int] = []
-    if node_hosts := next(filter(is_acceptable, ([index] * len(names) for index in indexes)), None):
-        if is_mirrored:
-            mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
+    single_host_placements = ([index] * len(names) for index in range(len(hosts)))
+    if node_hosts := next(filter(is_acceptable, single_host_placements), None):
+        if not is_mirrored:
+            return msgspec.structs.replace(layout, hosts=[hosts[node_hosts[0]]])
+        mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
     else:
         forecast = LoadForecast(run_config)
         groups = choose_groups(forecast, weights, is_acceptable)
@@ -155,6 +153,10 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
     """Begin a new epoch if the run has failed, its hosts change, or one of them lost its disk."""
     layout = manifest.layout
     hosts = hosts_file.hosts if hosts_file else layout.hosts
+    identities = {host.get_identity() for host in layout.hosts}
+    kept_hosts = [host for host in hosts if host.get_identity() in identities]
+    if len(kept_hosts) == len(identities) and not layout.mirror_hosts:
+        hosts = kept_hosts  # the others would get neither nodes nor mirrors
     key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
     requested = msgspec.structs.replace(
         manifest, layout=msgspec.structs.replace(layout, hosts=hosts), key_file=key_file
@@ -166,7 +168,7 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
     # A host of an unpaced run can lose its disk without the others restarting.
     epochs = (layout.epoch, -1) if layout.speed is None else (layout.epoch,)
     if (
-        {host.get_identity() for host in hosts} == {host.get_identity() for host in layout.hosts}
+        {host.get_identity() for host in hosts} == identities
         and key_file == manifest.key_file
         and not manifest.failure
         and all(status.epoch in epochs and not status.failure for status in statuses)

@@ -1,12 +1,14 @@
 """A run on the hosts of a hosts file that needs no operator: it is repeated without a lost host."""
 
+import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
-from lighttime.cluster.manifest import RunError
+from lighttime.cluster.launch.provisioning import hold_daemons
+from lighttime.cluster.manifest import RunError, read_manifest
 from lighttime.cluster.remote.hosts_file import HostsFile, read_hosts_file
 from lighttime.cluster.remote.remote_host import REQUEST_TIMEOUT_S, probe_daemons
 from lighttime.cluster.remote.trials import PROBE_INTERVAL_S
@@ -28,15 +30,24 @@ def _select_reachable_hosts(hosts_file: HostsFile) -> HostsFile | None:
     return replace(hosts_file, hosts=hosts) if hosts else None
 
 
+def _sort_by_speed(hosts_file: HostsFile) -> HostsFile:
+    with contextlib.ExitStack() as resources:
+        machines = hold_daemons(resources, hosts_file.hosts, read_key(hosts_file.key_file))
+    speeds = [machine.core_count * machine.core_speed for machine in machines]
+    indexes = sorted(range(len(speeds)), key=speeds.__getitem__, reverse=True)
+    return replace(hosts_file, hosts=[hosts_file.hosts[index] for index in indexes])
+
+
 class _HostWatcher:
-    def __init__(self, hosts_file: HostsFile) -> None:
-        self._hosts_file = hosts_file
+    def __init__(self, run_directory: Path) -> None:
+        self._run_directory = run_directory
         self._probe_time = self._answer_time = time.monotonic()
 
     def probe_hosts(self) -> None:
         if time.monotonic() < self._probe_time + PROBE_INTERVAL_S:
             return
-        if _select_reachable_hosts(self._hosts_file) == self._hosts_file:
+        manifest = read_manifest(self._run_directory)
+        if not probe_daemons(manifest.layout.hosts, read_key(Path(manifest.key_file))):
             self._answer_time = time.monotonic()
         elif time.monotonic() > self._answer_time + HOST_TIMEOUT_S:
             raise _LostHostError(f"a host has not answered for {HOST_TIMEOUT_S:g} s")
@@ -60,8 +71,8 @@ def run_on_hosts(
                 run_directory,
                 deadline - time.monotonic(),
                 on_warning,
-                hosts_file=hosts_file,
-                on_poll=_HostWatcher(hosts_file).probe_hosts,
+                hosts_file=_sort_by_speed(hosts_file),
+                on_poll=_HostWatcher(run_directory).probe_hosts,
             )
         except (RunError, InputError) as error:
             is_lost = isinstance(error, _LostHostError)
