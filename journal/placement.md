@@ -46,3 +46,37 @@ hosts. Its first version charged a round for each lookahead in which any cut lin
 900 Mars nodes of `stress` on one host (350x), although the links between their regions are rare and
 quiet. Rounds are now also limited by the event rate at the ends of the cut links. The constants and
 the results are in [scale-out.md](scale-out.md).
+
+## One host first
+
+Halcyon with three hosts offered was 1.2 to 1.4 times slower than on a fixed host. The estimate had
+also aged: it gave 62 s for a virtual Halcyon week that took 8 s, and 50 s for a `stress` plan that took 20 s.
+
+Whole commands on three eight-core VMs, with virtual payloads; the 1,000-node plans have three hours of
+traffic and seed 932. Each is one run, and runs of one configuration differ by 15%. Digests were equal.
+
+| Plan | One host | Spread | Nodes per host |
+|---|---|---|---|
+| Halcyon week, cut at the Earth links by force | 6.1 to 9.3 s | 19.4, 20.6 s, beside a compilation | 5, 4 |
+| `constellation` | 71.1 s | 74.2 s | 440, 431, 129 |
+| `mars-relay` | 45.0 s | 39.8 s | 978, 22 |
+| `multihomed` | 37.7 s | 32.2 s | 1,000: the same host |
+| `stress` | 19.5 s | 16.5 s | 528, 290, 182 |
+
+No gain exceeds the noise, so a run that fits one host now stays there. The search over 1, 2, 4, ... hosts and
+its two thresholds are deleted. The estimate only chooses the grouping of a run that fits no host or has a
+stated `weight`. Not measured: plans of 2,000 to 10,000 nodes that fit one large host, and large plans with real
+payloads. They may be faster with a `weight`.
+
+Which host was the second question. Three alternating runs each, in seconds:
+
+| Rule | Plan | One host offered | Three offered |
+|---|---|---|---|
+| Highest measured speed; the others stay in the layout | Halcyon week, virtual | 11.3, 11.6, 10.0 | 12.2, 16.4, 9.7 |
+| | `multihomed` (the same host was chosen) | 32.0, 28.8, 35.3 | 35.6, 33.8, 34.1 |
+
+We had guessed that the measured core speed fails only where the disk binds. It also fails with virtual payloads:
+VMs that measured 0.6 and 1.1 both took 8 to 9 s, and one VM measured 0.96, 0.59 and 0.39 in succession. Unused
+hosts also received the input and an export request, so a lost one would have stalled the run.
+The rule is therefore **the first host in the file that fits**, and an unmirrored run's layout contains only
+that host. Appending hosts to the file cannot change such a run.

@@ -9,7 +9,7 @@ from lighttime.cluster.remote import daemon_requests, messages
 from lighttime.transport.blocking import BlockingConnection
 
 
-def request_signaled_trial(monkeypatch, signal_name):
+def request_signaled_export(monkeypatch, signal_name):
     """Return the reply that a launcher receives if a signal ends the worker."""
     command = ["sh", "-c", f"kill -s {signal_name} $$"]
     worker = subprocess.Popen(command, stderr=subprocess.PIPE, bufsize=0)
@@ -17,7 +17,7 @@ def request_signaled_trial(monkeypatch, signal_name):
     daemon, launcher = map(BlockingConnection, socket.socketpair())
     with daemon, launcher, ThreadPoolExecutor(2) as executor:
         session = daemon_requests._Session(daemon, executor)
-        executor.submit(session.send_result, lambda: session.run_worker("trial"))
+        executor.submit(session.send_result, lambda: session.run_export("run"))
         while not (message := launcher.receive()):  # skips heartbeats
             pass
     return msgspec.msgpack.decode(message, type=messages.Reply)
@@ -25,8 +25,8 @@ def request_signaled_trial(monkeypatch, signal_name):
 
 def test_worker_terminated_by_a_shutdown_appears_as_a_lost_host(monkeypatch):
     with pytest.raises(ConnectionResetError):
-        request_signaled_trial(monkeypatch, "TERM")
+        request_signaled_export(monkeypatch, "TERM")
 
 
 def test_error_of_a_killed_worker_ends_with_its_status(monkeypatch):
-    assert request_signaled_trial(monkeypatch, "KILL").error == "the trial ended with status -9"
+    assert request_signaled_export(monkeypatch, "KILL").error == "the export ended with status -9"
