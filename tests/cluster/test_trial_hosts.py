@@ -66,6 +66,17 @@ def test_only_the_youngest_trials_exceed_the_memory_of_a_host(tmp_path, monkeypa
     assert list(map(server._exceeds_memory, processes)) == [False, False, True, True]
 
 
+def serve_trial(input_directory, arguments):
+    signal.raise_signal(arguments[0])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP])
+def test_signaled_or_cancelled_trial_is_reported_as_repeatable(tmp_path, signal_number):
+    server = trial_server.TrialServer(tmp_path, __name__)
+    is_cancelled = signal_number == signal.SIGSTOP
+    assert not server.run_trial(tmp_path, bytes([signal_number]), lambda: is_cancelled)
+
+
 def test_silent_host_times_out_and_is_usable_once_it_answers(testbed, monkeypatch):
     monkeypatch.setattr(trials, "PROBE_INTERVAL_S", 0.05)
     daemon = testbed.start_daemon("host")
