@@ -4,6 +4,7 @@ import socket
 
 import msgspec
 import pytest
+import zstandard
 
 from lighttime.cli.main import main
 from lighttime.cluster.launch.preflight import check_resources, estimate_resources
@@ -121,3 +122,14 @@ def test_a_host_can_write_only_result_files(name, tmp_path):
         sender.send(b"")
         receive_files(receiver, tmp_path / "run", ("ledger",))
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    "chunk", [b"raw", zstandard.compress(bytes(2 << 20))], ids=["raw", "large"]
+)
+def test_invalid_file_chunk_is_a_protocol_error(chunk, tmp_path):
+    sender, receiver = map(BlockingConnection, socket.socketpair())
+    with sender, receiver, pytest.raises(OSError, match="file chunk"):
+        sender.send(msgspec.msgpack.encode(["name"]))
+        sender.send(chunk)
+        receive_files(receiver, tmp_path)

@@ -9,6 +9,7 @@ from pathlib import Path, PurePosixPath
 from typing import Annotated, Final
 
 import msgspec
+import zstandard
 
 from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
 from lighttime.transport.blocking import BlockingConnection
@@ -18,6 +19,7 @@ PROTOCOL_VERSION: Final = 5
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
+_COMPRESSION_LEVEL: Final = 1
 
 
 class Request(msgspec.Struct, frozen=True, tag=True):
@@ -127,8 +129,17 @@ def send_files(connection: BlockingConnection, directory: Path, paths: Iterable[
     for path in files:
         with path.open("rb") as file:
             while chunk := file.read(_CHUNK_SIZE):
-                connection.send(chunk)
+                connection.send(zstandard.compress(chunk, _COMPRESSION_LEVEL))
         connection.send(b"")
+
+
+def _decompress_chunk(chunk: bytes) -> bytes:
+    try:
+        if (size := zstandard.frame_content_size(chunk)) > _CHUNK_SIZE:
+            raise ProtocolError(f"a file chunk has {size} bytes, expected at most {_CHUNK_SIZE}")
+        return zstandard.decompress(chunk)
+    except zstandard.ZstdError as error:
+        raise ProtocolError(f"malformed file chunk: {error}") from error
 
 
 def receive_files(
@@ -147,4 +158,4 @@ def receive_files(
         path.parent.mkdir(parents=True, exist_ok=True)
         with path.open("wb") as file:
             while chunk := connection.receive():
-                file.write(chunk)
+                file.write(_decompress_chunk(chunk))
