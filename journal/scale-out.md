@@ -248,3 +248,47 @@ repetitions varies only twofold.
 load and start, about 45x under traffic, and 50 s to close and audit. Every byte was delivered, and the
 hosts used 85 GB. The ground network was split, so rounds bind; in a similar run, half of the cores were
 idle. A whole day was not run.
+
+## The floor of a round
+
+Eight-core AMD EPYC VMs, compiled, virtual payloads, equal weights. The hypervisor took up to 16% of a VM's time, and
+one configuration ranged from 151x to 230x within 20 minutes.
+
+A round of `constellation` (1,000 nodes, 6 h, seed 11) on 4 hosts took 4.6 to 5.5 ms and advanced 1.07 plan seconds. An empty
+exchange (`benchmarks/empty_exchange.py`) between the same idle VMs took 1.64 ms, with a median of 1.24 and a p99 of 8.3.
+Timers in one coordinator, over 10 s with a mean round of 4.6 ms and 34 grants:
+
+| State | ms per round |
+|---|---|
+| The round is complete, and local nodes run up to its target time | 1.1 |
+| The next round is in flight, and nodes further from the earliest event still run | 1.35 |
+| It is in flight, and no node can run | 2.2 |
+| Within those: decoding and relaying messages; applying the round; building and sending the next | 0.15; 0.15; 0.4 |
+
+Interior nodes therefore already overlap the exchange. A round lasts for the network's delay plus the *slowest* host's work.
+
+`experiments/round_variants.patch` switches variants by the wall clock, in an orthogonal pattern. Change in wall time per plan
+second, by regression; the digest was `cd3f1f6c` with and without it.
+
+| Variant | 4 hosts, ± 4.4% | 4 hosts, ± 3.1% |
+|---|---|---|
+| Start a round when the nodes beside a cut have reached the target, without the interior ones | -2.6% | -3.8% |
+| Grant the nodes that the round waits for first | +0.7% | +0.8% |
+| Leave the scheduler as soon as the target is reached | -3.0% | -4.5% |
+| The coordinator polls the network instead of sleeping | -8.2% | -2.1% |
+| No minimum period between the rounds of a busy host | -0.1% | +4.8% |
+| Wait for two lookaheads | +11.1% | |
+| Slots poll for 6.5 ms, so that no core halts during a round | | +14.2% |
+
+No gain exceeds two standard errors, so none was kept. We had guessed that halted cores were the cost; polling was worse.
+
+## 10,000 nodes
+
+**A collection that never ended.** The first trial exported and collected its ledgers again every 12 s or so, until it was killed.
+After 5 s without progress, a poll inspects processes, which clears the pids of closed nodes. The check after the collection took
+that difference for a restart. With 10,000 nodes, polls are 3 s apart, so closing easily counts as a stall.
+
+**Cost tables.** `stress` has 4,713 tables per epoch of 3.9 h, each of 260 kB and 13 ms. Every host built all of them, 80 plan
+minutes ahead, into a cache that held 50 minutes' worth. That took a core per host, and nodes still built their own.
+With a cache of 256 KiB per node, and only the tables that a host's nodes use, the first two plan hours on 4 hosts took 34 s instead
+of 58 s (one run each; the two changes were not measured separately).
