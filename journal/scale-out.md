@@ -270,17 +270,35 @@ Interior nodes therefore already overlap the exchange. A round lasts for the net
 `experiments/round_variants.patch` switches variants by the wall clock, in an orthogonal pattern. Change in wall time per plan
 second, by regression; the digest was `cd3f1f6c` with and without it.
 
-| Variant | 4 hosts, ± 4.4% | 4 hosts, ± 3.1% |
-|---|---|---|
-| Start a round when the nodes beside a cut have reached the target, without the interior ones | -2.6% | -3.8% |
-| Grant the nodes that the round waits for first | +0.7% | +0.8% |
-| Leave the scheduler as soon as the target is reached | -3.0% | -4.5% |
-| The coordinator polls the network instead of sleeping | -8.2% | -2.1% |
-| No minimum period between the rounds of a busy host | -0.1% | +4.8% |
-| Wait for two lookaheads | +11.1% | |
-| Slots poll for 6.5 ms, so that no core halts during a round | | +14.2% |
+| Variant | 4 hosts, ± 4.4% | 4 hosts, ± 3.1% | 15 hosts, 1 h, ± 2.3% |
+|---|---|---|---|
+| Start a round when the nodes beside a cut have reached the target, without the interior ones | -2.6% | -3.8% | 0.0% |
+| Grant the nodes that the round waits for first | +0.7% | +0.8% | -0.2% |
+| Leave the scheduler as soon as the target is reached | -3.0% | -4.5% | -1.5% |
+| The coordinator polls the network instead of sleeping | -8.2% | -2.1% | -1.1% |
+| No minimum period between the rounds of a busy host | -0.1% | +4.8% | +1.0% |
+| Wait for two lookaheads | +11.1% | | |
+| Slots poll for 6.5 ms, so that no core halts during a round | | +14.2% | +1.5% |
 
 No gain exceeds two standard errors, so none was kept. We had guessed that halted cores were the cost; polling was worse.
+The mean rounds of these three runs were 6.5, 6.9 and 8.2 ms. The last followed these empty exchanges directly:
+
+| Hosts | Peers | Bytes | Mean ms, in the order of measurement |
+|---|---|---|---|
+| 4 | 3 | 0 | 1.95, 1.37 |
+| 4 | 3 | 20,000 | 2.45 |
+| 16 | 15 | 0 | 11.2, 5.85, 5.80 |
+| 16 | 15 | 5,000 | 11.1 |
+| 16 | 2, in a ring | 0 | 4.71, 2.50 |
+
+We had taken the one-way delay for the floor. On 16 hosts it is four times that, and a real round is within 1.4 times of it.
+On 4 hosts a round is about three times the floor, **which misses the target of 1.5**.
+
+| Not built | Why not |
+|---|---|
+| Exchanges between neighboring hosts only | The ring bounds the gain at 3.3 of 8.2 ms on 16 hosts. That needs a placement with two neighbors per host, and without the global snapshot, idle time is no longer skipped in one step ([synchronization.md](synchronization.md)). |
+| A compiled exchange | All coordinator work outside the scheduler is 0.7 of 4.6 ms, and that includes TLS, system calls, and the search and relay that are compiled already. |
+| Sending only the changed event times | With 10,000 nodes it saves 0.5 ms of a 17 ms round on 4 hosts, and adds state to each connection. |
 
 ## 10,000 nodes
 
