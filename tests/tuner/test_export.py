@@ -84,6 +84,14 @@ def test_ion_transaction_memory_fits_the_largest_block_at_both_ends():
     assert [size > 200_000_000 for size in sizes] == [False, True, True]
 
 
+def test_ion_gets_one_contact_per_pass_unless_its_rate_or_range_changes():
+    rows = [(0, 10, 8000, 1.1), (10, 20, 8000, 1.2), (20, 30, 8000, 2), (30, 40, 16000, 2)]
+    contacts = [("a", "b", *row) for row in [*rows, (41, 50, 16000, 2)]]
+    files = export_files(export_ion, contacts=[*contacts, ("b", "a", 50, 60, 16000, 2)])
+    windows = re.findall(r"a contact (\S+ \S+)", files["contacts.ionrc"])
+    assert windows == ["+0 +20", "+20 +30", "+30 +40", "+41 +50", "+50 +60"]
+
+
 def test_contact_plans_keep_the_epoch():
     assert "\n@ 2030/01/01-00:00:00\n" in export_files(export_ion, has_epoch=True)["contacts.ionrc"]
     assert export_files(export_ion)["contacts.ionrc"].startswith("@ +0\n")

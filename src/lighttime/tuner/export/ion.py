@@ -4,9 +4,12 @@ import math
 from dataclasses import replace
 from typing import Final
 
+import numpy as np
+
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Flow
-from lighttime.scenario.contact_list import list_table_contacts
+from lighttime.scenario.contact_list import ContactList, list_table_contacts
+from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.ion import format_ion
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
@@ -132,11 +135,30 @@ def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSe
     )
 
 
+def _merge_adjacent_contacts(contacts: ContactList) -> ContactList:
+    """Merge the adjacent rows of a link that have equal rates and delays.
+
+    ION abandons a route search after 250 ms, and each row multiplies the routes that it tries.
+    """
+    rows, keys = contacts.link_order
+    is_first = np.ones(len(rows), np.bool_)
+    is_first[1:] = contacts.start[rows[1:]] != contacts.end[rows[:-1]]
+    for column in keys, contacts.rate[rows], contacts.delay[rows]:
+        is_first[1:] |= column[1:] != column[:-1]
+    end = contacts.end.copy()
+    end[rows[is_first]] = contacts.end[rows[np.roll(is_first, -1)]]
+    return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
+
+
 def export_ion(model: ExportModel) -> Export:
     plan = model.plan
     epoch = plan.start_unix_time if plan.has_epoch else None
     contacts = replace(list_table_contacts(plan, plan.contacts), epoch=epoch)
-    text, plan_losses = format_ion(contacts, plan.nodes)
+    plan_losses: list[str] = []
+    contacts = reduce_for_flight_software(contacts, plan.nodes, plan_losses)
+    contacts = _merge_adjacent_contacts(contacts)
+    text, format_losses = format_ion(contacts, plan.nodes)
+    plan_losses = list(dict.fromkeys(plan_losses + format_losses))
 
     def get_flow_columns(flow: Flow) -> dict[str, object]:
         return {
@@ -156,7 +178,7 @@ def export_ion(model: ExportModel) -> Export:
         files[path] = _format_commands(model, node, select_direct_port)
         redirected_files[path] = _format_commands(model, node, allocator.allocate_port)
         files[f"{name}/{name}.ionconfig"] = _format_memory(model, node)
-    loading_seconds = _LOADING_SECONDS * len(plan.nodes) * len(plan.contacts.start) ** 2
+    loading_seconds = _LOADING_SECONDS * len(plan.nodes) * len(contacts.start) ** 2
     startup_seconds = _MIN_STARTUP_SECONDS + math.ceil(loading_seconds)
     ports_file = PortsFile(allocator.ports, "ion")
     files |= build_overlay(model, files, redirected_files, ports_file, startup_seconds)
