@@ -16,9 +16,9 @@ def join_names(names: Iterable[str], max_count: int = 4) -> str:
 
 
 def format_plan_time(time: int) -> str:
-    """Return "T+HOURS:MM:SS"."""
-    minutes, seconds = divmod(time // SECOND, 60)
-    return f"T+{minutes // 60}:{minutes % 60:02d}:{seconds:02d}"
+    """Return "T+HOURS:MM:SS", or "T-HOURS:MM:SS" before plan time 0."""
+    minutes, seconds = divmod(abs(time) // SECOND, 60)
+    return f"T{'-' if time < 0 else '+'}{minutes // 60}:{minutes % 60:02d}:{seconds:02d}"
 
 
 def format_time(plan: Plan, time: int) -> str:

@@ -170,28 +170,37 @@ def read_submissions(run: FinishedRun) -> pl.DataFrame:
     return pl.concat(frame.with_columns(times) for frame in tabulate_submissions(run, None))
 
 
-def _is_submission_table(path: Path) -> bool:
+def _has_last_columns(path: Path, titles: list[str]) -> bool:
     scan = pl.scan_csv if path.suffix.lower() == ".csv" else pl.scan_parquet
     try:
-        return scan(path, glob=False).collect_schema().names()[-3:] == ["late", "hops", "path"]
+        return scan(path, glob=False).collect_schema().names()[-len(titles) :] == titles
     except (OSError, pl.exceptions.PolarsError):
         return False
 
 
-def write_submissions(run: FinishedRun, path: Path) -> None:
-    """Write `read_submissions(run)` to `path`, which must be new or an earlier such table."""
+def check_table_path(path: Path, last_titles: list[str]) -> None:
+    """Refuse `path` unless it is new, or a table whose columns end with `last_titles`."""
     if path.suffix.lower() not in _SUFFIXES:
         raise InputError(f"{path}: expected a file name that ends in {' or '.join(_SUFFIXES)}")
-    if path.exists() and not _is_submission_table(path):
+    if path.exists() and not _has_last_columns(path, last_titles):
         raise InputError(f"{path}: the file exists and was not written by `lighttime report`")
+
+
+def write_submissions(run: FinishedRun, path: Path) -> None:
+    """Write `read_submissions(run)` to `path`, which must be new or an earlier such table."""
+    check_table_path(path, ["late", "hops", "path"])
     frame, content = read_submissions(run), io.BytesIO()
     if path.suffix.lower() == ".csv":
         frame = frame.with_columns(pl.col(pl.String).str.replace(f"^{FORMULA_START}", "'${0}"))
         frame.write_csv(content, float_precision=3, datetime_format="%Y-%m-%dT%H:%M:%S%.3fZ")
     else:
         frame.write_parquet(content)
+    write_table(path, content.getvalue())
+
+
+def write_table(path: Path, content: bytes) -> None:
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
-        write_output(path, content.getvalue())
+        write_output(path, content)
     except OSError as error:
         raise InputError(f"{path}: cannot write the table: {error.strerror or error}") from error

@@ -55,7 +55,7 @@ def check_command(
     from lighttime.plan.settings_file import describe_unused_patterns, load_settings
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.loader import inspect_scenario
-    from lighttime.scenario.resolve import resolve_plan
+    from lighttime.scenario.resolve import build_run_config, resolve_plan
     from lighttime.scenario.traffic_limit import check_traffic_limit
 
     traffic_end = None if duration is None else parse_duration(duration)
@@ -68,6 +68,11 @@ def check_command(
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
+    if scenario.backlog_lines and not problems:
+        try:  # the storage that a backlog takes depends on the run's fragment sizes
+            build_run_config(scenario, settings, duration=traffic_end, load=load)
+        except InputError as error:
+            problems += error.problems
     with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
         delivered_size = None if problems else measure_delivered_size(plan, settings)

@@ -12,6 +12,7 @@ from lighttime.cli.remedies import (
     find_remedies,
     parse_budget,
 )
+from lighttime.plan.errors import InputError
 
 
 def report_command(
@@ -27,6 +28,18 @@ def report_command(
             help="Write a .csv or .parquet row per submission; the page then needs --out.",
         ),
     ] = None,
+    backlog_time: Annotated[
+        str | None,
+        typer.Option("--backlog-at", metavar="TIME", help="The time of --backlog-out, such as 3d."),
+    ] = None,
+    backlog_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--backlog-out",
+            metavar="FILE",
+            help="Write what each node held as a .csv or .parquet; the page then needs --out.",
+        ),
+    ] = None,
     budget: BudgetOption = DEFAULT_BUDGET,
 ) -> None:
     """Write a run's report as one HTML file that works offline."""
@@ -35,14 +48,20 @@ def report_command(
     from lighttime.analysis.report.run_page import REMEDY_TITLE, build_run_page
     from lighttime.analysis.text_table import escape_controls
 
+    if (backlog_time is None) != (backlog_path is None):
+        raise InputError("--backlog-at and --backlog-out must be given together")
     seconds, run = parse_budget(budget), FinishedRun(run_directory)
     if table_path:
         from lighttime.analysis.submission_table import write_submissions
 
         write_submissions(run, table_path)
         typer.echo(f"Wrote {typer.format_filename(table_path)}")
-        if output is None:
-            return
+    if backlog_path and backlog_time is not None:
+        from lighttime.cli.backlog import write_backlog
+
+        write_backlog(run, backlog_time, backlog_path)
+    if (table_path or backlog_path) and output is None:
+        return
     page = build_run_page(run, find_remedies(run, seconds))
     path = output or run_directory / "report.html"
     write_page(page, path)

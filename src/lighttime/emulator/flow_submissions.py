@@ -8,7 +8,7 @@ from mypy_extensions import i64
 from lighttime.emulator.int_column import IntColumn
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
 from lighttime.plan.cursor import compute_volume
-from lighttime.plan.fragments import MIN_STORED_BUNDLES
+from lighttime.plan.fragments import measure_fragments
 from lighttime.plan.model import Flow, Plan, SubmissionList
 from lighttime.protocol.admission import Admission, measure_charge
 from lighttime.protocol.bp.bundle_table import TableBuilder
@@ -38,8 +38,8 @@ def find_sharing_limit(plan: Plan) -> int:
 class FlowSubmissions:
     def __init__(self, stream: int, flow: Flow) -> None:
         self._stream = stream
-        self._source: int = flow.source.node
-        self._source_service: int = flow.source.service
+        self._source: int = flow.bundle_source.node
+        self._source_service: int = flow.bundle_source.service
         self._destination: int = flow.destination.node
         self._destination_service: int = flow.destination.service
         self._report_to: int = flow.report_to.node
@@ -134,13 +134,11 @@ class ListedSubmissions(FlowSubmissions):
     ) -> None:
         super().__init__(stream, flow)
         sizes = rows.sizes
-        # Small submissions can use the fragment size of the largest of them.
-        is_large = sizes > capacity // MIN_STORED_BUNDLES
-        distinct = np.append(sizes[~is_large].max(initial=0), np.unique(sizes[is_large]))
-        headers = [self._build_header(0, 0, flow.lifetime, size) for size in distinct.tolist()]
-        choices = np.array([admission.choose_fragment_size(header) for header in headers])
-        fragment_sizes = choices.take(distinct.searchsorted(sizes))
-        charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
+        fragment_sizes, charges = measure_fragments(
+            sizes,
+            capacity,
+            lambda size: admission.choose_fragment_size(self._build_header(0, 0, 0, size)),
+        )
         self._sharing_limit = 0 if flow.green_size or flow.priority == EXPEDITED else sharing_limit
         self._times = IntColumn(rows.times)
         self._sizes = IntColumn(sizes)

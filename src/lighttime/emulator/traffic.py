@@ -23,6 +23,7 @@ from lighttime.ledger.schema import QUEUED_NEW, REFUSED_DOWN, REFUSED_STORAGE
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, SECOND
 from lighttime.plan.cursor import compute_volume
 from lighttime.plan.flow_table import get_flow_table
+from lighttime.plan.fragments import get_endpoint_capacity
 from lighttime.plan.model import Flow, Plan
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.custody.classes import SOURCE_CLASS
@@ -69,9 +70,8 @@ class OutboundWindows:
 def _create_submissions(agent: Agent, index: int, flow: Flow) -> FlowSubmissions:
     if flow.submissions is None:
         return PeriodicSubmissions(index, flow, agent.admission)
-    nodes = agent.context.plan.nodes
-    capacity = min(
-        nodes[flow.source.node].bundle_capacity, nodes[flow.destination.node].bundle_capacity
+    capacity = get_endpoint_capacity(
+        agent.context.plan, flow.bundle_source.node, flow.destination.node
     )
     # The other routers' interface has one size per range.
     is_balanced = agent.context.settings.routing.algorithm == "balanced"
@@ -111,8 +111,10 @@ class FlowSource(Timer):
         self._cursor_name = f"flow/{index}"
         self._submissions = _create_submissions(agent, index, flow)
         self._is_listed = flow.submissions is not None
+        self.is_backlog: bool = flow.is_backlog
         self._is_deferrable: bool = (
             flow.priority < EXPEDITED
+            and not self.is_backlog
             and flow.destination.node != flow.source.node
             and not _needs_submission_order(agent, flow)
         )
@@ -131,7 +133,7 @@ class FlowSource(Timer):
         """Return when the next undecided submission occurs."""
         if self._is_retrying or self._decided_count >= self._total_count:
             return NEVER
-        return self._submissions.get_time(self._decided_count)
+        return 0 if self.is_backlog else self._submissions.get_time(self._decided_count)
 
     def count_due(self, now: int) -> int:
         if now < self.get_next_time():
@@ -304,6 +306,8 @@ class Traffic(Timer):
         while self.next_time <= now:
             source = self._sources[heappop(heap) & (1 << self._index_bits) - 1]
             source.is_watched = False
+            if source.is_backlog:  # never refused: `build_run_config` has checked that it fits
+                source.accept(source.count_due(now))
             due_sources.append(source)
             size += source.measure_charge(source.count_due(now))
             self.next_time = heap[0] >> self._index_bits if heap else NEVER

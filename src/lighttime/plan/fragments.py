@@ -1,6 +1,7 @@
 """How a source fragments a submission, and the storage that the fragments take."""
 
 import weakref
+from collections.abc import Callable
 from functools import cached_property
 from typing import Final
 
@@ -47,7 +48,7 @@ class _RouteLimits:
         self._widest_paths: dict[int, IntArray] = {}  # by source
         self._forecast: dict[tuple[int, int], tuple[int, int]] = {}  # (largest submission, limit)
         for flow in plan.flows:
-            pair = flow.source.node, flow.destination.node
+            pair = flow.bundle_source.node, flow.destination.node
             size, limit = self._forecast.get(pair, (0, UNLIMITED))
             self._forecast[pair] = max(size, flow.max_size), min(limit, flow.max_fragment_size)
 
@@ -94,6 +95,26 @@ def compute_charge(size: int, fragment_size: int) -> int:
     return size + BUNDLE_STORAGE_OVERHEAD * max(1, -(-size // fragment_size))
 
 
+def get_endpoint_capacity(plan: Plan, source: int, destination: int) -> int:
+    return min(plan.nodes[source].bundle_capacity, plan.nodes[destination].bundle_capacity)
+
+
+def measure_fragments(
+    sizes: IntArray, capacity: int, choose_size: Callable[[int], int]
+) -> tuple[IntArray, IntArray]:
+    """Return the fragment size and the charge of each of a listed flow's submission `sizes`.
+
+    `capacity` is that of the smaller endpoint, and `choose_size` maps a size to its fragment size.
+    """
+    # Small submissions can use the fragment size of the largest of them.
+    is_large = sizes > capacity // MIN_STORED_BUNDLES
+    distinct = np.append(sizes[~is_large].max(initial=0), np.unique(sizes[is_large]))
+    choices = np.array([choose_size(size) for size in distinct.tolist()])
+    fragment_sizes = choices.take(distinct.searchsorted(sizes))
+    charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
+    return fragment_sizes, charges
+
+
 def choose_fragment_size(
     plan: Plan, max_bundle_size: int, source: int, destination: int, size: int
 ) -> int:
@@ -106,7 +127,7 @@ def choose_fragment_size(
     route_limit = _get_route_limits(plan).find_limit(
         source, destination, min(size, max_bundle_size)
     )
-    capacity = min(plan.nodes[source].bundle_capacity, plan.nodes[destination].bundle_capacity)
+    capacity = get_endpoint_capacity(plan, source, destination)
     if route_limit < min(size, max_bundle_size) and _fits_extra_fragment(
         size, route_limit, capacity
     ):

@@ -72,6 +72,9 @@ class Flow(msgspec.Struct, frozen=True):
     In a periodic flow, submission `k` occurs at `start + k * interval`. In a listed flow it is row
     `k` of `submissions`; `interval` and `size` are then means, and `lifetime` and `deadline` are
     maxima. The methods serve both kinds.
+
+    A backlog is a listed flow that is in custody at `source` at plan time 0. Its times are those
+    of its creation at `original_source`, and are at most 0. Its `start` is 0.
     """
 
     name: str
@@ -90,6 +93,21 @@ class Flow(msgspec.Struct, frozen=True):
     submissions: SubmissionList | None = None
     shared_class: str | None = None  # the name of its class, if that has several flows
     max_fragment_size: int = UNLIMITED  # the largest fragment that suits the flow's routes
+    original_source: Endpoint | None = None  # None unless the flow is a backlog
+
+    @property
+    def is_backlog(self) -> bool:
+        return self.original_source is not None
+
+    @property
+    def bundle_source(self) -> Endpoint:
+        """The source in the bundles' headers, to which policies refer."""
+        return self.original_source or self.source
+
+    @property
+    def first_expiry(self) -> int:
+        """A lower bound on when a node can expire one of the submissions."""
+        return max(0, (self.get_time(0) if self.is_backlog else self.start) + self.min_lifetime)
 
     @property
     def class_name(self) -> str:
@@ -174,7 +192,12 @@ class Flow(msgspec.Struct, frozen=True):
         return structs.replace(self, lifetime=lifetime, submissions=rows)
 
     def select_period(self, start: int, end: int) -> "Flow":
-        """Return the flow of the submissions in `start:end`, renumbered from 0."""
+        """Return the flow of the submissions in `start:end`, renumbered from 0.
+
+        A backlog is state, not traffic, and belongs to every period.
+        """
+        if self.is_backlog:
+            return self
         first, end = self.count_submissions(start), min(self.end, end)
         if self.submissions is None:
             return structs.replace(self, start=self.get_time(first), end=end)
@@ -288,6 +311,9 @@ class Plan:
     def start_unix_time(self) -> int:
         """The Unix time of plan time 0, in nanoseconds."""
         return DTN_EPOCH + self.epoch_ms * MILLISECOND
+
+    def describe_endpoint(self, endpoint: Endpoint) -> str:
+        return f"{self.nodes[endpoint.node].name}:{endpoint.service}"
 
     def format_hop(self, node: int, peer: int) -> str:
         """Return "NODE->PEER", which is also the hop's key in `Settings.hops`."""

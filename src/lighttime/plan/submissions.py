@@ -95,7 +95,7 @@ def _compute_size_factor(expected_size: float, actual_size: float) -> float:
 
 def _scale_flow(flow: Flow, load: float) -> Flow:
     count = flow.count_submissions(flow.end)
-    if not count:
+    if not count or flow.is_backlog:
         return flow
     scaled_count = max(1, round(count * load))
     if flow.submissions:
@@ -121,6 +121,7 @@ def scale_traffic(plan: Plan, load: float) -> Plan:
 
     A periodic flow changes its interval, and a listed flow repeats or omits evenly spaced rows.
     Sizes change only where a whole number of submissions would miss `load` by more than 1%.
+    A backlog does not change.
     """
     if load == 1:
         return plan

@@ -1,4 +1,7 @@
-"""Conversion of a submissions list to flows: one per class, source, destination and priority."""
+"""Conversion of a submissions list to flows: one per class, source, destination and priority.
+
+A backlog also has one per node.
+"""
 
 import unicodedata
 from collections import Counter
@@ -10,14 +13,15 @@ import numpy as np
 import polars as pl
 from msgspec import structs
 
+from lighttime.plan.backlog import convert_to_backlog
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import Endpoint, Flow, IntArray, Plan, SubmissionList
+from lighttime.plan.model import Flow, IntArray, Plan, SubmissionList
 from lighttime.plan.submissions import MAX_SUBMISSION_SIZE, attach_submissions
 from lighttime.plan.units import describe_size, format_duration
 from lighttime.scenario.formats.csv_table import CsvTable
 from lighttime.scenario.formats.submission_times import parse_submission_times
-from lighttime.scenario.formats.times import MAX_PLAN_TIME, format_timestamp
+from lighttime.scenario.formats.times import MAX_PLAN_TIME, describe_plan_time, format_timestamp
 from lighttime.scenario.nodes import NodeResolver
 from lighttime.scenario.traffic import derive_name_stem
 
@@ -44,18 +48,26 @@ def _parse_priority(label: str) -> int:
     return PRIORITY_NAMES.index(label.lower())
 
 
-def _parse_rows(table: CsvTable, plan: Plan, first_day: int | None) -> SubmissionList:
-    """Return the rows in file order, with every optional column filled."""
+def _parse_rows(table: CsvTable, plan: Plan, first_day: int | None, start: int) -> SubmissionList:
+    """Return the rows in file order, with every optional column filled, and times from `start`."""
 
     def require_values(meaning: str, is_valid: np.ndarray, message: str) -> None:
         table.reject_cells(meaning, table.is_valid & ~is_valid, lambda cell: f"{cell!r} {message}")
 
-    times, lifetimes, deadlines = parse_submission_times(table, plan, first_day)
+    times, lifetimes, deadlines = parse_submission_times(table, plan, first_day, start)
+    times = times - start
     sizes = table.parse_column("size", "size")
     origin = "plan time 0"
     if plan.has_epoch:
         origin = f"the epoch, {format_timestamp(plan.start_unix_time)}; set an earlier `epoch`"
-    require_values("time", times >= 0, f"is before {origin}")
+    if "node" not in table.cells:
+        require_values("time", times >= 0, f"is before {origin}")
+    else:
+        meaning = "time" if "time" in table.cells else "age"
+        message = f"puts the creation after the run's start, {describe_plan_time(plan, start)}"
+        require_values(meaning, times <= 0, f"{message}; later data belongs in `submissions`")
+        require_values(meaning, times >= -MAX_PLAN_TIME, "gives an age above 10 years")
+        deadlines = np.where(deadlines == MAX_PLAN_TIME, NEVER, deadlines)
     is_valid_size = (sizes > 0) & (sizes <= MAX_SUBMISSION_SIZE)
     require_values("size", is_valid_size, f"is not 1 B to {describe_size(MAX_SUBMISSION_SIZE)}")
     for meaning, values in (("lifetime", lifetimes), ("deadline", deadlines)):
@@ -63,10 +75,11 @@ def _parse_rows(table: CsvTable, plan: Plan, first_day: int | None) -> Submissio
         require_values(meaning, (values > 0) | is_unstated, "does not end after the submission")
 
     stated_lifetimes = np.where(lifetimes > 0, lifetimes, NEVER)
+    default_lifetime = plan.end - start + SECOND - times.min(initial=0, where=table.is_valid)
     return SubmissionList(
         times,
         sizes,
-        np.where(lifetimes > 0, lifetimes, plan.end + SECOND).clip(max=MAX_PLAN_TIME + SECOND),
+        np.where(lifetimes > 0, lifetimes.clip(max=MAX_PLAN_TIME + SECOND), default_lifetime),
         np.where(deadlines > 0, deadlines, stated_lifetimes),
     )
 
@@ -103,34 +116,32 @@ def _list_warnings(table: CsvTable, times: IntArray, plan: Plan) -> list[str]:
 def _name_shared_classes(flows: list[Flow], plan: Plan) -> list[Flow]:
     """Give unique names to the `flows` whose class has another flow, here or in `plan`."""
 
-    def describe_endpoint(endpoint: Endpoint) -> str:
-        return f"{plan.nodes[endpoint.node].name}:{endpoint.service}"
-
     def rename_flow(flow: Flow) -> Flow:
-        route = f"{describe_endpoint(flow.source)}->{describe_endpoint(flow.destination)}"
+        route = "->".join(map(plan.describe_endpoint, (flow.bundle_source, flow.destination)))
         name = f"{flow.name} ({route}, {PRIORITY_NAMES[flow.priority]})"
-        return structs.replace(flow, name=name, shared_class=flow.name)
+        return structs.replace(flow, name=name, shared_class=flow.class_name)
 
     counts = Counter(flow.name for flow in (*plan.flows, *flows))
     return [rename_flow(flow) if counts[flow.name] > 1 else flow for flow in flows]
 
 
-def build_listed_flows(
-    table: CsvTable, plan: Plan, first_day: int | None, warnings: list[str]
-) -> list[Flow]:
-    """Return the flows of the valid rows of `table`, which records the problems of the others.
-
-    `first_day` is that of the planned contacts' `ContactList`.
-    """
+def _group_rows(
+    table: CsvTable, plan: Plan, rows: SubmissionList, warnings: list[str]
+) -> list[tuple[Flow, IntArray]]:
+    """Return each flow of the valid `rows` of `table`, with the line of each of its submissions."""
     resolver = NodeResolver(plan.nodes)
-    rows = _parse_rows(table, plan, first_day)
+    nodes, node_indexes = list[int](), np.zeros_like(rows.times)
+    if "node" in table.cells:
+        nodes, node_indexes = _parse_labels(table, "node", resolver.find_node)
     classes, class_indexes = _parse_labels(table, "flow", partial(unicodedata.normalize, "NFC"))
     sources, source_indexes = _parse_labels(table, "source", resolver.find_endpoint)
     destinations, destination_indexes = _parse_labels(table, "destination", resolver.find_endpoint)
     priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)
     warnings += _list_warnings(table, rows.times, plan)
 
-    keys = pl.DataFrame([class_indexes, source_indexes, destination_indexes, priority_indexes])
+    keys = pl.DataFrame(
+        [class_indexes, source_indexes, destination_indexes, priority_indexes, node_indexes]
+    )
     groups = (
         keys.with_columns(time=rows.times, is_valid=table.is_valid)
         .with_row_index("row")
@@ -142,6 +153,7 @@ def build_listed_flows(
     order = groups["row"].explode().drop_nulls().to_numpy().astype(np.int64)
     rows = rows.select_rows(order)
     names = _NameTable(table.cells["name"].gather(order)) if "name" in table.cells else None
+    lines = table.cells["line"].to_numpy()[order]
     flows, first_row = [], 0
     for *key, row_count in groups.with_columns(pl.col("row").list.len()).iter_rows():
         source, destination = sources[key[1]], destinations[key[2]]
@@ -151,12 +163,36 @@ def build_listed_flows(
         flow_rows = rows.select_rows(slice(first_row, first_row + row_count))
         if names:
             flow_rows = names.add_names(flow_rows, first_row)
-        flows.append(attach_submissions(flow, flow_rows))
+        flow = attach_submissions(flow, flow_rows)
+        if nodes:
+            node = nodes[key[4]]
+            flow = structs.replace(flow, name=f"{name}@{plan.nodes[node].name}", shared_class=name)
+            flow = convert_to_backlog(flow, node)
+        flows.append((flow, lines[first_row : first_row + row_count]))
         first_row += row_count
     # The flow index is a stream number, which must not depend on the order or spelling of rows.
-    flows.sort(key=_get_sort_key)
-    return _name_shared_classes(flows, plan)
+    return sorted(flows, key=lambda item: _get_sort_key(item[0]))
+
+
+def build_listed_flows(
+    table: CsvTable, plan: Plan, first_day: int | None, warnings: list[str]
+) -> list[Flow]:
+    """Return the flows of the valid rows of `table`, which records the problems of the others.
+
+    `first_day` is that of the planned contacts' `ContactList`.
+    """
+    groups = _group_rows(table, plan, _parse_rows(table, plan, first_day, 0), warnings)
+    return _name_shared_classes([flow for flow, _ in groups], plan)
+
+
+def build_backlog_flows(
+    table: CsvTable, plan: Plan, first_day: int | None, start: int, warnings: list[str]
+) -> tuple[list[Flow], dict[str, IntArray]]:
+    """Like `build_listed_flows`, with times from `start`. Also return `Scenario.backlog_lines`."""
+    groups = _group_rows(table, plan, _parse_rows(table, plan, first_day, start), warnings)
+    flows = _name_shared_classes([flow for flow, _ in groups], plan)
+    return flows, {flow.name: lines for flow, (_, lines) in zip(flows, groups, strict=True)}
 
 
 def _get_sort_key(flow: Flow) -> tuple[object, ...]:
-    return flow.name, structs.astuple(flow.source), structs.astuple(flow.destination), flow.priority
+    return flow.name, *map(structs.astuple, (flow.bundle_source, flow.destination)), flow.priority

@@ -13,7 +13,7 @@ import msgspec
 from lighttime.plan.constants import DAY, DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
 from lighttime.plan.errors import InputError, group_messages
-from lighttime.plan.model import ContactTable, Node, Plan
+from lighttime.plan.model import ContactTable, IntArray, Node, Plan
 from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
@@ -38,8 +38,9 @@ from lighttime.scenario.formats import times
 from lighttime.scenario.formats.json_file import parse_json_array
 from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
-from lighttime.scenario.formats.submission_file import read_submission_table
-from lighttime.scenario.listed_flows import build_listed_flows
+from lighttime.scenario.formats.submission_file import read_backlog_table, read_submission_table
+from lighttime.scenario.later_start import shift_scenario
+from lighttime.scenario.listed_flows import build_backlog_flows, build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
 from lighttime.scenario.nodes import NodeResolver, build_nodes, parse_node_number
 from lighttime.scenario.pass_losses import list_loss_warnings
@@ -250,6 +251,16 @@ class _ScenarioLoader:
             self.warnings += describe_omitted_contacts(update.contacts, end)
         return end
 
+    def _parse_start(self, plan_end: int) -> int:
+        start = self._parse_key(
+            "start", lambda value: times.parse_plan_time(str(value), self.epoch)
+        )
+        if start and start >= plan_end:
+            message = f"start: the plan has ended by then, at {format_duration(plan_end)}"
+            self.document.report_problem(("start",), message)
+            return 0
+        return start or 0
+
     def _read_error_model(self) -> ErrorModel:
         key_path = ("error_model",)
         table = self.table.error_model or {}
@@ -298,6 +309,18 @@ class _ScenarioLoader:
             locations |= {flow.name: submissions.path for flow in listed_flows}
         return plan, locations
 
+    def _add_backlog(
+        self, plan: Plan, start: int, locations: dict[str, str]
+    ) -> tuple[Plan, dict[str, IntArray]]:
+        """Return `plan` with its backlog flows, and `Scenario.backlog_lines`."""
+        table = self._read_file(self.table.files.backlog, read_backlog_table)
+        if table is None:
+            return plan, {}
+        flows, lines = build_backlog_flows(table, plan, self.first_day, start, self.warnings)
+        self.problems += table.list_problems()
+        locations |= dict.fromkeys(lines, table.path)
+        return replace(plan, flows=plan.flows + flows), lines
+
     def _build_actual(
         self, actual: ContactList, plan: Plan, revisions: list[PlanRevision]
     ) -> ContactTable:
@@ -344,6 +367,8 @@ class _ScenarioLoader:
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True
             )
         plan, flow_locations = self._add_traffic(plan, flow_entries)
+        start = self._parse_start(end)
+        plan, backlog_lines = self._add_backlog(plan, start, flow_locations)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan)
         self._check_crash_models(error_model, plan)
@@ -362,8 +387,10 @@ class _ScenarioLoader:
             seed=self.table.seed,
             flow_locations=flow_locations,
             revisions=revisions,
+            backlog_lines=backlog_lines,
         )
         scenario = reduce_to_usable_time(scenario, self.table.acquisition_time)
+        scenario = shift_scenario(scenario, start)
         self.warnings += [f"{planned.path}: {text}" for text in list_loss_warnings(scenario.plan)]
         return replace(scenario, warnings=group_messages(self.warnings))
 

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, Flow, Plan
+from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
 from lighttime.plan.settings import PositiveDuration, Settings
 from lighttime.scenario.run_config import Crash, PlanRevision
 
@@ -68,6 +68,8 @@ class Scenario:
     warnings: list[str] = field(default_factory=list)  # found while loading
     flow_locations: dict[str, str] = field(default_factory=dict)  # "FILE:LINE" by flow name
     revisions: list[PlanRevision] = field(default_factory=list)  # see `RunConfig.revisions`
+    # The line of each submission of a backlog flow, by flow name.
+    backlog_lines: dict[str, IntArray] = field(default_factory=dict)
 
     def locate_flow(self, flow: Flow) -> str:
         """Return the prefix of a message about `flow`."""

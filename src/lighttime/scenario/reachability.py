@@ -19,7 +19,7 @@ _THREAD_COUNT: Final = 8
 
 
 def list_policies(plan: Plan, flow: Flow) -> list[Policy]:
-    endpoints = (flow.source, flow.destination)
+    endpoints = (flow.bundle_source, flow.destination)
     return [policy for policy in plan.policies if (policy.source, policy.destination) == endpoints]
 
 
@@ -46,7 +46,8 @@ class _SourceChecker:
         self._times = times[_spread_indexes(len(times), sample_count)]
         nodes = list({flow.destination.node for flow in flows})
         rows = [
-            self._finder.list_arrivals(flows[0].source.node, time)[nodes] for time in self._times
+            self._finder.list_arrivals(flows[0].source.node, max(0, time))[nodes]
+            for time in self._times
         ]
         self._arrivals = dict(zip(nodes, np.reshape(rows, (-1, len(nodes))).T, strict=True))
 
@@ -85,7 +86,7 @@ class _SourceChecker:
             f"no route leads back to {node.name}, so it never learns of a loss, and keeps each "
             "bundle until it expires"
         )
-        first_expiry = min(plan.end, flow.start + flow.min_lifetime)
+        first_expiry = min(plan.end, flow.first_expiry)
         size = flow.count_bytes(first_expiry)
         size += flow.count_submissions(first_expiry) * BUNDLE_STORAGE_OVERHEAD
         if size > node.storage_bytes:

@@ -14,6 +14,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
+from lighttime.scenario.backlog import check_backlog_storage
 from lighttime.scenario.damage import (
     apply_fault,
     remove_reacquisitions,
@@ -40,7 +41,7 @@ def resolve_plan(
 ) -> Plan:
     """Return `plan` with the budgets and lifetimes of `settings`.
 
-    Its traffic is multiplied by `load`, and ends at `duration`.
+    Its traffic is multiplied by `load`, and ends at `duration`. Neither changes its backlog.
     """
     validate_settings(settings, plan)
     traffic_end = plan.end if duration is None else min(duration, plan.end)
@@ -139,9 +140,11 @@ def build_run_config(
     routing_tables = {} if revisions else build_routing_tables(plan, settings)
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
     first_tables = revisions[0].routing_tables if revisions else routing_tables
+    plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
+    raise_problems(check_backlog_storage(scenario, plan, settings))
     return RunConfig(
         name=scenario.name,
-        plan=replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables)),
+        plan=plan,
         radio=radio,
         actual=actual,
         crashes=_merge_crashes(

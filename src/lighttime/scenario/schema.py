@@ -14,6 +14,7 @@ from lighttime.scenario.model import MAX_SEED, Probability
 
 SCENARIO_FILE_NAME: Final = "scenario.toml"
 SUBMISSIONS_FILE_NAME: Final = "submissions.csv"
+BACKLOG_FILE_NAME: Final = "backlog.csv"
 MAX_RATE: Final = 10**12
 MAX_IPN_NUMBER: Final = (1 << 63) - 1
 
@@ -30,6 +31,7 @@ class FilesTable(msgspec.Struct):
     policy: str | None = None
     settings: str | None = None
     submissions: str | None = None
+    backlog: str | None = None
     format: str | None = None
     rate: Rate | None = None
     delay: PlanTime | None = None
@@ -104,6 +106,7 @@ class ScenarioTable(msgspec.Struct, kw_only=True):
     name: str | None = None
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
     epoch: Any = None
+    start: Any = None
     end: Any = None
     acquisition_time: PlanTime = 0
     files: FilesTable

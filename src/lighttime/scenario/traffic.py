@@ -103,7 +103,7 @@ def build_policies(
     entries: list[Entry[PolicyTable]], plan: Plan, warnings: list[str]
 ) -> list[Policy]:
     resolver = NodeResolver(plan.nodes)
-    flow_endpoints = {(flow.source, flow.destination) for flow in plan.flows}
+    flow_endpoints = {(flow.bundle_source, flow.destination) for flow in plan.flows}
     policies = []
     for entry in entries:
         link_mask = 0 if entry.table.link_types else ALL_LINK_TYPES

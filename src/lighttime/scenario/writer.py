@@ -21,6 +21,7 @@ from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
+from lighttime.scenario.backlog import tabulate_backlog
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.faults import CHANGE_KEYS
 from lighttime.scenario.formats.csv_plan import format_csv
@@ -155,9 +156,12 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         "policy": _format_json([_build_policy_table(plan, policy) for policy in plan.policies]),
     }
     files = {getattr(names, key): text for key, text in texts.items()}
-    if listed_flows := [flow for flow in plan.flows if flow.submissions]:
+    if listed_flows := [flow for flow in plan.flows if flow.submissions and not flow.is_backlog]:
         names = msgspec.structs.replace(names, submissions=schema.SUBMISSIONS_FILE_NAME)
         files[schema.SUBMISSIONS_FILE_NAME] = _format_submissions(plan, listed_flows)
+    if backlog_flows := [flow for flow in plan.flows if flow.is_backlog]:
+        names = msgspec.structs.replace(names, backlog=schema.BACKLOG_FILE_NAME)
+        files[schema.BACKLOG_FILE_NAME] = tabulate_backlog(plan, backlog_flows).write_csv()
     original, *revisions = scenario.revisions or [PlanRevision(0, None, plan.contacts)]
     tables, updates = {names.planned_contacts: original.contacts}, []
     for number, revision in enumerate(revisions, 1):

@@ -94,7 +94,7 @@ class FlowArrivals:
         )
 
     def get_link_masks(self, flow: Flow) -> LinkMasks:
-        return self._link_masks.get((flow.source, flow.destination), frozenset())
+        return self._link_masks.get((flow.bundle_source, flow.destination), frozenset())
 
     def get_finder(self, flow: Flow) -> ArrivalFinder:
         link_masks = self.get_link_masks(flow)

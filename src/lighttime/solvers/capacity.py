@@ -240,7 +240,7 @@ def _merge_commodities(commodities: list[list[Flow]]) -> list[list[Flow]]:
 def _list_link_masks(plan: Plan, flows: list[Flow]) -> list[dict[int, int]]:
     """Return each flow's link masks by node."""
     masks = index_link_masks(plan)
-    return [dict(masks.get((flow.source, flow.destination), ())) for flow in flows]
+    return [dict(masks.get((flow.bundle_source, flow.destination), ())) for flow in flows]
 
 
 def _split_by_policy(plan: Plan, commodities: list[list[Flow]]) -> list[list[Flow]]:

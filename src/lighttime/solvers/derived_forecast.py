@@ -46,7 +46,7 @@ def _build_batches(plan: Plan, max_bundle_size: int) -> IntArray:
             bounds = np.arange(batch_count + 1) * count // batch_count
             overhead = compute_charge(flow.size, max_bundle_size) - flow.size
             size = np.diff(flow.sum_sizes(bounds) + bounds * overhead)
-            times = flow.get_times(bounds[1:] - 1), flow.get_times(bounds[:-1])
+            times = flow.get_times(bounds[1:] - 1).clip(0), flow.get_times(bounds[:-1])
             columns = *times, np.full(batch_count, index), size
             batches.append(np.column_stack(columns))
     merged = np.concatenate(batches)
@@ -179,7 +179,7 @@ def forecast_traffic(plan: Plan, settings: Settings) -> Forecast:
     flow_indexes = defaultdict(list)
     for index, flow in enumerate(plan.flows):
         link_masks[index, flow.source.node] = ALL_LINK_TYPES
-        flow_indexes[flow.source, flow.destination].append(index)
+        flow_indexes[flow.bundle_source, flow.destination].append(index)
     for policy in plan.policies:
         link_masks[flow_indexes[policy.source, policy.destination], policy.node] &= policy.link_mask
     flows = [(flow.source.node, flow.destination.node, flow.priority) for flow in plan.flows]

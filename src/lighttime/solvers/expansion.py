@@ -41,7 +41,7 @@ class Vertices:
         return flow.source.node + self.retry_offset * flow.retry
 
     def find_vertices(self, nodes: IntArray | int, times: IntArray | int) -> IntArray:
-        ticks = np.minimum(times // self.tick, self.tick_count - 1)
+        ticks = np.clip(times // self.tick, 0, self.tick_count - 1)
         return np.asarray(self.keys.searchsorted(nodes * self.tick_count + ticks, "right") - 1)
 
     def get_nodes(self, vertices: IntArray) -> IntArray:

@@ -113,7 +113,7 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     signal_times = find_signal_times(
         graph, search, bound.offered_bytes, lambda *query: search.find_route(*query)[0]
     )
-    first_expiry = min(flow.start + flow.min_lifetime for flow in flows)
+    first_expiry = min(flow.first_expiry for flow in flows)
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
     demands, sizes = _split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:

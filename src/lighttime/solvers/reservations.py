@@ -52,7 +52,7 @@ def build_reservation_table(
     if (
         not 0 < count <= _MAX_SUBMISSION_COUNT
         or count * len(plan.link_source) > _MAX_ROUND_SIZE
-        or any(flow.submissions or flow.green_size for flow in plan.flows)
+        or any((flow.submissions and not flow.is_backlog) or flow.green_size for flow in plan.flows)
     ):
         return {}
     plan = replace(plan, flows=limit_fragment_sizes(plan, settings, tables))
@@ -89,16 +89,19 @@ def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:
     submissions = []
     for stream, flow in enumerate(plan.flows):
         nodes = flow.source.node, flow.destination.node
-        fragment_size = choose_fragment_size(plan, settings.max_bundle_size, *nodes, flow.size)
-        properties = (
-            flow.size + BUNDLE_HEADER_SIZE * max(1, -(-flow.size // fragment_size)),
-            compute_charge(flow.size, fragment_size),
-            min(flow.size, fragment_size) + BUNDLE_STORAGE_OVERHEAD,
-            get_traffic_class(nodes[1], flow.priority, flow.lifetime, plan.end),
-        )
         for sequence in range(flow.count_submissions(plan.end)):
-            time = flow.get_time(sequence)
-            deadline = min(plan.end, time + flow.lifetime)
+            size, lifetime = flow.get_size(sequence), flow.get_lifetime(sequence)
+            fragment_size = choose_fragment_size(
+                plan, settings.max_bundle_size, flow.bundle_source.node, nodes[1], size
+            )
+            properties = (
+                size + BUNDLE_HEADER_SIZE * max(1, -(-size // fragment_size)),
+                compute_charge(size, fragment_size),
+                min(size, fragment_size) + BUNDLE_STORAGE_OVERHEAD,
+                get_traffic_class(nodes[1], flow.priority, lifetime, plan.end),
+            )
+            created = flow.get_time(sequence)
+            time, deadline = max(0, created), min(plan.end, created + lifetime)
             submissions.append(
                 Submission(stream, sequence, *nodes, flow.priority, time, deadline, *properties)
             )

@@ -62,7 +62,7 @@ def estimate_typical_latency(plan: Plan, search: RouteSearch) -> int:
         if flows:
             flow = flows[index * len(flows) // _LATENCY_SAMPLE_COUNT]
             source, destination = flow.source.node, flow.destination.node
-            time = flow.get_time(int(fraction * flow.count_submissions(plan.end)))
+            time = max(0, flow.get_time(int(fraction * flow.count_submissions(plan.end))))
         else:
             source, destination = divmod(int(fraction * node_count**2), node_count)
             time = plan.end // _LATENCY_SAMPLE_COUNT * index
@@ -197,7 +197,7 @@ def _choose_sample_times(
     count = min(max_count, submission_count)
     for index in range(count):
         fraction = (index + (index + flow.destination.node) * _GOLDEN_RATIO % 1) / count
-        time = flow.get_time(int(fraction * submission_count))
+        time = max(0, flow.get_time(int(fraction * submission_count)))
         if count < submission_count and abs(fraction * last_time - time) < 2 * flow.interval:
             time = int(fraction * last_time)
         yield time

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from lighttime.plan.backlog import approximate_backlog
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
@@ -30,7 +31,7 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     search = create_sampling_search(tables, settings, plan.flows)
     tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":
-        tables |= build_quota_tables(plan, settings, search)
+        tables |= build_quota_tables(approximate_backlog(plan), settings, search)
         if "quotas" not in tables:
             tables |= build_reservation_table(plan, settings, tables, search)
     return tables

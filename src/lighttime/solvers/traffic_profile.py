@@ -34,6 +34,7 @@ def sample_traffic(plan: Plan) -> TrafficProfile:
     for index in range(_SAMPLE_COUNT if sizes.any() else 0):
         flow = plan.flows[sizes.searchsorted(sizes[-1] * (index + 0.5) / _SAMPLE_COUNT)]
         time = flow.get_time(int(index * _GOLDEN_RATIO % 1 * flow.count_submissions(plan.end)))
+        time = max(0, time)
         finder = arrivals.get_finder(flow)
         arrival = finder.find_arrival(flow.source.node, flow.destination.node, time)
         if arrival <= plan.end:

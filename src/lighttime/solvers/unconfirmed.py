@@ -57,7 +57,7 @@ class _ReleaseTimes:
         self.senders = plan.link_source[windows[LINK]]
         self.receivers = plan.link_destination[windows[LINK]]
         self.delays = windows[DELAY] - windows[DELAY] % SECOND  # at most that of each contact
-        self._first_expiry = min(flow.start + flow.min_lifetime for flow in plan.flows)
+        self._first_expiry = min(flow.first_expiry for flow in plan.flows)
         link_delays = np.full(len(plan.link_source), plan.end)
         np.minimum.at(link_delays, windows[LINK], self.delays)
 

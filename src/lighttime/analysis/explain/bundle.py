@@ -179,6 +179,12 @@ def build_explanation(
     decision = "refused" if offer["kind"] == schema.REFUSE else "accepted"
     text = "scheduled submission" if "is_forecast" in offer else f"submitted and {decision}"
     events = [Event(offer["created"], offer["node"], 0, text)]
+    stream = offer["stream"]
+    if stream < len(run.plan.flows) and (source := run.plan.flows[stream].original_source):
+        events = [
+            Event(offer["created"], source.node, 0, "submitted before the run"),
+            Event(0, offer["node"], 0, "in custody as backlog"),
+        ]
     events += list_events(run, records, offsets, offer["destination"])
     named = [
         ExplainedEvent(

@@ -37,7 +37,7 @@ class PlannedRoutes:
     def find_planned_arrival(self, bundle: UndeliveredBundle) -> int:
         """Return the earliest delivery on the planned contacts, whatever their volume."""
         source = get_source(self.run.plan, bundle.stream)
-        return self.find_arrival(bundle, source, bundle.created)
+        return self.find_arrival(bundle, source, max(0, bundle.created))
 
     def has_return_route(self, node: int, peer: int) -> bool:
         """Return whether a report or a custody signal from `peer` can ever reach `node`."""

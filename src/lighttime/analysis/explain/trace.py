@@ -63,7 +63,10 @@ def parse_bundle_id(run: RecordedRun, text: str) -> tuple[int, int]:
     """Return the stream and the sequence number of a bundle id, or of a submission's name."""
     plan = run.plan
     match = _BUNDLE_ID.fullmatch(text.rstrip())
-    bundles = [(stream, int(match[2])) for stream in find_streams(plan, match[1])] if match else []
+    bundles = []
+    if match:  # a flow's own name takes precedence over the class of other flows
+        streams = [index for index, flow in enumerate(plan.flows) if flow.name == match[1]]
+        bundles = [(stream, int(match[2])) for stream in streams or find_streams(plan, match[1])]
     bundles = bundles or _find_named_submissions(plan, text)
     if len(bundles) > 1:
         ids = [f"{format_stream(plan, stream)}:{sequence}" for stream, sequence in bundles[:5]]

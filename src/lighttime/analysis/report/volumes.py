@@ -70,7 +70,7 @@ def _accumulate_offers(run: FinishedRun, grid: IntArray) -> FloatArray:
 def _accumulate_failures(ranges: Table, grid: IntArray) -> FloatArray:
     """Count each submission at the end of its lifetime, which is 0 if it was refused."""
     step, interval = grid[1], ranges.interval.clip(1)
-    start = ranges.created + ranges.lifetime
+    start = (ranges.created + ranges.lifetime).clip(0)
     last_bin = (start + (ranges.count - 1) * interval) // step
     rows, bins = expand_ranges(start // step, last_bin - start // step + 1)
     before, after = (

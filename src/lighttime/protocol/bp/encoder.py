@@ -295,4 +295,5 @@ class BundleEncoder:
         return [2, [self._plan.nodes[node].number, service]]
 
     def _make_timestamp(self, created: int, sequence: int) -> list[int]:
-        return [max(self._plan.epoch_ms, MIN_EPOCH_MS) + created // MILLISECOND, sequence]
+        time: int = max(self._plan.epoch_ms, MIN_EPOCH_MS) + created // MILLISECOND
+        return [max(time, MIN_EPOCH_MS), sequence]  # a backlog has negative `created`

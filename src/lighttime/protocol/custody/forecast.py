@@ -107,7 +107,11 @@ class TrafficForecast:
     def _add_flow(
         self, flow: Flow, fraction: float, hops: list[tuple[int, int, int]], max_bundle_size: int
     ) -> None:
-        source, destination, max_size = flow.source.node, flow.destination.node, flow.max_size
+        source, destination, max_size = (
+            flow.bundle_source.node,
+            flow.destination.node,
+            flow.max_size,
+        )
         key = SOURCE_CLASS
         if source != self._node:
             key = get_traffic_class(destination, flow.priority, flow.lifetime, self._plan.end)

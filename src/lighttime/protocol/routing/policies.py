@@ -34,7 +34,7 @@ class PolicyRestrictions:
         return self._find_restrictions(_get_header_key(header)) if self._indexes else None
 
     def get_flow_restrictions(self, flow: Flow) -> dict[int, int] | None:
-        return self._find_restrictions(get_endpoint_key(flow.source, flow.destination))
+        return self._find_restrictions(get_endpoint_key(flow.bundle_source, flow.destination))
 
     def _find_restrictions(self, key: tuple[int, int, int, int]) -> dict[int, int] | None:
         if key in self._policies and key not in self._restrictions:

@@ -1,4 +1,4 @@
-"""Lists of single submissions, as CSV or Parquet."""
+"""Lists of single submissions, and backlogs, as CSV or Parquet."""
 
 import re
 from dataclasses import replace
@@ -33,6 +33,14 @@ _FIELDS: Final = {
 _REQUIRED_MEANINGS: Final = SUBMISSION_TITLES[:4]
 # A lifetime or deadline of -1 is unstated.
 _DEFAULTS: Final = {"priority": "normal", "lifetime": "-1", "deadline": "-1", "flow": ""}
+_BACKLOG_TITLES: Final = ("node", "age", "destination", "size", "priority", "lifetime", "flow")
+_BACKLOG_FIELDS: Final = {
+    "node": Field(
+        r"node(name|id)?|(custodian|holder)(node)?|location|(held|stored)(by|on)", "label"
+    ),
+    "age": Field(r"age", "duration"),
+    **_FIELDS,
+}
 
 
 def _convert_parquet(path: Path) -> str:
@@ -47,20 +55,44 @@ def _convert_parquet(path: Path) -> str:
         raise InputError(f"{path}: cannot read the file as Parquet: {error}") from error
 
 
-def read_submission_table(path: Path) -> CsvTable:
+def _read_table(
+    path: Path,
+    fields: dict[str, Field],
+    titles: tuple[str, ...],
+    required_meanings: tuple[str, ...],
+    defaults: dict[str, str],
+) -> CsvTable:
     is_parquet = path.suffix.lower() in (".parquet", ".pq")
     text = _convert_parquet(path) if is_parquet else read_text(path)
-    header = find_header(str(path), text, _FIELDS, min_title_count=3)
+    header = find_header(str(path), text, fields, min_title_count=3)
     if header is None:
-        raise InputError(f"{path}:1: no header row such as {','.join(SUBMISSION_TITLES)}")
+        raise InputError(f"{path}:1: no header row such as {','.join(titles)}")
     columns = header.columns
     has_clock = any(re.match(r"\d\d?:\d\d", cell) for cell in header.ignored_cells.values())
     if "time" not in columns and "date" in columns and not has_clock:
         columns["time"] = columns.pop("date")._replace(kind="time")
     if problems := [
         f"{path}:{header.line}: no {meaning} column with a known title and unit"
-        for meaning in _REQUIRED_MEANINGS
+        for meaning in required_meanings
         if meaning not in columns
     ]:
         raise InputError(*problems)
-    return CsvTable(str(path), text, replace(header, allows_comments=not is_parquet), _DEFAULTS)
+    return CsvTable(str(path), text, replace(header, allows_comments=not is_parquet), defaults)
+
+
+def read_submission_table(path: Path) -> CsvTable:
+    return _read_table(path, _FIELDS, SUBMISSION_TITLES, _REQUIRED_MEANINGS, _DEFAULTS)
+
+
+def read_backlog_table(path: Path) -> CsvTable:
+    defaults = _DEFAULTS | {"age": "0", "source": ""}
+    required_meanings = ("node", "destination", "size")
+    table = _read_table(path, _BACKLOG_FIELDS, _BACKLOG_TITLES, required_meanings, defaults)
+    columns, location = table.header.columns, f"{path}:{table.header.line}"
+    if "time" in columns and "age" in columns:
+        raise InputError(f"{location}: expected a time column or an age column, got both")
+    if columns.keys().isdisjoint(("time", "age")) and not columns.keys().isdisjoint(DATE_FIELDS):
+        raise InputError(f"{location}: no time column with a known title and unit")
+    source = pl.col("source")
+    table.cells = table.cells.with_columns(pl.when(source != "").then(source).otherwise("node"))
+    return table

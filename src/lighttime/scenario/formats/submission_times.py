@@ -76,11 +76,19 @@ def _reject_serial_days(table: CsvTable, meaning: str, values: IntArray) -> None
 
 
 def parse_submission_times(
-    table: CsvTable, plan: Plan, first_day: int | None
+    table: CsvTable, plan: Plan, first_day: int | None, start: int
 ) -> tuple[IntArray, IntArray, IntArray]:
-    """Return each row's plan time, and its lifetime and deadline as durations since then."""
+    """Return each row's plan time, and its lifetime and deadline as durations since then.
+
+    A backlog without a time column has ages, which end at the plan time `start`.
+    """
     parser = TimeParser(table, plan.start_unix_time if plan.has_epoch else None)
-    times, has_clock = _parse_times(table, parser, plan, first_day)
+    if "time" in table.header.columns:
+        times, has_clock = _parse_times(table, parser, plan, first_day)
+    else:
+        ages = table.parse_column("age", "duration")
+        _reject_serial_days(table, "age", ages)
+        times, has_clock = start - ages, np.zeros(len(ages), np.bool_)
     lifetimes = table.parse_column("lifetime", "duration")
     deadlines = table.parse_column("deadline", "time", parser.parse_cell)
     _reject_serial_days(table, "lifetime", lifetimes)

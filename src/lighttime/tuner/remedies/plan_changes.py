@@ -213,7 +213,13 @@ def _list_deferral_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change
         for item in outcome.classes
         if item.missed_count
     }
-    indexes = [index for index, key in enumerate(keys) if key in classes]
+    indexes = [
+        index
+        for index, key in enumerate(keys)
+        if key in classes
+        and not plan.flows[index].is_backlog
+        and plan.flows[index].count_submissions(plan.end)
+    ]
     sizes = Counter[int]()
     for flow in map(plan.flows.__getitem__, indexes):
         sizes[flow.priority] += flow.count_bytes(plan.end)

@@ -14,6 +14,7 @@ from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.changes import Change
 from lighttime.scenario.model import MAX_SEED, Scenario
+from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
 from lighttime.tuner.sweep.result import Margin, SweepOptions, SweepResult, Variant
 from lighttime.tuner.trials.bracket import Bracket
@@ -116,6 +117,8 @@ def sweep_scenario(
             observer.show_message(f"warning: {warning}")
     for load in loads:
         scale_traffic(scenario.plan, load)  # refuses an invalid load before any trial starts
+    for settings in variants.values() if scenario.backlog_lines else ():
+        build_run_config(scenario, settings)  # refuses a storage budget below the backlog
     seeds = range(scenario.seed, scenario.seed + options.seed_count)
     samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
     workers = options.job_count, options.hosts_path, options.executor

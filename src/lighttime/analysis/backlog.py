@@ -1,0 +1,159 @@
+"""What each node of a finished run had in custody at one time, as a `files.backlog`."""
+
+from dataclasses import replace
+from typing import Final, NamedTuple
+
+import numpy as np
+import polars as pl
+from msgspec import structs
+
+from lighttime.analysis.audit.streams import FlowTable, format_stream
+from lighttime.analysis.explain.paths import RECEIPT_KINDS
+from lighttime.analysis.explain.trace import get_source
+from lighttime.analysis.explain.undelivered import classify_submissions
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.outcomes import Outcome
+from lighttime.analysis.tables import expand_ranges
+from lighttime.ledger import schema
+from lighttime.plan.backlog import convert_to_backlog
+from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import Endpoint, Flow, SubmissionList
+from lighttime.plan.submissions import attach_submissions
+from lighttime.scenario.backlog import measure_charges, tabulate_backlog
+
+_SUBMISSION_KEY: Final = ("stream", "sequence")
+
+
+class Backlog(NamedTuple):
+    rows: pl.DataFrame
+    split_count: int  # submissions that have a row at each of several nodes
+    omitted_count: int  # submissions of `retry` flows for which their source had no storage yet
+
+
+def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
+    """Return the accepted submissions that precede `time`, and had no outcome before it."""
+    flows = FlowTable(run.plan)
+    ranges = classify_submissions(run, list(run.flow_summaries))
+    is_delivered = (ranges.outcome == Outcome.DELIVERED.value) & (ranges.time < time)
+    is_refused = ranges.outcome == Outcome.REFUSED.value
+    ranges = ranges[~is_delivered & ~is_refused & (ranges.created <= time)]
+    rows, sequences = expand_ranges(ranges.first, ranges.count)
+    items = ranges[rows]
+    columns = ("stream", "size", "lifetime", "destination", "priority")
+    frame = pl.DataFrame(dict(zip(columns, items.get_columns(columns), strict=True))).with_columns(
+        sequence=sequences,
+        created=items.created + (sequences - items.first) * items.interval,
+        source=flows.find_endpoints(items.stream)[0],
+    )
+    backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
+    return frame.filter(
+        (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams),
+        pl.col("created") + pl.col("lifetime") >= time,
+    )
+
+
+def _read_receipts(run: FinishedRun, submissions: pl.DataFrame, time: int) -> pl.DataFrame:
+    """Return the committed STORE and MERGE records before `time`, with a row per fragment."""
+    sequence = pl.col("sequence")
+    bounds = submissions.group_by("stream").agg(low=sequence.min(), high=sequence.max() + 1).lazy()
+
+    def select_receipts(scan: pl.LazyFrame) -> pl.LazyFrame:
+        first = pl.max_horizontal("first", "low")
+        end = pl.min_horizontal(pl.col("first") + pl.col("count"), "high")
+        records = scan.filter(pl.col("time") < time).join(bounds, "stream").filter(first < end)
+        columns = ("node", "row", "stream", "offset", "length", "depth")
+        return records.select(columns, sequence=pl.int_ranges(first, end))
+
+    receipts = pl.concat(run.query_records(kind, select_receipts) for kind in RECEIPT_KINDS)
+    for node in {crash.node for crash in run.run_config.crashes}:
+        commit_rows = np.append(-1, run.read_records(schema.COMMIT, node).row)
+        for crash_row in run.read_records(schema.CRASH, node).row.tolist():
+            commit_row = commit_rows.item(commit_rows.searchsorted(crash_row) - 1)
+            is_discarded = (pl.col("node") == node) & pl.col("row").is_between(
+                commit_row, crash_row
+            )
+            receipts = receipts.filter(~is_discarded)
+    return receipts.explode("sequence")
+
+
+def _locate_parts(submissions: pl.DataFrame, receipts: pl.DataFrame) -> pl.DataFrame:
+    """Return a row per submission and custodian, with the `size` of its fragments there.
+
+    A fragment's custodian is its destination if that has a copy, and otherwise the node with the
+    greatest custody depth, which no signal can have released. A source may record a submission
+    after it has accepted it, so one without a receipt is at its source.
+    """
+    parts = (
+        receipts.join(submissions.select(*_SUBMISSION_KEY, "destination"), _SUBMISSION_KEY)
+        .sort(pl.col("node") == pl.col("destination"), "depth", "node")
+        .unique((*_SUBMISSION_KEY, "offset"), keep="last")
+        .group_by(*_SUBMISSION_KEY, "node")
+        .agg(pl.col("length").sum())
+    )
+    return submissions.join(parts, _SUBMISSION_KEY, "left").with_columns(
+        is_recorded=pl.col("node").is_not_null(),
+        node=pl.coalesce("node", "source"),
+        size=pl.coalesce("length", "size").clip(1),  # a client may submit an empty payload
+    )
+
+
+def _get_flow(run: FinishedRun, parts: pl.DataFrame) -> Flow:
+    """Return the flow of `parts`, which have one stream. The ledger lacks clients' services."""
+    plan, stream = run.plan, parts["stream"][0]
+    if stream < len(plan.flows):
+        return plan.flows[int(stream)]
+    source, destination = (
+        Endpoint(get_source(plan, stream), 1),
+        Endpoint(parts["destination"][0], 1),
+    )
+    name = format_stream(plan, stream)
+    return Flow(name, source, destination, source, 0, 0, 0, 0, 0, parts["priority"][0])
+
+
+def _omit_pending_retries(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
+    """Omit the latest unrecorded submissions of `retry` flows that exceed their source's budget."""
+    plan, settings = run.plan, run.run_config.settings
+    retry_streams = [index for index, flow in enumerate(plan.flows) if flow.retry]
+    if not retry_streams or parts.is_empty():
+        return parts
+    parts = pl.concat(
+        group.with_columns(
+            charge=measure_charges(plan, settings, _get_flow(run, group), group["size"].to_numpy())
+        )
+        for group in parts.partition_by("stream", "node")
+    )
+    is_certain = pl.col("is_recorded") | ~pl.col("stream").is_in(retry_streams)
+    capacities = pl.lit(pl.Series([node.bundle_capacity for node in plan.nodes]))
+    has_storage = pl.col("charge").cum_sum().over("node") <= capacities.gather(pl.col("node"))
+    return parts.sort(~is_certain, "created", *_SUBMISSION_KEY).filter(is_certain | has_storage)
+
+
+def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flow:
+    flow = _get_flow(run, parts)
+    sequences, created, sizes, lifetimes = (
+        parts[name].to_numpy() for name in ("sequence", "created", "size", "lifetime")
+    )
+    rows = flow.submissions.select_rows(sequences) if flow.submissions else None
+    rows = structs.replace(
+        rows or SubmissionList(created, sizes),
+        times=created - time,
+        sizes=sizes,
+        lifetimes=lifetimes,
+    )
+    return convert_to_backlog(attach_submissions(flow, rows), parts["node"][0])
+
+
+def find_backlog(run: FinishedRun, time: int) -> Backlog:
+    """Return each undelivered, unexpired byte at the plan time `time` once, at its custodian."""
+    end = round(run.summary.plan_time_s * SECOND) if run.summary.is_stopped else run.plan.end
+    if time > end:
+        raise InputError(f"{run.format_time(time)} is after the run's end, {run.format_time(end)}")
+    submissions = _list_live_submissions(run, time)
+    parts = _locate_parts(submissions, _read_receipts(run, submissions, time))
+    stored = _omit_pending_retries(run, parts).sort("node", "stream", "created", "sequence")
+    groups = stored.partition_by("node", "stream")
+    flows = [_build_backlog_flow(run, group, time) for group in groups]
+    rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
+    split_count = len(parts.group_by(_SUBMISSION_KEY).len().filter(pl.col("len") > 1))
+    return Backlog(rows, split_count, len(parts) - len(stored))
