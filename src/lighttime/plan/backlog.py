@@ -19,7 +19,7 @@ def convert_to_backlog(flow: Flow, node: int) -> Flow:
     return structs.replace(
         flow,
         source=Endpoint(node, flow.source.service),
-        original_source=flow.source,
+        original_source=flow.bundle_source,
         start=0,
         end=flow.count_submissions(flow.end),
         interval=1,

@@ -93,6 +93,7 @@ def read_backlog_table(path: Path) -> CsvTable:
         raise InputError(f"{location}: expected a time column or an age column, got both")
     if columns.keys().isdisjoint(("time", "age")) and not columns.keys().isdisjoint(DATE_FIELDS):
         raise InputError(f"{location}: no time column with a known title and unit")
-    source = pl.col("source")
-    table.cells = table.cells.with_columns(pl.when(source != "").then(source).otherwise("node"))
+    source, node = (pl.col(meaning).cast(pl.String) for meaning in ("source", "node"))
+    node = node.str.replace(r"(?i)^(ipn:\d+)\.\d+$", "${1}")  # means the default service
+    table.cells = table.cells.with_columns(pl.when(source != "").then(source).otherwise(node))
     return table
