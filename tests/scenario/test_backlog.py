@@ -170,7 +170,9 @@ def test_start_shifts_contacts_traffic_faults_and_updates(load_backlog, tmp_path
 
 
 @pytest.mark.parametrize(("start", "expected_seconds"), [(900, 160), (1020, 40), (1500, 0)])
-def test_start_keeps_the_progress_of_an_acquisition(load_backlog, tmp_path, start, expected_seconds):
+def test_start_keeps_the_progress_of_an_acquisition(
+    load_backlog, tmp_path, start, expected_seconds
+):
     keys = f"start = {start}\nacquisition_time = 60"
     scenario = load_backlog(HEADER + "relay,0,rover,earth,1 kB\n", keys)
     summary = replay_scenario(scenario, tmp_path / "run").summary

@@ -77,7 +77,10 @@ def _shift_revisions(revisions: list[PlanRevision], start: int) -> list[PlanRevi
     for revision in revisions:
         if revision.time <= start and revision.nodes is None:
             shifted.clear()
-        time, contacts = _shift_time(revision.time, start), _shift_contacts(revision.contacts, start)
+        time, contacts = (
+            _shift_time(revision.time, start),
+            _shift_contacts(revision.contacts, start),
+        )
         scheduled = revision.scheduled and _shift_scheduled_contacts(revision.scheduled, start)
         shifted.append(PlanRevision(time, revision.nodes, contacts, scheduled=scheduled))
     return shifted if len(shifted) > 1 else []
