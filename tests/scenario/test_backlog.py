@@ -9,6 +9,7 @@ from lighttime.plan.constants import HOUR, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.backlog import tabulate_backlog
+from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.scenario.run_config import Crash
@@ -132,6 +133,12 @@ def test_load_and_duration_keep_the_backlog_and_settings_set_its_lifetime(load_b
     plan = resolve_plan(scenario.plan, settings, duration=100 * SECOND, load=3)
     assert [flow.count_bytes(NEVER) for flow in plan.flows] == [300_000, 7000]
     assert plan.flows[1].first_expiry == 2 * HOUR
+
+
+def test_a_change_can_remove_the_backlog_of_a_lost_node(load_backlog):
+    scenario = load_backlog(HEADER + "relay,1 h,rover,earth,7 kB\nrover,0,rover,earth,1 kB\n")
+    plan = build_run_config(change_scenario(scenario, Change("", kept_counts=((0, 0),)))).plan
+    assert [flow.count_bytes(NEVER) for flow in plan.flows] == [0, 1000]
 
 
 def test_policies_refer_to_the_original_source(load_backlog, tmp_path):

@@ -141,7 +141,7 @@ def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
     """Keep `kept_count` submissions of unchanged size, spread over the same period."""
     count = flow.count_submissions(plan.end)
     if not kept_count:
-        return flow.select_period(0, 0)
+        return structs.replace(flow, original_source=None).select_period(0, 0)  # a backlog too
     if flow.submissions:
         rows = np.array(list_kept_rows(count, kept_count))
         return attach_submissions(flow, flow.submissions.select_rows(rows))
