@@ -58,13 +58,27 @@ def test_prefetched_period_needs_no_further_table(tables):
     cost_tables, hop_costs = CostTables(tables, SECOND), tables["hop_costs"].tolist()
     for start in range(0, 8000 * SECOND, 500 * SECOND):
         for part in range(2):
-            cost_tables.prefetch_tables(start, start + 500 * SECOND, part, 2)
+            targets = cost_tables.select_targets(list(range(40)), part, 2)
+            cost_tables.prefetch_tables(start, start + 500 * SECOND, targets)
     cost_tables.ring.add_table(0, 31, np.zeros(1, dtype=np.int64))
     _, end_position = cost_tables.ring.find_table(0, 31)
     for target in np.flatnonzero(tables["targets"][MIN_ENTRY_COUNT]).tolist():
         for time in range(0, 8000 * SECOND, 799 * SECOND):
             _, position = cost_tables.get_table(target // 2, hop_costs[target % 2], time)
             assert 0 < position < end_position
+
+
+def test_host_prefetches_only_the_targets_of_its_sources_and_of_earlier_requests(tables):
+    cost_tables, hop_costs = CostTables(tables, SECOND), tables["hop_costs"].tolist()
+    local_targets, remote_targets = [], []
+    for target in np.flatnonzero(tables["targets"][MIN_ENTRY_COUNT]).tolist():
+        first, end = tables["targets"][[FIRST_SOURCE, END_SOURCE], target]
+        is_local = 0 in tables["target_sources"][first:end]
+        (local_targets if is_local else remote_targets).append(target)
+    assert cost_tables.select_targets([0], 0, 1).tolist() == local_targets != []
+    target = remote_targets[0]
+    cost_tables.get_table(target // 2, hop_costs[target % 2], 0)
+    assert cost_tables.select_targets([0], 0, 1).tolist() == sorted([*local_targets, target])
 
 
 def test_distant_search_has_a_smaller_table_and_the_same_arrival():

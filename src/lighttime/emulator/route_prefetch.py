@@ -25,8 +25,10 @@ def count_prefetchers(run_config: RunConfig) -> int:
     return max(1, core_count // _CORES_PER_PROCESS)
 
 
-def prefetch_cost_tables(run_config: RunConfig, table: SyncTable, part: int) -> None:
-    """Build one `part` of the tables until the process is killed. No result depends on it."""
+def prefetch_cost_tables(
+    run_config: RunConfig, table: SyncTable, nodes: list[int], part: int
+) -> None:
+    """Build one `part` of the tables for `nodes` until killed. No result depends on it."""
     tables = CostTables(
         run_config.routing_tables, run_config.settings.processing_delay, keeps_workspace=True
     )
@@ -36,7 +38,8 @@ def prefetch_cost_tables(run_config: RunConfig, table: SyncTable, part: int) -> 
         plan_time = int(table.progress_times.min())
         start = max(start, plan_time)
         if start < min(plan_time + _LEAD_TIME, run_config.plan.end):
-            tables.prefetch_tables(start, start + _STEP_TIME, part, part_count)
+            targets = tables.select_targets(nodes, part, part_count)
+            tables.prefetch_tables(start, start + _STEP_TIME, targets)
             start += _STEP_TIME
         else:
             time.sleep(_POLL_SECONDS)

@@ -99,8 +99,10 @@ class HostServices:
 
     def list_workers(self) -> list[tuple[str, Callable[[], None]]]:
         """Return the name and body of each background process. No result depends on them."""
+        nodes = self._layout.get_nodes(self._host)
+        prefetch_part = partial(prefetch_cost_tables, self._run_config, self._table, nodes)
         workers: list[tuple[str, Callable[[], None]]] = [
-            ("prefetcher", partial(prefetch_cost_tables, self._run_config, self._table, part))
+            ("prefetcher", partial(prefetch_part, part))
             for part in range(count_prefetchers(self._run_config))
         ]
         if self._run_config.speed is None or self._run_config.fast_forward:

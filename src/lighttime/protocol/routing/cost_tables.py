@@ -34,7 +34,9 @@ _DISTANT_DIVISOR: Final = 16
 
 NO_TABLE: Final = np.empty(0, dtype=np.int64)
 _ELEMENT_SIZE: Final = 8
+# The ring's length is limited to the greater of these two.
 _MAX_RING_LENGTH: Final = (256 << 20) // _ELEMENT_SIZE
+_MAX_RING_LENGTH_PER_NODE: Final = (256 << 10) // _ELEMENT_SIZE
 _TABLES_PER_TARGET: Final = 4  # that the ring holds, at twice their least entry count
 _LABELS_PER_ENTRY: Final = 6
 _MIN_LABEL_COUNT: Final = 1024
@@ -67,7 +69,8 @@ class TableRing:
         target_count = len(entry_counts)
         mean_length = compute_table_length(node_count, 2 * int(entry_counts.mean()))
         max_length = compute_table_length(node_count, _count_max_labels(int(entry_counts.max())))
-        length = min(_MAX_RING_LENGTH, _TABLES_PER_TARGET * target_count * mean_length)
+        length_limit = max(_MAX_RING_LENGTH, _MAX_RING_LENGTH_PER_NODE * target_count // 2)
+        length = min(length_limit, _TABLES_PER_TARGET * target_count * mean_length)
         self._capacity: int = max(length, _TABLES_PER_TARGET * max_length)
         self._base: int = 1 + target_count * _KEYS_PER_TARGET
         self._lock: AbstractContextManager[object] = lock or threading.Lock()
@@ -83,6 +86,10 @@ class TableRing:
         if not self.is_intact(position) or self._elements[start - 2] != key:
             return NO_TABLE, 0
         return self._array[start : start + self._elements[start - 1]], position
+
+    def list_built_targets(self) -> IntArray:
+        """Return the targets for which a table has ever been added."""
+        return np.flatnonzero(self._array[1 : self._base].reshape(-1, _KEYS_PER_TARGET).any(axis=1))
 
     def is_intact(self, position: int) -> bool:
         """Return whether all reads so far of the table at `position` were valid."""
@@ -162,12 +169,19 @@ class CostTables:
             table = self._build_table(target, epoch * duration - phase, is_distant)
             self.ring.add_table(target, key, table)
 
-    def prefetch_tables(self, start: int, end: int, part: int = 0, part_count: int = 1) -> None:
-        """Build the forecast's tables whose epochs begin in `start:end`; at 0, also the first ones.
+    def select_targets(self, nodes: list[int], part: int, part_count: int) -> IntArray:
+        """Return the forecast's targets that have a source in `nodes`, or have had a table.
 
         Each of `part_count` processes can take one `part` of them.
         """
         targets = np.flatnonzero(self._targets[MIN_ENTRY_COUNT])[part::part_count]
+        source_counts = np.append(0, np.isin(self._tables["target_sources"], nodes).cumsum())
+        first_counts = source_counts[self._targets[FIRST_SOURCE, targets]]
+        has_source = source_counts[self._targets[END_SOURCE, targets]] > first_counts
+        return np.compress(has_source | np.isin(targets, self.ring.list_built_targets()), targets)
+
+    def prefetch_tables(self, start: int, end: int, targets: IntArray) -> None:
+        """Build the tables of `targets` whose epochs begin in `start:end`; at 0, also the first."""
         durations = self._targets[EPOCH_DURATION, targets]
         phases = durations // _PHASE_COUNT * (targets * _PHASE_STEP % _PHASE_COUNT)
         first_times = start + -(start + phases) % durations
