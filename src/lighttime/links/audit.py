@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.audit.findings import Findings, Tally
-from lighttime.analysis.audit.link import _find_contacts, _has_exact_duration
+from lighttime.analysis.audit.link import find_contacts, has_exact_duration
 from lighttime.analysis.metrics.histogram import build_histogram, summarize_histogram
 from lighttime.analysis.metrics.wall_delay import MIN_DEEP_SPACE_DELAY
 from lighttime.analysis.summary import MAX_DELAY_ERROR, Distribution
@@ -28,7 +28,7 @@ def summarize_series(series: IntArray, values: FloatArray, unit: int) -> dict[in
 def _measure_arrivals(run_config: RunConfig, records: Table) -> Table:
     """Return the delivered records with their actual `contact`, its `delay` and their `error`."""
     arrivals = records[records.outcome == DELIVERED]
-    contact = _find_contacts(run_config.actual, arrivals.link, arrivals.start, arrivals.end)
+    contact = find_contacts(run_config.actual, arrivals.link, arrivals.start, arrivals.end)
     error = np.abs(arrivals.arrival - arrivals.end - contact.delay) * contact.is_found
     arrivals.set_columns(contact=contact.index, delay=contact.delay, error=error)
     return arrivals
@@ -38,10 +38,10 @@ def audit_datagrams(run_config: RunConfig, records: Table) -> Tally:
     """As in a paced run, a delay below `MIN_DEEP_SPACE_DELAY` has the tolerance of that delay."""
     findings = Findings(run_config.plan)
     sent = sort_table(records[records.outcome < NO_CONTACT], "link", "start", "end")
-    window = _find_contacts(run_config.radio, sent.link, sent.start, sent.end)
+    window = find_contacts(run_config.radio, sent.link, sent.start, sent.end)
     findings.require("link.outside_plan", sent, window.is_found)
-    rate = _find_contacts(run_config.radio, sent.link, sent.start, sent.start).rate
-    is_exact = ~window.is_found | _has_exact_duration(sent, rate)
+    rate = find_contacts(run_config.radio, sent.link, sent.start, sent.start).rate
+    is_exact = ~window.is_found | has_exact_duration(sent, rate)
     findings.require("link.rate", sent, is_exact & (sent.time <= sent.start))
     is_disjoint = np.ones(len(sent), bool)
     is_disjoint[1:] = (sent.link[1:] != sent.link[:-1]) | (sent.start[1:] >= sent.end[:-1])

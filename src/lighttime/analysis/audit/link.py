@@ -29,9 +29,7 @@ _BIT_NANOSECONDS: Final = 8 * SECOND
 _DELAY_TOLERANCE_DIVISOR: Final = 100
 
 
-def _find_contacts(
-    table: ContactTable, link: IntArray, start: IntArray, end: IntArray
-) -> Selection:
+def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: IntArray) -> Selection:
     """Return the row in which each interval ends, if adjacent rows cover the whole interval."""
     used_links = np.bincount(link).nonzero()[0]
     first_rows = table.offsets.take(used_links)
@@ -50,7 +48,7 @@ def _find_contacts(
     return contacts[np.where(is_covered, contact.index, -1)]
 
 
-def _has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
+def has_exact_duration(bursts: Table, rate: IntArray) -> BoolArray:
     """Return whether `end - start` equals ceil(size * 8e9 / rate)."""
     duration = bursts.end - bursts.start
     # Both products may wrap around. Their difference is exact if the quotient is close.
@@ -70,13 +68,13 @@ def _check_transmissions(shard: Shard) -> None:
     require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
     require("link.wrong_node", bursts, plan.link_source.take(bursts.link) == bursts.node)
-    planned = _find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
-    radio = _find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
+    planned = find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
+    radio = find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
     is_inside = planned.is_found & radio.is_found & (radio.start <= bursts.start)
     require("link.outside_plan", bursts, is_inside)
     is_consistent = (bursts.start <= bursts.time) & (bursts.time <= bursts.end)
     is_consistent &= (bursts.start <= bursts.last_start) & (bursts.last_start <= bursts.end)
-    is_consistent &= ~is_inside | _has_exact_duration(bursts, radio.rate)
+    is_consistent &= ~is_inside | has_exact_duration(bursts, radio.rate)
     require("link.rate", bursts, is_consistent)
 
     # After an unscripted restart a node may transmit in the same plan interval again.
@@ -97,7 +95,7 @@ def _check_receptions(shard: Shard) -> None:
     received = shard.records[RECEIVE]
     destinations = shard.run_config.plan.link_destination.take(received.link)
     require("link.wrong_node", received, destinations == received.node)
-    contact = _find_contacts(
+    contact = find_contacts(
         shard.run_config.actual, received.link, received.first_start, received.end
     )
     require("link.outside_contact", received, contact.is_found)
@@ -112,12 +110,12 @@ def _check_schedule(shard: Shard, schedule: Schedule) -> None:
     names = ("node", "time", "link", "end")
     parts = [bursts, received.select_columns(*names, start=received.first_start)]
     uses = concatenate_tables(parts, (*names, "start"))
-    last = _find_contacts(schedule.contacts, uses.link, uses.start, uses.end)
+    last = find_contacts(schedule.contacts, uses.link, uses.start, uses.end)
     start = uses.start - last.acquisition_time
     shard.findings.require("link.acquisition", uses, ~last.is_found | (start >= last.window_start))
 
     start = np.maximum(start, last.window_start)
-    first = _find_contacts(schedule.contacts, uses.link, start, start)
+    first = find_contacts(schedule.contacts, uses.link, start, start)
     sources, destinations = plan.link_source.take(uses.link), plan.link_destination.take(uses.link)
     is_inbound = uses.node == destinations
     uses.set_columns(
