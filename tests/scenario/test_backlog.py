@@ -14,6 +14,8 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.scenario.run_config import Crash
 from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.solvers.derived import derive_storage
+from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.path_bound import compute_path_bound
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
@@ -139,6 +141,14 @@ def test_a_change_can_remove_the_backlog_of_a_lost_node(load_backlog):
     scenario = load_backlog(HEADER + "relay,1 h,rover,earth,7 kB\nrover,0,rover,earth,1 kB\n")
     plan = build_run_config(change_scenario(scenario, Change("", kept_counts=((0, 0),)))).plan
     assert [flow.count_bytes(NEVER) for flow in plan.flows] == [0, 1000]
+
+
+def test_derived_budgets_hold_the_backlog(load_backlog):
+    rows = "rover,30 d,rover,earth,10 kB\n" * 50 + "earth,1 h,rover,earth,10 kB\n" * 400
+    scenario = load_backlog(HEADER + rows)
+    forecast = forecast_traffic(scenario.plan, scenario.settings)
+    assert forecast.peak_storage[0] == pytest.approx(50 * 10_256)
+    assert derive_storage(scenario.plan, scenario.settings, forecast)[2] >= 400 * 10_256
 
 
 def test_policies_refer_to_the_original_source(load_backlog, tmp_path):

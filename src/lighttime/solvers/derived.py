@@ -32,18 +32,22 @@ def compute_mean_bundle_size(plan: Plan, max_bundle_size: int) -> int:
 
 
 def compute_min_storage(plan: Plan, settings: Settings, peaks: FloatArray) -> FloatArray:
-    """Return what each node needs for a few submissions, or for a backlog rerouted to it.
+    """Return what each node needs for a few submissions, its initial backlog or a rerouted one.
 
     A node that submits more than it receives is assumed to get no rerouted backlog.
     """
-    sizes, net_sizes = np.zeros((2, len(plan.nodes)))
+    sizes, net_sizes, initial_sizes = np.zeros((3, len(plan.nodes)))
     np.maximum.at(sizes, plan.link_destination, peaks[plan.link_source])
     for flow in plan.flows:
         net_sizes[flow.source.node] += flow.count_bytes(plan.end)
         net_sizes[flow.destination.node] -= flow.count_bytes(plan.end)
+        if flow.is_backlog:
+            charge = compute_charge(flow.size, settings.max_bundle_size)
+            initial_sizes[flow.source.node] += flow.count_submissions(plan.end) * charge
     max_size = max((flow.max_size for flow in plan.flows), default=1)
     charge = compute_charge(max_size, settings.max_bundle_size)
-    return np.asarray(np.maximum(sizes * (net_sizes <= 0), MIN_STORED_SUBMISSIONS * charge))
+    sizes = np.maximum(sizes * (net_sizes <= 0), initial_sizes)
+    return np.asarray(np.maximum(sizes, MIN_STORED_SUBMISSIONS * charge))
 
 
 def derive_lifetimes(plan: Plan, settings: Settings, forecast: Forecast) -> IntArray:

@@ -133,7 +133,7 @@ def _route_batches(
             )
             if labels[destination, 0] >= bin_length * _TIME_BIN_COUNT:
                 unrouted[flow] += remaining
-                changes[source, created // bin_length] += remaining
+                changes[source, max(0, created) // bin_length] += remaining
                 break
             size, node = remaining, destination
             while node != source:
@@ -156,7 +156,7 @@ def _route_batches(
                     release = max(release, reported)
                     repaired = max(release, _find_arrival(graph, link, reported))
                     damaged = size * block_loss[row]
-                stored = created if node == source else labels[node, 0]
+                stored = max(0, created) if node == source else labels[node, 0]
                 _add_occupancy(changes[node], bin_length, stored, release, size - damaged)
                 _add_occupancy(changes[node], bin_length, stored, repaired, damaged)
                 _add_occupancy(changes[receiver], bin_length, arrival, repaired, damaged)
