@@ -310,3 +310,24 @@ that difference for a restart. With 10,000 nodes, polls are 3 s apart, so closin
 minutes ahead, into a cache that held 50 minutes' worth. That took a core per host, and nodes still built their own.
 With a cache of 256 KiB per node, and only the tables that a host's nodes use, the first two plan hours on 4 hosts took 34 s instead
 of 58 s (one run each; the two changes were not measured separately).
+
+**Start and audit.** Seconds for one hour of `stress` traffic (seed 5) on 4 hosts. The launcher's parts are from a sampled run.
+
+| Stage | Seconds | Parts |
+|---|---|---|
+| Input and placement | 25.5 | Loading 3 million contacts, placement and routing tables, in the ratio 10 : 9 : 6 |
+| Start | 39.9 | Upload 5; about 30 to fork and initialize the 3,184 nodes of the fullest host |
+| Closing, export and collection | 18.5 | Half of a worker's samples read the stores' active segments, once to export and once to audit |
+| Audit across nodes | 10.7 | Not profiled |
+
+The launcher sends the input to every host, so file transfers are now compressed: 155 MB instead of 567, for 1.5 CPU seconds
+per host. The gain in time was not measured by itself.
+
+**`multihomed`** (seed 11; the suite's command line stops at 3,000 nodes, so its function was called directly) ran at 24x on
+4 hosts, for 30 minutes of traffic, and delivered everything. A round took 17 ms and advanced 0.5 plan seconds, so half of the rounds
+probably start at their 20 ms timeout, during a long event. We suspect first builds of cost tables, but took no profile. Applying a round
+took 1.1 to 1.5 ms on every host. The fullest hosts had 3 GB of memory left.
+
+**Placement on 16 hosts is wrong for `stress`.** It estimates 670 s for the day with the ground network split, and 1,053 s with
+that network on one host. Split, a round takes 14 ms instead of the estimated 8.6 and advances 0.93 s: 66x, with two thirds
+of the cores idle. That run was abandoned after one plan hour.
