@@ -22,6 +22,7 @@ from tests.support.scenarios import make_scenario
 
 DURATION_S = 10
 DELAY_S = 1
+END_S = 13
 TARGET_PORT, LISTEN_PORT = PORTS[1:3]
 
 
@@ -44,16 +45,15 @@ def receive_delays(receiver: socket.socket) -> list[int]:
 
 
 def measure_rate(rate: int, size: int, capture: str) -> str:
-    scenario = make_scenario([("a", "b", 0, DURATION_S + 3, 1e11, DELAY_S)], [])
+    scenario = make_scenario([("a", "b", 0, END_S, 1e11, DELAY_S)], [])
     with TemporaryDirectory() as directory, socket.socket(type=socket.SOCK_DGRAM) as receiver:
         receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
         receiver.bind((HOST, TARGET_PORT))
         receiver.settimeout(2 * DELAY_S)
         write_files(Path(directory), format_scenario(scenario))
         command = [sys.executable, "-m", "lighttime", "links", directory, "--pcap", capture]
-        with subprocess.Popen(
-            [*command, "--out", f"{directory}/out"], stdout=subprocess.PIPE
-        ) as relay:
+        command += ["--out", f"{directory}/out", "--end", str(END_S)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as relay:
             relay.stdout.readline()
             Process(target=send_datagrams, args=(rate, size)).start()
             errors = (np.array(receive_delays(receiver)) - DELAY_S * SECOND) / MILLISECOND

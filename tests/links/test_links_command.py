@@ -107,23 +107,20 @@ def run_export(tmp_path, capsys, port, program, script):
     return capture_command(capsys, "links", "scenario", *shlex.split(options))
 
 
-@pytest.mark.parametrize(("program", "prefix"), [("ion", ""), ("hdtn", "100")])
-def test_only_intact_submissions_at_their_destination_count(
-    tmp_path, capsys, port, program, prefix
-):
-    script = f"""
-        outputs=(received-ipn:{prefix}2.1 received-ipn:{prefix}1.2)
+def test_only_intact_submissions_at_their_destination_count(tmp_path, capsys, port):
+    script = """
+        outputs=(received-ipn:2.1 received-ipn:1.2)
         for flow in 0 1; do
           mkdir -p sent/$flow
           while read time size name; do
             head -c $size /dev/urandom > sent/$flow/$name
           done < traffic/$flow
-          cp -r sent/$flow ${{outputs[flow]}}
+          cp -r sent/$flow ${outputs[flow]}
         done
-        mv ${{outputs[0]}}/0-1-0.dat ${{outputs[1]}}
+        mv ${outputs[0]}/0-1-0.dat ${outputs[1]}
         echo 0
     """
-    status, output = run_export(tmp_path, capsys, port, program, script)
+    status, output = run_export(tmp_path, capsys, port, "ion", script)
     assert status == 3
     assert "delivered 2 of 3 submissions intact, 0 of them late, and 1 duplicate" in output
     assert re.search(r"normal delivered +1 +2 +-50.0% +2", output)
@@ -137,3 +134,8 @@ def test_only_intact_submissions_at_their_destination_count(
 def test_failed_start_quotes_the_log(tmp_path, capsys, port):
     status, output = run_export(tmp_path, capsys, port, "ion", "echo ionstart: not found >&2")
     assert (status, "ionstart: not found" in output) == (2, True)
+
+
+def test_hdtn_runs_only_in_real_time(tmp_path, capsys, port):
+    status, output = run_export(tmp_path, capsys, port, "hdtn", "echo 0")
+    assert (status, "--speed 1000: HDTN" in output) == (2, True)

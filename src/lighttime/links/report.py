@@ -86,6 +86,12 @@ def _format_verdict(summary: LinksSummary) -> str:
             f"machine, {summary.unread_datagrams:,} of them at the relay. Lower --speed, or raise "
             "net.core.rmem_max and net.core.rmem_default."
         )
+    late_count = sum(link.late_datagrams for link in summary.links)
+    if late_count and not summary.violations:
+        lines.append(
+            f"On links with delays below a minute, {format_count(late_count, 'datagram')} arrived "
+            "late by more than 1% of the delay, but within 1% of a plan minute."
+        )
     verdict = "Audit passed: the link promise held" if summary.has_passed else "AUDIT FAILED"
     lines.append(
         f"{verdict} in {format_count(summary.promises['link'].checked, 'check')}, over "

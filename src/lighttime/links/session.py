@@ -87,6 +87,8 @@ def emulate_links(
     if export_directory:
         if not ports_file.program:
             raise InputError(f"{options.ports_path}:1: missing key 'program'")
+        if ports_file.program == "hdtn" and speed != 1:
+            raise InputError(f"--speed {speed:g}: HDTN stops accepting bundles under libfaketime")
         flows = read_exported_flows(export_directory, plan, ports_file.program)
     with Relay(run_config, ports_file.ports, options.address, options.max_queue_time) as relay:
         write_files(directory, {PORTS_NAME: ports_file.format_text()})
