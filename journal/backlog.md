@@ -62,3 +62,50 @@ for a day: 84 continuations, of which 78 had an error of 0.000%. The others:
 | Halcyon, load 2 | 74.26% | 96,406 to 376,147 (24 GB) | -0.014%, +0.005%, -0.038% |
 | `constellation`, relay down | 99.39% | 294 | -0.005% |
 | `multihomed`, relay down | 99.67% | 296, 606 | +0.001%, +0.013% |
+
+Further plans. The last column is the worst error relative to the uninterrupted run's total.
+
+| Plan | Seeds | Uninterrupted run delivers | Errors | Of the total |
+|---|---|---|---|---|
+| Halcyon, `products`, `crossing` | 142, 143 | 100% | 0 | 0 |
+| `products`, load 2 | 142, 143 | 100% | 0 | 0 |
+| Halcyon, load 2 | 142, 143 | 72-76% | -0.08% to +0.03% | -0.02% |
+| `crossing`, load 2 | 142 | 100% | 0 | 0 |
+| `crossing`, load 2 | 143 | 98% | +0.55% to **+3.3%** | **+1.8%** |
+| `short-contact`, `relay-overflow` | default | 100%, 94% | -0.06% to +0.02% | -0.06% |
+| CCSDS Mars | | 93% | -0.46% to +0.54% | -0.36% |
+| Halcyon, load 4, halved stores | 41, 142, 143 | 36-38% | -0.08% to +0.02% | -0.03% |
+| `products`, load 4, halved stores | 41, 142 | 74-78% | -0.31% to **-1.5%** | -0.96% |
+| `crossing`, load 4, halved stores | 41, 142, 143 | 22-32% | **-19.8%** to **+2.8%** | **-11.9%** |
+
+Five of the nine `products` continuations at load 4 are missing: beside other jobs on 32 GB, one
+continuation and one uninterrupted run ran out of memory, at 12 and 6 GB.
+
+### The misses on `crossing`
+
+The suspects were lost credit state, the backlog's effect on the storage forecast, and the quotas, which a
+continuation plans anew. Seed 41, load 4, halved stores, from 83% of the period, one run each:
+
+| Variant | Uninterrupted, in all | Uninterrupted, after that time | Continuation |
+|---|---|---|---|
+| As committed | 1.57 GB | 441 MB | 373 MB |
+| Quotas that ignore the backlog | | | 388 MB |
+| A storage forecast that ignores the backlog | | | 348 MB |
+| No quotas in the continuation | | | 483 MB |
+| No quotas in either | 1.83 GB | 474 MB | 473 MB |
+| As committed, two other seeds of segment loss | 1.58, 1.61 GB | | |
+
+Without quotas the two agree, so the backlog is sufficient state here. The difference comes from the
+quotas, which at this overload also cost the uninterrupted run 14%. That is not fixed. The other seeds
+were not examined.
+
+## Other checks
+
+- Without a backlog, the digests of 3 hours of Halcyon, `products` and `crossing` did not change.
+- A Halcyon continuation with 45,982 rows (2.93 GB) had one digest with real and virtual payloads, in
+  process, and after `resume` following a killed launcher.
+- Running each command on it found two defects. `tune --plan-only` derived 385 MB for a rover that held
+  1.2 GB, because a negative creation time indexed the forecast's bins from the end. And the tuner did
+  not remove a lost node's backlog with its other flows.
+- Two neighbors whose backlogs for each other leave no space for one bundle deliver nothing, unless a
+  third node can take some. Custody permits no move there. With one bundle of space, everything arrives.
