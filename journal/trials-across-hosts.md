@@ -67,3 +67,12 @@ were equal in all three runs, and the 48 local ones equal the remote ones.
 **The target of 90% is missed.** The 500 trials are 19 to 20 s of work per core, in four trials. The slowest host needs
 23 s for its four, and the command starts in 1.1 s. Repeating the last trials on idle cores was not built: a copy
 must start from zero, and here the original has less than a whole trial left.
+
+## 100 samples of 1,000 nodes on 16 hosts
+
+`sweep multihomed --seeds 100` took **821 s** in one run, against a target of 1,200 s. A VM with eight trials was
+destroyed at about 290 s, and timed out at 317 s. Its trials were repeated, and that second round sets the time:
+replays took 424 to 551 s. All 100 samples delivered everything, and the two that were also replayed locally had
+equal outcomes. After 280 s, the launcher had 0.6 GB resident and had used 16 CPU seconds.
+
+The other families were not run on 16 hosts. One `constellation` trial alone would exceed the target.
