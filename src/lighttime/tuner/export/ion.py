@@ -55,6 +55,8 @@ _LOSSES: Final = [
     "Priority: an urgent bundle waits for the bundle in transmission, and for the rest of its own "
     "block. The trials added the longest such wait to every hop.",
     "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
+    "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage. "
+    "The trials forwarded them again.",
 ]
 
 
@@ -110,6 +112,9 @@ def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSe
     factor = _count_priorities(model)
     ltp = [f"1 {max(1, factor * sum(span.export_sessions for span in node.spans))}"]
     ltp += [f"m ownqtime {own_queue_seconds}", f"m maxseglossrate {_MAX_SEGMENT_LOSS_RATE}"]
+    # If the range falls between adjacent contacts, ION ends the reception of the first after it
+    # has started that of the second. Screening would then discard all segments of the second.
+    ltp.append("m screening n")
     # Custody stays off: ION 4.2.0 gives its custody signals a lifetime of 3.6 s.
     bundle = ["1", "a scheme ipn 'ipnfw' 'ipnadminep'"]
     bundle += [f"a endpoint ipn:{node.number}.{service} q" for service in node.services if service]
