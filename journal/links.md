@@ -22,7 +22,7 @@ on the loopback of eight-core VMs.
 | Symptom | Cause | Change |
 |---|---|---|
 | At 100x, ION delivered about 3,100 of 7,856 | It abandons a route search after 250 ms of its clock: over 180,000 times, with 3,208 contacts. Even at 10x it did so 14 times in 2 h. | One contact per pass, 328 in all: 10 abandoned searches, and 6,671 delivered |
-| A track sent 1,052 checkpoints for 241 blocks, and acknowledged 2 reports | Its range fell by 1 s between adjacent contacts, and screening discarded the second contact | `m screening n` |
+| A track sent 1,052 checkpoints for 241 blocks, and acknowledged 2 reports | Its range fell by 1 s between adjacent contacts, and screening discarded the second contact | `m screening n`: on a minimal plan, 20 of 20 instead of 0 |
 | After a silently lost pass, about 230 bundles never arrived | ION cancelled the sessions, and takes no stewardship of anonymous bundles. Only those are never fragmented by `bpsendfile`. | None; the export states it |
 | HDTN's science was 5% to 8% slower than its upper bound | After the last retry of a ping it waits the timeout plus 5 s, not the larger of them. Its `bpsendfile` also holds each file for 3 s. | The sum in the model, and files 3 s early: 25% to 36% below the bound |
 | HDTN's commands took 170 s, against 100 s | A node reroutes only when its own links change. Commands looped between a station and an orbiter for 60 s. | None; the export states it |
