@@ -331,3 +331,20 @@ took 1.1 to 1.5 ms on every host. The fullest hosts had 3 GB of memory left.
 **Placement on 16 hosts is wrong for `stress`.** It estimates 670 s for the day with the ground network split, and 1,053 s with
 that network on one host. Split, a round takes 14 ms instead of the estimated 8.6 and advances 0.93 s: 66x, with two thirds
 of the cores idle. That run was abandoned after one plan hour.
+With `choose_groups` edited to keep the ground network whole, the day ran on 13 of the 16 hosts at 151x (82x to 222x over 10 s).
+It took 740 s: 35 for input and placement, 38 to start, 611 to replay, 40 to collect and 17 to audit. All 14,290,729 bundles were
+delivered (digest `a015cee6`; one run). Four hosts ran the first hour at 197x, so **16 hosts are not twice as fast as 4, but slower.**
+
+The estimate is not corrected. Adding 6 or 10 ms to its round does not change the choice: it counts 86,000 rounds for both
+placements, whereas a round with the ground network whole advanced 3.2 s. It also charges that host 833 s of work, more than the whole replay took.
+
+## A larger `processing_delay`
+
+`constellation`, 1,000 nodes, 6 h, seed 11, virtual payloads. The 3-host runs alternated, and each setting repeated its digest; that of 1 s
+is the digest of 4 hosts. The other columns are from an earlier build, on VMs with a round trip of 3 ms. Seconds of replay:
+
+| Delay | 3 hosts | Digest | Mean hops | 4 hosts | 15 or 16 hosts |
+|---|---|---|---|---|---|
+| 1 s | 103 | `cd3f1f6c` | 7.12 | 150, 197 | 188 |
+| 10 s | 42, 38, 45 | `2577eddb` | 7.02 | 51, 53 | 37 |
+| 30 s | 29, 32, 29 | `e0854291` | 6.67 | 36, 38 | 23 |
