@@ -138,6 +138,9 @@ speed falls from 500x to as little as 0.8x, for about 100 s in all, with one oth
 made nearly all attributable searches: it searches once per looping range and outage. The rest of the outage runs at 40x to 160x.
 Version 0.2.0 took 1,374 s. Profiles of the busiest nodes of `mars-relay` and `stress` with a relay down showed no such caller.
 
+Looping ranges now share their class's route estimate. On that plan, in one run each on two VMs, the wall time fell from 1,094 s
+to 543 s, the CPU time from 4,725 s to 3,059 s, and the lowest speed rose from 4x to 94x. Both left 946 MB undelivered, and 0.2.0 left 947 MB.
+
 ### At most 100 nodes
 
 `congested_suite.py`, two days (`products` and `halcyon`: one), single runs on fully loaded VMs; the worst congested variant.
@@ -156,7 +159,7 @@ Seeds from 8211 on ran with the later storage fixes: `products` and `halcyon` wi
 | `halcyon`, runs of under 2 s | The same | 1.24 | 1.85 | 1 |
 
 `sabr` exceeded 300 CPU seconds on `crossing` with 60 nodes, and on `mars-relay` with 100 nodes and its relay down. `products` with 30
-nodes and load 2 ended with SIGKILL on two shared VMs, probably for lack of memory. Five `stress` seeds lose up to 0.06% to 0.2.0 with
+nodes and load 2 ran out of memory at 20 GB on a shared VM. Five `stress` seeds lose up to 0.06% to 0.2.0 with
 a relay down. In the one examined, the telemetry lifetime equals the outage, and bundles expire awaiting the station's custody signal.
 
 ### A ring of 12 nodes

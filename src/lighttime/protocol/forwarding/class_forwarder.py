@@ -38,7 +38,6 @@ from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
 from lighttime.protocol.routing.route import Volume
 from lighttime.protocol.routing.route_estimate import RouteEstimate
-from lighttime.protocol.routing.route_finder import RouteFinder
 from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
@@ -112,6 +111,9 @@ class ClassForwarder(Forwarder):
             context.set_timer(self._wake_up, time)
 
     def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
+        return self._get_estimate(bundle_range).find_next_hop(self.context.now, bundle_range)
+
+    def _get_estimate(self, bundle_range: BundleRange) -> RouteEstimate:
         now = self.context.now
         class_key = self._get_key(bundle_range, -1, False)
         key = class_key, bundle_range.encoded_size.bit_length(), bundle_range.holding.lifetime
@@ -120,7 +122,7 @@ class ClassForwarder(Forwarder):
             if len(self._estimates) >= _MAX_ESTIMATE_COUNT:
                 self._estimates.clear()
             estimate = self._estimates[key] = RouteEstimate(self._balanced, now, bundle_range)
-        return estimate.find_next_hop(now, bundle_range)
+        return estimate
 
     def find_flush_deadline(self, bundle_range: BundleRange) -> int:
         queue = bundle_range.owner
@@ -293,8 +295,7 @@ class ClassForwarder(Forwarder):
         )
         if not excess_depth:
             return False
-        finder = RouteFinder(self._balanced, now, bundle_range, -1, min(NEVER, expiry))
-        route = finder.find_unloaded_route(bundle_range, True)
+        route = self._get_estimate(bundle_range).find_unloaded_route(bundle_range)
         if route is None or route.next_hop == holding.destination:
             return False
         limit = route.find_departure_limit(bundle_range.get_size())

@@ -1,4 +1,4 @@
-"""Where `balanced` would send the bundles of interrupted blocks. Nothing is booked."""
+"""Where `balanced` would send interrupted or looping bundles. Nothing is booked."""
 
 from typing import Final
 
@@ -25,16 +25,21 @@ class RouteEstimate:
 
     def find_next_hop(self, now: int, bundle: BundleRange) -> tuple[int, int]:
         """Return the next hop and arrival of `bundle`, which may be late, or (-1, NEVER)."""
-        route, expiry = self._loaded, bundle.expiry
-        if route is None or route.arrival > expiry:
-            route = self._unloaded
-            if not self._is_earliest and (route is None or route.arrival > expiry):
-                route = self._unloaded = self._finder.find_unloaded_route(bundle, True)
-                self._is_earliest = route is None or route.arrival > expiry
-                self._limit_validity(route)
+        route = self._loaded
+        if route is None or route.arrival > bundle.expiry:
+            route = self.find_unloaded_route(bundle)
         if route is None:
             return -1, NEVER
         return route.next_hop, max(route.arrival, now + route.latency)
+
+    def find_unloaded_route(self, bundle: BundleRange) -> Route | None:
+        """Return a route on which `bundle` is timely without any backlog, or else the earliest."""
+        route = self._unloaded
+        if not self._is_earliest and (route is None or route.arrival > bundle.expiry):
+            route = self._unloaded = self._finder.find_unloaded_route(bundle, True)
+            self._is_earliest = route is None or route.arrival > bundle.expiry
+            self._limit_validity(route)
+        return route
 
     def _limit_validity(self, route: Route | None) -> None:
         limit = NEVER if route is None else route.find_departure_limit(route.size)
