@@ -8,7 +8,7 @@ from lighttime.analysis.submission_table import read_submissions
 from lighttime.plan.constants import HOUR, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
-from lighttime.scenario.backlog import tabulate_backlog
+from lighttime.scenario.backlog_table import tabulate_backlog
 from lighttime.scenario.changes import Change, change_scenario
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan

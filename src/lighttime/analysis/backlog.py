@@ -20,7 +20,8 @@ from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
 from lighttime.plan.submissions import attach_submissions
-from lighttime.scenario.backlog import measure_charges, tabulate_backlog
+from lighttime.scenario.backlog import measure_charges
+from lighttime.scenario.backlog_table import tabulate_backlog
 
 _SUBMISSION_KEY: Final = ("stream", "sequence")
 

@@ -21,7 +21,7 @@ from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
-from lighttime.scenario.backlog import tabulate_backlog
+from lighttime.scenario.backlog_table import tabulate_backlog
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.faults import CHANGE_KEYS
 from lighttime.scenario.formats.csv_plan import format_csv
