@@ -80,3 +80,12 @@ VMs that measured 0.6 and 1.1 both took 8 to 9 s, and one VM measured 0.96, 0.59
 hosts also received the input and an export request, so a lost one would have stalled the run.
 The rule is therefore **the first host in the file that fits**, and an unmirrored run's layout contains only
 that host. Appending hosts to the file cannot change such a run.
+
+With that rule, alternating, in seconds; digests were equal and every byte was delivered:
+
+| Plan | One host offered | Three offered |
+|---|---|---|
+| Halcyon day, real | 14.8, 13.7, 15.7 | 15.7, 13.7, 14.1 |
+| Halcyon week, virtual | 10.9, 7.8, 8.0 | 10.5, 8.4, 9.5 |
+| `multihomed` | 30.5, 32.0, 36.3 | 35.5, 35.3, 32.4 |
+| The same, with three hosts first | 33.9, 32.8, 34.6 | 34.2, 33.4, 31.2 |
