@@ -338,6 +338,10 @@ delivered (digest `a015cee6`; one run). Four hosts ran the first hour at 197x, s
 The estimate is not corrected. Adding 6 or 10 ms to its round does not change the choice: it counts 86,000 rounds for both
 placements, whereas a round with the ground network whole advanced 3.2 s. It also charges that host 833 s of work, more than the whole replay took.
 
+**A paced run with mirrors did not start on 4 hosts**, and this is not fixed. About 2,500 nodes connect to each daemon at once, time
+out after 5 s and retry within 0.5 s. After 160 s, every listen queue was full (4,096), each daemon used about two cores, and status
+requests timed out too. The retries need a growing timeout and backoff, or the daemon a limit on concurrent connections. It was not run on 16 hosts.
+
 ## A larger `processing_delay`
 
 `constellation`, 1,000 nodes, 6 h, seed 11, virtual payloads. The 3-host runs alternated, and each setting repeated its digest; that of 1 s
