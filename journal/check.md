@@ -92,3 +92,15 @@ fit to one run, not a measurement of a neighbor's state.
 After the changes in [node-memory](node-memory.md), two days of `multihomed` peaked at 13.4 GB and of `constellation` at
 19.3 GB; the estimates are now 13.4 and 21.9 GB. The second took 18 kB per pair, with half of the neighbors met. The
 constant is 25 kB, which is a guess for a week.
+
+## Hops in the disk estimate
+
+The estimate counted the fewest links of the whole plan. In a constellation nearly all pairs meet at some time, so it
+expected 1.4 hops where bundles took 8.1. It now counts only links that open before the earliest arrival. The bytes per
+transfer were refitted to these 1,000-node weeks, from 450 to 300.
+
+| Peak disk, GB | `stress` | `solar-system` | `mars-relay` | `constellation` | `multihomed` |
+|---|---|---|---|---|---|
+| Measured | 9 | 24 | 23 | 41 | 29 |
+| Estimate before | 21 | 31 | 26 | 12 | 30 |
+| Estimate now | 18 | 29 | 24 | 45 | 30 |

@@ -13,16 +13,19 @@ _GOLDEN_RATIO: Final = 0.618034
 
 
 class TrafficProfile(NamedTuple):
-    hop_count: float  # the mean of the fewest links to the destination
+    hop_count: float  # the mean of the fewest links that open before the earliest arrival
     latency: float  # the 90th percentile, by bytes, of the earliest arrival
 
 
-def _count_hops(plan: Plan, flow: Flow) -> int:
-    """Return the fewest links between the ends of `flow`, which must have a route."""
+def _count_hops(plan: Plan, flow: Flow, start: int, end: int) -> int:
+    """Return the fewest hops of `flow` over links that are open in `start:end`, given a route."""
+    contacts = plan.contacts
+    links = contacts.link[(contacts.start <= end) & (contacts.end >= start)]
+    sources, destinations = plan.link_source[links], plan.link_destination[links]
     is_reached = np.arange(len(plan.nodes)) == flow.source.node
     hop_count = 0
     while not is_reached[flow.destination.node]:
-        is_reached[plan.link_destination[is_reached[plan.link_source]]] = True
+        is_reached[destinations[is_reached[sources]]] = True
         hop_count += 1
     return hop_count
 
@@ -38,7 +41,7 @@ def sample_traffic(plan: Plan) -> TrafficProfile:
         finder = arrivals.get_finder(flow)
         arrival = finder.find_arrival(flow.source.node, flow.destination.node, time)
         if arrival <= plan.end:
-            hop_counts.append(_count_hops(plan, flow))
+            hop_counts.append(_count_hops(plan, flow, time, arrival))
             latencies.append(arrival - time)
     if not latencies:
         return TrafficProfile(0, 0)

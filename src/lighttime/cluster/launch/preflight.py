@@ -34,14 +34,14 @@ _TRANSIT_TIME_PER_LATENCY: Final = 20
 _MIN_TRANSIT_TIME: Final = 5 * MINUTE
 _MAX_TRANSIT_TIME: Final = 6 * HOUR
 _NODE_DISK: Final = {"virtual": 4_000_000, "real": 7_000_000}
-_TRANSFER_DISK: Final = 450  # ledger and frame log, per range of bundles and hop
+_TRANSFER_DISK: Final = 300  # ledger and frame log, per range of bundles and hop
 _EXPORT_SHARE: Final = 0.75  # of that, added by the export while stores and frame logs still exist
 _CONTACT_DISK: Final = 220  # in the run's input
 _BASE_MEMORY: Final = 190_000_000
 _NODE_MEMORY: Final = 11_500_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 # Protocol state, and the audit workers that follow the replay, per byte of ledgers and frame logs.
-_MEMORY_PER_RECORD_BYTE: Final = 0.5
+_MEMORY_PER_RECORD_BYTE: Final = 0.75
 _MAX_NODE_MEMORY_GROWTH: Final = 4_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
 _AUDIT_WORKER_MEMORY: Final = 80_000_000
