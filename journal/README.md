@@ -7,7 +7,9 @@ Rejected designs are in `experiments/`.
 | Entry | Subject |
 |---|---|
 | [ambiguous-cells](ambiguous-cells.md) | Cells that have two readings |
+| [antennas](antennas.md) | Antennas and acquisition |
 | [audit](audit.md) | One audit for 1,000 records and for 85 million |
+| [backlog](backlog.md) | Starting from a backlog |
 | [balanced-routing](balanced-routing.md) | Balanced routing and the capacity bound |
 | [baseline](baseline.md) | The baseline |
 | [benchmark-generators](benchmark-generators.md) | Benchmark generators |
@@ -70,6 +72,7 @@ Rejected designs are in `experiments/`.
 | [test-stability](test-stability.md) | Intermittent test failures |
 | [tls](tls.md) | TLS between hosts |
 | [transport](transport.md) | Transport |
+| [trials-across-hosts](trials-across-hosts.md) | Trials across hosts |
 | [tuner-few-replays](tuner-few-replays.md) | Tuning in few replays, and under crashes |
 | [tuner-final-checks](tuner-final-checks.md) | An independent check of the tuner |
 | [tuner-requirements](tuner-requirements.md) | A tuner that keeps requirements |

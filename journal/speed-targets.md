@@ -4,15 +4,32 @@ Current figures are in the [manual](../docs/performance.md).
 
 ## Misses
 
-The first four rows are for c7e8b65, and the last for 12d4a8f. The next two sections have the other targets.
+The next three sections have the other targets.
 
 | Target | Measured |
 |---|---|
-| 1,000-node week: median 360 s, worst 600 s, 12 GB | See the manual. The [cost of a grant](dispatch.md#what-binds-now) binds. |
-| 995 of 1,000 feasible plans | 983 wide ones, and 815 without [reservations](reservations.md) |
-| Under 0.1% of bundles revisit a node | Exceeded on 16 of 120 small plans, by at most 2.3% |
-| Ten times the congestion in 12 times the time | `sabr` takes 21.8 and 12.8 times on two of five plans |
-| 2.5 times faster on 16 hosts than on 4 | At most 1.6 times, with 12 offered |
+| 1,000-node week: median 360 s, worst 600 s, 12 GB | 540 s, 649 s, 12 to 29 GB. The [cost of a grant](dispatch.md#what-binds-now) and [copied pages](node-memory.md#what-binds) bind. |
+| 995 of 1,000 feasible plans | 988 wide ones, and 815 without [reservations](reservations.md) |
+| Under 0.1% of bundles revisit a node | Exceeded on 30 of 120 small plans, by at most 0.81% |
+| 2.5 times faster on 16 hosts than on 4 | At most 1.6 times; see [scale-out](scale-out.md) |
+
+## 1,000 nodes against 12d4a8f
+
+One day of traffic, seed 9501, virtual payloads; seconds of the whole command, alternating on an idle 32-core VM.
+Its host was contended during the first round of 12d4a8f. All completed runs delivered every byte.
+
+| Family | 12d4a8f | f81ae85 |
+|---|---|---|
+| `multihomed` | 101, 90, 89 | 68, 62, 66 |
+| `solar-system` | Stopped after 150 s, at plan hour 17, three times | 84, 83, 83 |
+| `constellation` | 250, 196, 189 | 101, 92 |
+
+The manual's weeks average 1,134x (`mars-relay`), 963x (`constellation`) and 938x (`multihomed`). That is 12% to 24% of the
+[roofline](dispatch.md#roofline), which was measured on 16 cores and other seeds. `solar-system` 924 took 572 s and refused three
+submissions at 6853ed2, and 466 s with fewer plans and the source's share.
+
+Memory grew because each suspended export retained the chunks of its last batch, in up to 128 followed stores. With
+that fixed, and the changes above, the same `solar-system` week peaked at 15.0 GB instead of 20.3.
 
 ## Few nodes
 
@@ -41,7 +58,7 @@ most 1.4 s in the other rounds.
 
 Every audit passed, and every run but `ccsds-mars` delivered everything. **On `ccsds-mars`, 364bab4 delivers less:**
 305.28 of 345.64 GB (88.3%; 4,811,950 bundles), against 314.58 GB (91.0%; 4,957,138). Each commit has one digest for all three
-seeds, so this is not noise. The cause was not investigated.
+seeds, so this is not noise. It was an [idle downlink](idle-quota-links.md), and is fixed.
 
 This is what binds each miss according to earlier profiles; these runs were not profiled.
 
@@ -74,8 +91,8 @@ time limit left only two with it. The script of 12d4a8f cannot load a scenario, 
 | Until the killed node answers, s | | 0.29, 0.38 |
 
 The link delays meet the target. The observer's figure does not: it includes admission, `processing_delay` and the syncs,
-and its tail was not attributed. It excludes the probes that were retransmitted or missing, and the script does not
-distinguish those two. Every audit passed. The flows are periodic, and the kill is in plan hour 4, not at a measured peak of the backlog.
+and its tail was not attributed. It excludes the probes that were retransmitted or missing, which a later run
+distinguished: all 127 were retransmitted. Every audit passed. The flows are periodic, and the kill is in plan hour 4, not at a measured peak of the backlog.
 
 ## 1,000 nodes before slots
 

@@ -1,13 +1,14 @@
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from random import Random
 
 import polars as pl
 import pytest
 
-from lighttime.analysis.audit import evidence, stages
+from lighttime.analysis.audit import evidence, stages, tasks
 from lighttime.analysis.audit import run_directory as run_audit
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.summary import read_summary
@@ -40,6 +41,22 @@ def test_sharding_changes_no_result(tmp_path, monkeypatch, seed):
     expected = write_run(tmp_path, make_random_run_config(Random(seed), payload_mode="virtual"))
     monkeypatch.setattr(stages, "SECTION_ROW_COUNT", 30)
     assert run_audit.audit_run(tmp_path) == expected == read_summary(tmp_path)
+
+
+def test_audit_threads_load_the_input_once(tmp_path, monkeypatch):
+    load_input, directories = tasks._load_input, []
+
+    def load_slowly(directory):
+        directories.append(directory)
+        time.sleep(0.05)
+        return load_input(directory)
+
+    monkeypatch.setattr(tasks, "_load_input", load_slowly)
+    write_run(tmp_path, make_random_run_config(Random(46), payload_mode="virtual"))
+    pending = [tasks.AuditNodes(bytes(tmp_path), bytes(tmp_path), [node]) for node in range(2)]
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(tasks.TaskRunner().run_task, pending))
+    assert directories == [tmp_path]
 
 
 def write_store(directory, rows):

@@ -6,6 +6,7 @@ As a program, this module runs the task on each line of its input and answers wi
 import os
 import signal
 import sys
+import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import cache, partial
@@ -172,6 +173,7 @@ class TaskRunner:
 
     def __init__(self) -> None:
         self._load_input = cache(_load_input)
+        self._input_lock = threading.Lock()
         self._open_stage = cache(open_stage)
         self._suspended_tasks: dict[str, _SuspendedTask] = {}  # by `repr` of the task
 
@@ -185,6 +187,11 @@ class TaskRunner:
             suspended = self._suspended_tasks.pop(repr(task), None)
             if suspended is None or not suspended.run_remaining_steps():
                 list(self._create_steps(task, read_ledger_chunks))
+
+    def _get_input(self, run_directory: Path) -> tuple[RunConfig, FlowTable]:
+        """`np.load` parses its header with `ast`, which is not thread-safe in CPython 3.11."""
+        with self._input_lock:
+            return self._load_input(run_directory)
 
     def _advance_task(self, task: StoreTask) -> None:
         if repr(task) not in self._suspended_tasks:
@@ -204,7 +211,7 @@ class TaskRunner:
 
     def _audit_nodes(self, task: AuditNodes, read_chunks: ChunkReader) -> Steps:
         run_directory = _decode_path(task.run_directory)
-        run_config, flows = self._load_input(run_directory)
+        run_config, flows = self._get_input(run_directory)
 
         def read_node(node: int) -> Iterable[IntArray]:
             if directory := task.store_directories.get(node):
@@ -221,7 +228,7 @@ class TaskRunner:
             writer.finish(result)
 
     def _audit_partitions(self, task: AuditPartitions) -> None:
-        run_config, flows = self._load_input(_decode_path(task.run_directory))
+        run_config, flows = self._get_input(_decode_path(task.run_directory))
         directory = _decode_path(task.evidence_directory)
         files, shared_tables = self._open_stage(directory, LOCAL_STAGE)
         evidence = read_partitions(files, task.group, task.start, task.end) | shared_tables
