@@ -294,3 +294,20 @@ All five saved histories pass with both terms.
 
 The manual's table has seeds 9401 to 9408, which ran before the report's fix. After it, all six scenarios passed
 again with seeds from 9501. `--hosts` was not repeated.
+
+## Repeat at 19adb67
+
+The compiled build on one eight-core VM, three checks at a time beside two runs of `verification.exact_recovery`.
+All promises held, and no run was repeated. `--hosts` was not run.
+
+| Seed | Options | Kills and pauses | Accepted bundles |
+|---|---|---|---|
+| 26101 | None | 200 | 21,191 |
+| 26102 | `--full-relay` | 80 | 6,298 |
+| 26103 | `--damage --no-drain` | 80 | 7,479 |
+| 26104 | `--daemons 3` | 200 | 29,785 |
+| 26105 | `--daemons 3 --full-relay --damage --no-drain` | 80 | 8,244 |
+| 26106 | `--scenario` with two small relays and 16 MB sources, `--rate 400` | 80 | 8,472 |
+| 26107 | The same with `--daemons 3` | 80 | 16,093 |
+
+All 30 runs of `verification.exact_recovery` on one day of Halcyon, from seed 261,000, were equal.
