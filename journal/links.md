@@ -35,3 +35,41 @@ on the loopback of eight-core VMs.
   of 45 us, against 74 us recorded, and the same maximum of 13 ms. The tail is scheduling.
 - **HDTN needs only another libfaketime mode.** At 5x it delivered 20 of 255 with the threaded library,
   and none without the monotonic clock or its workaround. `--speed` is refused for it.
+
+## Scaled Halcyon in ION
+
+`python -m verification.scaled_halcyon DIR --seed 101` divides the rates and the science by 20. Exports
+are from `tune --plan-only`. Each figure is one run. A whole day at 10x, which takes 144 min, was not run.
+
+The first 6.5 h at 10x, with merged contacts and screening still on, passed the audit. The trunks of
+15 min were late by at most 16 ms of wall time, or 0.02%. The proximity links of 4 to 12 ms were late by
+up to 26 ms, and nearly all their datagrams missed 1%, which is 4 to 12 us. So did 9% on the ground links.
+
+| ION (predicted) | Delivered | Median latency | p90 | Maximum |
+|---|---|---|---|---|
+| Bulk | 1,064 (1,062) | 45.0 (45.0) min | 1.28 (1.27) h | 2.24 (3.27) h |
+| Normal | 657 (663) | 36.1 (36.5) min | 1.11 (1.09) h | 1.53 (1.54) h |
+| Expedited | 60 (59) | 39.9 (41.5) min | 1.28 (1.33) h | 1.78 (1.80) h |
+
+| Difference above 5% | Explanation |
+|---|---|
+| Maximum bulk latency, -32% | The model's waits. Without them it is 2.24 h too. |
+| rover2's three links, -20% to +10%, and four links after them, -18% to +27% | ION's router sent 2 MB through other orbiters. rover2's total is 35.0 (35.2) MB, and rover1's 37.3 (37.1) MB. |
+| Links without science, -5% to -100%, each by under 0.1 MB | The model sends custody signals, and ION none. |
+
+With a contact per row, 8 h at 10x delivered only 741 of 1,429 predicted bulk submissions.
+
+## Five nodes in HDTN
+
+`verification/testbed/five-nodes.toml` in real time, with the relay under `chrt --fifo`, delivered 255 of
+255, as did two earlier runs without it. The audit passed. Links of 4 s were late by at most 0.17%.
+
+| HDTN (predicted, without waits), seconds | Median latency | Maximum |
+|---|---|---|
+| Bulk | 39 (61, 33) | 76 (103, 76) |
+| Normal | 38 (61, 32) | 73 (95, 66) |
+| Expedited | 18 (41, 12) | 170 (100, 81) |
+
+The wait for a ping lies between the two predictions. The routing loop explains the expedited maximum,
+and 82 (36) kB on its uplink. The five links with science are within 1%. The other four are 29% to 66%
+below the model, which sends custody signals.
