@@ -59,6 +59,18 @@ up to 26 ms, and nearly all their datagrams missed 1%, which is 4 to 12 us. So d
 
 With a contact per row, 8 h at 10x delivered only 741 of 1,429 predicted bulk submissions.
 
+Whole days ran faster, on a VM with other runs. All three **failed the audit**: stalls of 40 to 111 ms made
+0.2% to 0.4% of the datagrams later than 0.6 s of plan time. The trunks stayed within 1%.
+
+| Speed | Screening | Delivered, of 7,456 predicted | Median bulk latency |
+|---|---|---|---|
+| 100x | On | 6,671 | +32% |
+| 60x, 4 MB receive buffers | On | 6,805 | +12% |
+| 100x, 4 MB receive buffers | Off | 7,150: bulk -5.1%, normal -2.7%, expedited -2.8% | +30% |
+
+In the last, about 200 of the missing submissions date from around the silently lost pass. The excess bulk
+latency grows with the speed, so ION probably does not keep up at 60x; its cause was not isolated.
+
 ## Five nodes in HDTN
 
 `verification/testbed/five-nodes.toml` in real time, with the relay under `chrt --fifo`, delivered 255 of
@@ -73,3 +85,13 @@ With a contact per row, 8 h at 10x delivered only 741 of 1,429 predicted bulk su
 The wait for a ping lies between the two predictions. The routing loop explains the expedited maximum,
 and 82 (36) kB on its uplink. The five links with science are within 1%. The other four are 29% to 66%
 below the model, which sends custody signals.
+
+## Datagram rate
+
+`python -m benchmarks.link_rate` sends 1,400 B datagrams for 10 s through one captured link with 1 s of delay.
+
+| Datagrams per second | Runs | Missing | Worst p99 and maximum delay error |
+|---|---|---|---|
+| 20,000 | 3 | 0 | 1.5 and 6.1 ms |
+| 30,000 | 2 | 0 | 2.4 and 6.8 ms |
+| 40,000 | 1 | 10%; the audit fails | 1.8 and 25 ms |
