@@ -144,7 +144,9 @@ def test_congested_network_drains(seed):
     assert check_seed(seed, is_congested=True).failures == []
 
 
-@pytest.mark.parametrize("seed", range(1, 5))
+@pytest.mark.parametrize(
+    "seed", [*range(1, 5), pytest.param(4861, id="the only detour is the previous hop")]
+)
 def test_congested_network_with_clients_drains(seed):
     assert check_seed(seed, has_clients=True).failures == []
 

@@ -125,6 +125,26 @@ def test_previous_hop_is_used_only_without_a_timely_alternative(algorithm):
     assert harness.route_bundles(previous_hop=FAST, expiry=500 * SECOND).next_hop == FAST
 
 
+@pytest.mark.parametrize(
+    ("full_peers", "previous_hop", "expected_hop"),
+    [
+        ([FAST], -1, SLOW),
+        ([FAST], SLOW, FAST),
+        ([FAST, SLOW], -1, FAST),
+        ([FAST, SLOW], SLOW, FAST),
+        ([FAST, SLOW], FAST, SLOW),
+    ],
+)
+def test_sabr_diverts_to_neither_a_full_neighbor_nor_the_previous_hop(
+    full_peers, previous_hop, expected_hop
+):
+    harness = RouterHarness("sabr")
+    for peer in full_peers:
+        harness.neighbors[peer].full_classes.add(0)
+    decision = harness.route_bundles(previous_hop=previous_hop, traffic_class=0)
+    assert decision.next_hop == expected_hop
+
+
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 def test_repeated_backtracking_is_delayed_but_not_blocked(algorithm):
     harness = RouterHarness(algorithm, TWO_PATHS[::2])

@@ -53,20 +53,23 @@ class ContactGraphRouter(Router):
     def _select_route(self, now: int, request: RouteRequest) -> tuple[CachedRoute, int]:
         """Exclude the previous hop and, for `sabr`, full neighbors, while a timely route remains.
 
-        Return the route and its BASIS_* value.
+        Return the route and its BASIS_* value. If all other neighbors are full, it is the earliest
+        route that avoids the previous hop: later ones can form a cycle, which claims would follow.
         """
         excluded: tuple[int, ...] = ()
         route, basis = self._cache.find_route(now, request, excluded), BASIS_EARLIEST
+        fallback = route, basis
         while route.is_timely(request):
             is_full = self._is_sabr and self._neighbors[route.next_hop].is_full(request)
-            if not is_full and route.next_hop != request.previous_hop:
-                break
+            if route.next_hop != request.previous_hop:
+                if not is_full:
+                    return route, basis
+                if fallback[0].next_hop == request.previous_hop:
+                    fallback = route, basis
             excluded = (*excluded, route.next_hop)
-            detour = self._cache.find_route(now, request, excluded)
-            if not detour.is_timely(request):
-                break
-            route, basis = detour, BASIS_NEIGHBOR_FULL if is_full else BASIS_VISITED
-        return route, basis
+            route = self._cache.find_route(now, request, excluded)
+            basis = BASIS_NEIGHBOR_FULL if is_full else BASIS_VISITED
+        return fallback
 
     def _decide_route(self, now: int, request: RouteRequest, is_booked: bool) -> Decision:
         route, basis = self._select_route(now, request)
