@@ -145,7 +145,12 @@ def test_congested_network_drains(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(1, 5), pytest.param(4861, id="the only detour is the previous hop")]
+    "seed",
+    [
+        *range(1, 5),
+        pytest.param(4861, id="the only detour is the previous hop"),
+        pytest.param(2_402_988, id="duplicate checks for another neighbor wait during an eviction"),
+    ],
 )
 def test_congested_network_with_clients_drains(seed):
     assert check_seed(seed, has_clients=True).failures == []

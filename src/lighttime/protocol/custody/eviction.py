@@ -365,7 +365,10 @@ class Evictor(Timer):
         """Queue about `size` bytes of `ranges`, as far as the free storage of `peer` permits."""
         free_size = peer.back_pressure.credit.get_free_size()
         for bundle_range in ranges:
-            if _is_leaving(bundle_range):
+            # A duplicate check rarely frees storage, and can wait long for another neighbor.
+            decision = bundle_range.decision
+            is_duplicate_check = isinstance(decision, ClaimDecision) and not decision.needs_storage
+            if _is_leaving(bundle_range) and not is_duplicate_check:
                 size -= bundle_range.get_charge()
         for bundle_range in ranges:
             charge = bundle_range.holding.charge
