@@ -318,16 +318,18 @@ seeds from 1,200,000 fails, nor with `--congested` or `--clients`. The model che
 
 `balanced` delivers less than another router on 2 of the 120 plans, by 1.1 and 0.1 points.
 
-## Open: fault seed 4,861 with `--clients`
+## Fault seeds 4,861 and 2,402,988 with `--clients`
 
 In a ring of five full 100 kB stores under `sabr`, two nodes route one fragment to each other, and each grants the
 other's claim. The fragment has precedence over all others, so nothing else moves. It is 1 of about 7,000 seeds.
 
 The cause is in the router. When `sabr` had excluded every neighbor, it kept the last route that it had tried, even
-through the previous hop. It must keep the earliest route that avoids the previous hop, as `cgr` does. On the 120 plans of
+through the previous hop. It now keeps the earliest route that avoids the previous hop, as `cgr` does. On the 120 plans of
 `compare_routing.py` from seed 7,000, that changes its share of the bound from 91.02% to 91.04%.
 
 With that change, 1 of 30,000 seeds failed (0 to 6,999 and 3,000 from 2,400,000; plain, `--congested` and `--clients`).
 Seed 2,402,988 with `--clients` uses `cgr`, and deadlocks without the change too. A relay's contacts with its two
 neighbors barely overlap. Duplicate checks that were queued for one counted as evicted bytes, so it evicted nothing to
 the other. In the one review per hour that did queue an eviction, new duplicate checks took the credit first.
+
+Duplicate checks no longer count as evicted bytes; they still take credit. With both changes, none of the 30,000 seeds fails.
