@@ -37,6 +37,7 @@ Rejected designs are in `experiments/`.
 | [input-buffers](input-buffers.md) | Input buffers |
 | [late-binding](late-binding.md) | Late binding |
 | [lazy-recovery](lazy-recovery.md) | Lazy recovery |
+| [links](links.md) | Links for other software |
 | [listed-ranges](listed-ranges.md) | Ranges of listed submissions |
 | [ltp-and-custody-timers](ltp-and-custody-timers.md) | LTP checkpointing and custody timers |
 | [ltp-events](ltp-events.md) | LTP returns events |
