@@ -185,9 +185,13 @@ class Summary(msgspec.Struct, kw_only=True):
         return self.bundles.delivered == self.bundles.offered
 
     def get_exit_status(self, require_delivery: bool = False) -> int:
-        if not self.has_passed:
-            return EXIT_AUDIT_FAILED
-        return EXIT_UNDELIVERED if require_delivery and not self.is_fully_delivered else 0
+        return choose_exit_status(self.has_passed, require_delivery and not self.is_fully_delivered)
+
+
+def choose_exit_status(has_passed: bool, lacks_required_delivery: bool) -> int:
+    if not has_passed:
+        return EXIT_AUDIT_FAILED
+    return EXIT_UNDELIVERED if lacks_required_delivery else 0
 
 
 def list_caveats(summary: Summary) -> list[str]:

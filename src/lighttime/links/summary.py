@@ -5,12 +5,11 @@ from typing import Literal
 import msgspec
 
 from lighttime.analysis.summary import (
-    EXIT_AUDIT_FAILED,
-    EXIT_UNDELIVERED,
     Distribution,
     Promise,
     PromiseResult,
     Violation,
+    choose_exit_status,
 )
 from lighttime.tuner.export.ports import Program
 
@@ -67,8 +66,6 @@ class LinksSummary(msgspec.Struct, kw_only=True):
         return not (self.violations or self.unread_datagrams)
 
     def get_exit_status(self, require_delivery: bool) -> int:
-        if not self.has_passed:
-            return EXIT_AUDIT_FAILED
         result = self.comparison
         is_undelivered = result is not None and result.delivered < result.offered
-        return EXIT_UNDELIVERED if require_delivery and is_undelivered else 0
+        return choose_exit_status(self.has_passed, require_delivery and is_undelivered)
