@@ -36,7 +36,8 @@ def pytest_addoption(parser):
 
 
 def reject_unexpected_skip(config, report):
-    if report.skipped and config.getoption("--strict-skips"):
+    is_expected_failure = hasattr(report, "wasxfail")
+    if report.skipped and not is_expected_failure and config.getoption("--strict-skips"):
         message = str(report.longrepr)
         if not any(reason in message for reason in EXPECTED_SKIP_REASONS):
             report.outcome, report.longrepr = "failed", f"unexpected skip: {message}"
