@@ -12,12 +12,14 @@ from lighttime.transport.blocking import BlockingConnection
 def request_signaled_export(monkeypatch, signal_name):
     """Return the reply that a launcher receives if a signal ends the worker."""
     command = ["sh", "-c", f"kill -s {signal_name} $$"]
-    worker = subprocess.Popen(command, stderr=subprocess.PIPE, bufsize=0)
+    worker = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
     monkeypatch.setattr(daemon_requests, "spawn_module", lambda *_: worker)
     daemon, launcher = map(BlockingConnection, socket.socketpair())
     with daemon, launcher, ThreadPoolExecutor(2) as executor:
         session = daemon_requests._Session(daemon, executor)
-        executor.submit(session.send_result, lambda: session.run_export("run"))
+        executor.submit(
+            session.send_result, lambda: session.run_export("run", messages.CollectResults("0"))
+        )
         while not (message := launcher.receive()):  # skips heartbeats
             pass
     return msgspec.msgpack.decode(message, type=messages.Reply)

@@ -18,6 +18,7 @@ from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.emulator import context
+from lighttime.ledger.export import export_ledgers
 from lighttime.plan.constants import HOUR, SECOND
 
 HOSTS = [HostEntry("127.0.0.1", name=name) for name in "ab"]
@@ -129,7 +130,7 @@ def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
 ):
     monkeypatch.setattr(monitor, "STALL_TIMEOUT_S", -1)
     write_record(tmp_path / MANIFEST_NAME, MANIFEST)
-    (tmp_path / "ledger").mkdir()
+    export_ledgers({0: [], 1: []}, tmp_path / "ledger")
     for host in hosts:
         get_row(host)[context.STATUS_PHASE] = context.PHASE_CLOSED
         host.collect_results = Mock(side_effect=[None, AssertionError("collected twice")])

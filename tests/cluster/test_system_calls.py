@@ -11,6 +11,7 @@ from lighttime.analysis.summary import read_summary, write_summary
 from lighttime.cluster.launch.provisioning import claim_run_directory
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.daemon_requests import _Session
+from lighttime.cluster.remote.messages import CollectResults
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.store.disk import DiskStore
 from lighttime.transport.cluster_key import ensure_user_key
@@ -72,5 +73,5 @@ def test_worker_output_is_read_from_a_descriptor_beyond_fd_setsize(tmp_path):
     with ExitStack() as descriptors:
         for _ in range(FD_SETSIZE):
             descriptors.callback(os.close, os.open(os.devnull, os.O_RDONLY))
-        with pytest.raises(RunError, match="the export ended with status"):
-            _Session(None, None).run_export(tmp_path)
+        with pytest.raises(RunError, match="export.lock"):
+            _Session(None, None).run_export(tmp_path, CollectResults("0"))

@@ -24,8 +24,8 @@ def fail_writeback(monkeypatch):
 
 def test_received_bundle_is_not_saved(tmp_path):
     bundle = SimpleNamespace(number=1, creation_time=0.0, name="image", size=4, payload=b"data")
-    with pytest.raises(OSError, match="writeback failed"):
-        OutputDirectory(tmp_path, "mailbox").start_saving([bundle], lambda _: [b"data"]).result()
+    with pytest.raises(OSError, match="writeback failed"), OutputDirectory(tmp_path, "a") as output:
+        output.start_saving([bundle], lambda _: [b"data"]).result()
     assert list(tmp_path.iterdir()) == []
 
 

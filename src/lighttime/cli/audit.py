@@ -1,6 +1,8 @@
 """`lighttime audit`, and the closing table of every run."""
 
+import itertools
 import sys
+from pathlib import Path
 from typing import Annotated, Final
 
 import msgspec
@@ -8,6 +10,7 @@ import typer
 
 from lighttime.analysis.summary import (
     CAUSE_DESCRIPTIONS,
+    SUMMARY_FILE_NAME,
     Outcomes,
     Summary,
     format_verdict,
@@ -17,6 +20,7 @@ from lighttime.analysis.summary import (
 from lighttime.cli.options import RunArgument
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import sync_path, write_output
 from lighttime.plan.units import describe_duration, describe_size
 
 _MAX_CAUSE_COUNT: Final = 5
@@ -82,6 +86,19 @@ def print_summary(summary: Summary) -> None:
     print(format_summary(summary))
 
 
+def _replace_summary(summary: Summary, run_directory: Path) -> None:
+    """Keep a copy of an earlier summary, which the ledger may no longer give."""
+    path = run_directory / SUMMARY_FILE_NAME
+    if path.exists():
+        content = path.read_bytes()
+        copies = (path.with_suffix(f".{index}.json") for index in itertools.count(1))
+        copy = next(copy for copy in copies if not copy.exists() or copy.read_bytes() == content)
+        write_output(copy, content)
+        sync_path(run_directory)
+        print(f"warning: the result differs from {path}; that is kept as {copy}", file=sys.stderr)
+    write_summary(summary, run_directory)
+
+
 def audit_command(
     run_directory: RunArgument,
     require_delivery: Annotated[
@@ -106,7 +123,7 @@ def audit_command(
         print("the run has not ended; use `lighttime stop` or `lighttime resume`", file=sys.stderr)
     elif summary != previous:
         try:
-            write_summary(summary, run_directory)
+            _replace_summary(summary, run_directory)
         except OSError as error:
             print(f"warning: cannot update summary.json: {error}", file=sys.stderr)
     print(msgspec.json.encode(summary).decode() if as_json else format_summary(summary))

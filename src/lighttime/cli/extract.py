@@ -1,6 +1,8 @@
 """`lighttime extract`."""
 
-import os
+import contextlib
+import sys
+import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -10,28 +12,32 @@ from lighttime.cli.options import RunArgument
 from lighttime.cli.receiving import collect_held_bundles, describe_report, print_saved
 from lighttime.client import Bundle
 from lighttime.client.conversion import Converter
+from lighttime.client.ended_mailbox import Identity
 from lighttime.client.inventory import Inventory
 from lighttime.client.output_directory import OutputDirectory
 from lighttime.cluster.manifest import read_manifest
-from lighttime.plan.errors import InputError
+from lighttime.plan.errors import InputError, group_messages
 from lighttime.scenario.run_config_files import load_run_config
 
 
-def save_submissions(inventory: Inventory, converter: Converter, directory: Path) -> int:
-    """Save the complete submissions, and return the number of corrupt ones."""
-    identities = dict(enumerate(inventory.submissions, 1))
+def save_submissions(
+    inventory: Inventory,
+    identities: dict[int, Identity],
+    converter: Converter,
+    output: OutputDirectory,
+) -> int:
+    """Save one endpoint's submissions, given by number. Return how many have no intact copy."""
     bundles: list[Bundle] = []
     for number, identity in identities.items():
         if entry := inventory.describe_submission(identity, number):
             bundles.append(converter.build_bundle(entry, b""))
         else:
             print(f"{converter.format_bundle_id(*identity)}: not saved; some fragments are gone")
-    with OutputDirectory(directory, f"extract/{os.getpid()}") as output:
-        results = output.start_saving(
-            bundles, lambda bundle: inventory.read_payload(identities[bundle.number])
-        ).result()
-        output.remove_staged(bundles)
-    return print_saved(directory, bundles, results)
+    results = output.start_saving(
+        bundles, lambda bundle: inventory.read_payload(identities[bundle.number])
+    ).result()
+    output.forget_bundles(bundles)
+    return len(identities) - len(bundles) + print_saved(output.path, bundles, results)
 
 
 def extract_command(
@@ -40,25 +46,37 @@ def extract_command(
         Path, typer.Option("--out", metavar="DIR", help="Existing files are never replaced.")
     ],
 ) -> None:
-    """Save the client bundles that an ended run still holds, and print its unread reports."""
-    if not read_manifest(run_directory).closed_nodes:
+    """Save the client bundles that an ended or failed run holds, and print its unread reports."""
+    manifest = read_manifest(run_directory)
+    if not manifest.closed_nodes and not manifest.failure:
         raise InputError(
             f"{run_directory}: the run has not ended; end it with `lighttime stop`, or use "
             "`lighttime recv`"
         )
     run_config = load_run_config(run_directory / "input")
     nodes = [] if run_config.speed is None else run_config.plan.nodes  # unpaced: no clients
-    if nodes:
-        collect_held_bundles(run_directory)
     converter = Converter(run_config)
-    inventory = Inventory(run_directory, nodes)
-    try:
-        corrupt_count = save_submissions(inventory, converter, output_directory)
-    except OSError as error:
-        raise InputError(f"{output_directory}: {error.strerror}") from error
+    with contextlib.ExitStack() as resources:
+        directory = run_directory
+        if manifest.layout.hosts and not manifest.closed_nodes:
+            temporary = tempfile.TemporaryDirectory(prefix="extract-", dir=run_directory)
+            directory = Path(resources.enter_context(temporary))
+        collect_held_bundles(run_directory, range(len(nodes)), directory)
+        inventory = Inventory(directory, nodes)
+        if nodes and len(inventory.problems) == len(nodes):
+            raise InputError(*group_messages(inventory.problems))
+        mailbox_name = f"{manifest.layout.run_id}/extract"
+        output = resources.enter_context(OutputDirectory(output_directory, mailbox_name))
+        output.forget_acknowledged(sys.maxsize)  # each call saves all bundles
+        unsaved_count = sum(
+            save_submissions(inventory, identities, converter, output)
+            for identities in inventory.number_submissions().values()
+        )
     for entry in inventory.reports.values():
         print(describe_report(converter.build_report(entry)))
+    for problem in group_messages(inventory.problems):
+        print(f"error: {problem}", file=sys.stderr)
+    if unsaved_count or inventory.problems:
+        raise typer.Exit(1)
     if not inventory.submissions and not inventory.reports:
         print(f"{run_directory} holds no client bundle and no unread report.")
-    if corrupt_count:
-        raise typer.Exit(1)

@@ -1,13 +1,13 @@
 """What `recv` and `extract` share."""
 
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 import typer
 
 from lighttime.client import Bundle, CorruptPayloadError, ExpiryReport
 from lighttime.client.output_directory import SaveResult
-from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size
 
 
@@ -43,28 +43,17 @@ def describe_report(report: ExpiryReport) -> str:
     return f"{report.bundle_id}: {event} at {report.reporter}, {time}; {outcome}"
 
 
-def collect_held_bundles(run_directory: Path) -> None:
-    """Fetch what the hosts of an ended run hold, unless the run directory has it already."""
+def collect_held_bundles(
+    run_directory: Path, nodes: Iterable[int], directory: Path | None = None
+) -> None:
+    """Fetch the files of `nodes` that are missing or damaged in RUN/held, or print a warning.
+
+    For a failed run, whose stores may change again, pass an empty `directory` to fetch them to.
+    """
     if (run_directory / "nodes").exists():
         return
-    # Only this rare case imports the cluster package, which takes longer than a small transfer.
-    import contextlib
+    # Only runs on hosts import the cluster package, which takes longer than a small transfer.
+    from lighttime.cluster.launch.held_collection import fetch_held_bundles
 
-    from lighttime.client.held_bundles import get_index_path
-    from lighttime.cluster.launch.deployment import Deployment
-    from lighttime.cluster.launch.provisioning import hold_daemons
-    from lighttime.cluster.manifest import RunError, read_manifest
-    from lighttime.transport.cluster_key import read_key
-
-    manifest = read_manifest(run_directory)
-    nodes = range(len(manifest.layout.node_names))
-    if not manifest.layout.hosts or all(get_index_path(run_directory, n).exists() for n in nodes):
-        return
-    with contextlib.ExitStack() as resources:
-        hold_daemons(resources, manifest.layout.hosts, read_key(Path(manifest.key_file)))
-        deployment = Deployment.open(run_directory, manifest)
-        resources.callback(deployment.close)
-        try:
-            deployment.map_hosts(lambda _, host: host.collect_results(run_directory))
-        except (OSError, RunError) as error:
-            raise InputError(f"{run_directory}: cannot fetch the hosts' stores: {error}") from error
+    for problem in fetch_held_bundles(run_directory, nodes, directory):
+        print(f"warning: {problem}", file=sys.stderr)

@@ -20,10 +20,13 @@ from lighttime.client import (
     RunEndedError,
 )
 from lighttime.client.api import DEFAULT_TIMEOUT_SECONDS
+from lighttime.client.conversion import Converter
 from lighttime.client.endpoints import read_endpoints
 from lighttime.client.output_directory import OutputDirectory, SaveResult
 from lighttime.client.receiver import BundleReceiver, ItemT
+from lighttime.cluster.manifest import read_manifest
 from lighttime.plan.errors import InputError
+from lighttime.scenario.run_config_files import load_run_config
 
 # Items that are ready share their syncs and their acknowledgement, up to these limits.
 MAX_BATCH_COUNT: Final = 2048
@@ -57,7 +60,7 @@ def acknowledge_batch(receiver: Receiver[ItemT], items: list[ItemT]) -> None:
 
 def receive_files(receiver: BundleReceiver, output: OutputDirectory, count: int) -> tuple[int, int]:
     """Save up to `count` bundles. Return how many were received, and how many were corrupt."""
-    output.remove_acknowledged(receiver.acknowledged_number)
+    output.forget_acknowledged(receiver.acknowledged_number)
     pending: deque[tuple[list[Bundle], Future[list[SaveResult]]]] = deque()
     received_count = corrupt_count = 0
     while pending or received_count < count:
@@ -66,7 +69,7 @@ def receive_files(receiver: BundleReceiver, output: OutputDirectory, count: int)
             bundles, saving = pending.popleft()
             corrupt_count += print_saved(output.path, bundles, saving.result())
             acknowledge_batch(receiver, bundles)
-            output.remove_staged(bundles)
+            output.forget_bundles(bundles)
             continue
         try:
             timeout = POLL_SECONDS if pending else None
@@ -88,6 +91,10 @@ def print_reports(receiver: Receiver[ExpiryReport], count: int) -> int:
             print(*map(describe_report, reports), sep="\n", flush=True)
             acknowledge_batch(receiver, reports)
     return received_count
+
+
+def find_node(run_directory: Path, endpoint: str) -> int:
+    return Converter(load_run_config(run_directory / "input")).find_endpoint(endpoint).node
 
 
 def recv_command(
@@ -116,15 +123,18 @@ def recv_command(
     try:
         with Client(run_directory, timeout=timeout) as client:
             if read_endpoints(run_directory).has_ended:
-                collect_held_bundles(run_directory)
+                collect_held_bundles(run_directory, [find_node(run_directory, endpoint)])
             if output_directory is None:
                 with client.open_report_receiver(endpoint) as report_receiver:
                     received_count, corrupt_count = print_reports(report_receiver, max_count), 0
             else:
-                mailbox_name = f"{run_directory.resolve()}/{client.resolve_endpoint(endpoint)}"
+                eid = client.resolve_endpoint(endpoint)
+                mailbox_name = f"{read_manifest(run_directory).layout.run_id}/{eid}"
+                earlier_name = f"{run_directory.resolve()}/{eid}"
+                # The directory is locked first, so that no other process acknowledges meanwhile.
                 with (
+                    OutputDirectory(output_directory, mailbox_name, earlier_name) as output,
                     client.open_receiver(endpoint, stream=True) as receiver,
-                    OutputDirectory(output_directory, mailbox_name) as output,
                 ):
                     received_count, corrupt_count = receive_files(receiver, output, max_count)
     except ClientError as error:

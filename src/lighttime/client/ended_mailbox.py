@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.client.errors import EndpointBusyError
-from lighttime.client.held_bundles import HeldCopy, load_held_bundles
+from lighttime.client.held_bundles import HeldBundles, HeldCopy, load_held_bundles
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.plan.file_system import sync_path
@@ -24,8 +24,10 @@ Identity = tuple[int, int]  # the stream and the sequence number of a submission
 class EndedNode(MailboxReader):
     """The mailboxes of `node`. All readers number the bundles that it had not handed over alike."""
 
-    def __init__(self, run_directory: Path, node: int, node_name: str) -> None:
-        self.held = load_held_bundles(run_directory, node, node_name)
+    def __init__(
+        self, run_directory: Path, node: int, node_name: str, held: HeldBundles | None = None
+    ) -> None:
+        self.held = held or load_held_bundles(run_directory, node, node_name)
         self._directory = run_directory / ACKNOWLEDGED_DIRECTORY_NAME
         self._node = node
         self._node_name = node_name
@@ -40,7 +42,9 @@ class EndedNode(MailboxReader):
         for identity, copies in self._copies.items():
             if self._is_ready(list(copies.values())):
                 mailbox = self.get_mailbox("bundles", copies[0].header.destination_service)
-                mailbox.append((*identity, self.held.index.time))
+                # A lagging node accepts submissions whose creation is ahead of its plan time.
+                time = max(self.held.index.time, copies[0].header.origin)
+                mailbox.append((*identity, time))
 
     def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""

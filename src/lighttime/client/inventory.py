@@ -1,31 +1,45 @@
 """The submissions and reports of an ended run that no receiver has acknowledged."""
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from lighttime.client.ended_mailbox import EndedNode, Identity
 from lighttime.client.errors import CorruptPayloadError
-from lighttime.client.held_bundles import HeldCopy
+from lighttime.client.held_bundles import (
+    DamagedExportError,
+    HeldBundles,
+    HeldCopy,
+    HeldIndex,
+    load_held_bundles,
+)
 from lighttime.emulator.client_protocol import BundleEntry, MailboxKind, ReportEntry
 from lighttime.emulator.mailbox_reader import build_entry, get_stream_nodes
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import Node
 from lighttime.protocol.ranges import find_present, measure_ranges
 
 
 class Inventory:
-    """Joins the copies at all `nodes`, since a submission's fragments may be at several."""
+    """Joins the copies at all `nodes`, since a submission's fragments may be at several.
+
+    `problems` describes the nodes whose stores cannot be read; they count as empty.
+    """
 
     def __init__(self, run_directory: Path, nodes: Sequence[Node]) -> None:
-        self._nodes = [EndedNode(run_directory, i, node.name) for i, node in enumerate(nodes)]
+        self.problems: list[str] = []
+        self._nodes = [self._open_node(run_directory, i, node.name) for i, node in enumerate(nodes)]
+        # The node, service and number of each unacknowledged entry of a bundle mailbox.
+        self._entries: dict[Identity, tuple[int, int, int]] = {}
         # Whether the subject of each mailbox entry is acknowledged, by kind.
         self._acknowledged: dict[tuple[MailboxKind, Identity], bool] = {}
         self.reports: dict[Identity, ReportEntry] = {}
         # By submission and offset: the nodes with a copy of that fragment, and the copies.
         self.submissions: dict[Identity, dict[int, list[tuple[int, HeldCopy]]]] = defaultdict(dict)
-        for node in self._nodes:
-            self._read_mailboxes(node, "bundles")
-            self._read_mailboxes(node, "reports")
+        for index in range(len(nodes)):
+            self._read_mailboxes(index, "bundles")
+            self._read_mailboxes(index, "reports")
         copies = [
             (i, copy) for i, node in enumerate(self._nodes) for copy in node.held.index.copies
         ]
@@ -33,10 +47,28 @@ class Inventory:
         for index, copy in copies:
             self._add_copy(index, copy)
 
+    def number_submissions(self) -> dict[tuple[int, int], dict[int, Identity]]:
+        """Return the submissions by destination node and service, and then by number.
+
+        One that has reached its endpoint has the number that a receiver gets. The others follow.
+        """
+        endpoints: dict[tuple[int, int], dict[int, Identity]] = defaultdict(dict)
+        for identity, (node, service, number) in self._entries.items():
+            endpoints[node, service][number] = identity
+        last_numbers: dict[tuple[int, int], int] = {}
+        for identity, fragments in self.submissions.items():
+            if identity not in self._entries:
+                header = next(iter(fragments.values()))[0][1].header
+                endpoint = node, service = header.destination, header.destination_service
+                last_number = self._nodes[node].get_mailbox("bundles", service).get_last_number()
+                last_numbers[endpoint] = last_numbers.get(endpoint, last_number) + 1
+                endpoints[endpoint][last_numbers[endpoint]] = identity
+        return endpoints
+
     def describe_submission(self, identity: Identity, number: int) -> BundleEntry | None:
         """Return None if a fragment has expired or was corrupt; a report then says so."""
-        copies = [copies[0][1] for copies in self.submissions[identity].values()]
-        if sum(copy.header.length for copy in copies) < copies[0].header.total_length:
+        copies = [copies[0][1] for copies in self.submissions.get(identity, {}).values()]
+        if not copies or sum(copy.header.length for copy in copies) < copies[0].header.total_length:
             return None
         return build_entry(number, (*identity, 0), [(copy.header, copy.gaps) for copy in copies])
 
@@ -44,7 +76,7 @@ class Inventory:
         """Yield an intact copy of each fragment, or raise `CorruptPayloadError`."""
         for offset, copies in self.submissions[identity].items():
             payloads = (
-                self._nodes[node].held.read_payload(copy)
+                self._read_copy(node, copy)
                 for node, copy in copies
                 if copy.gaps == copies[0][1].gaps
             )
@@ -53,15 +85,33 @@ class Inventory:
                 raise CorruptPayloadError(f"no copy of the fragment at offset {offset} is intact")
             yield payload
 
-    def _read_mailboxes(self, node: EndedNode, kind: MailboxKind) -> None:
+    def _open_node(self, run_directory: Path, node: int, node_name: str) -> EndedNode:
+        try:
+            held = load_held_bundles(run_directory, node, node_name)
+        except InputError as error:
+            self.problems += error.problems
+            held = HeldBundles(HeldIndex(0, {}, {}, []), run_directory)
+        return EndedNode(run_directory, node, node_name, held)
+
+    def _read_copy(self, node: int, copy: HeldCopy) -> memoryview | None:
+        with contextlib.suppress(DamagedExportError, OSError):  # another copy may be readable
+            return self._nodes[node].held.read_payload(copy)
+        return None
+
+    def _read_mailboxes(self, index: int, kind: MailboxKind) -> None:
+        node = self._nodes[index]
         for service in node.list_services(kind):
             for entry in node.remove_acknowledged(kind, service):
                 self._acknowledged[kind, (entry[0], entry[1])] = True
             mailbox = node.get_mailbox(kind, service)
-            for entry in mailbox.acknowledge(mailbox.get_last_number()):
+            first_number = mailbox.get_acknowledged_number() + 1
+            entries = mailbox.acknowledge(mailbox.get_last_number())
+            for number, entry in enumerate(entries, first_number):
                 self._acknowledged[kind, (entry[0], entry[1])] = False
                 if kind == "reports":
                     self.reports[entry[0], entry[1]] = ReportEntry(0, *entry)
+                else:
+                    self._entries[entry[0], entry[1]] = index, service, number
 
     def _add_copy(self, node: int, copy: HeldCopy) -> None:
         header, subject = copy.header, copy.header.subject

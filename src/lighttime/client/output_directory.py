@@ -1,25 +1,29 @@
 """Saves each received bundle as one file, even if the process is killed at any point.
 
-A payload is synced under a hidden staging name and then hard-linked to its final name, which is
-atomic and never replaces a file. The staging name stays until the node has the acknowledgement,
-so if the bundle is received again, a link count above 1 shows that it was already saved.
+A payload is synced under a hidden staging name. That name is then added to a durable list, and the
+file is renamed, which is atomic and never replaces a file. A name that is listed but absent
+therefore shows that its bundle was saved, whatever has become of the file since. The name stays
+listed until the node has the acknowledgement. A lock admits one process per mailbox.
 """
 
 import ctypes
+import errno
+import fcntl
 import hashlib
 import itertools
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
 
 from lighttime.client.conversion import MAX_NAME_SIZE
-from lighttime.client.errors import CorruptPayloadError
+from lighttime.client.errors import CorruptPayloadError, EndpointBusyError
 from lighttime.client.model import Bundle
+from lighttime.plan.file_system import replace_file
 from lighttime.store.file_io import create_directory, start_writeback
 
 STAGING_PREFIX: Final = ".lighttime-"
@@ -27,6 +31,7 @@ STAGING_PREFIX: Final = ".lighttime-"
 MIN_SYNCFS_COUNT: Final = 32
 _MAX_EXTENSION_SIZE: Final = 32
 _UNSAFE_CHARACTERS: Final = re.compile(r"[/\x00-\x1f\x7f-\x9f]")
+_RENAME_NOREPLACE: Final = 1
 _libc: Final = ctypes.CDLL(None, use_errno=True)
 
 ChunkReader = Callable[[Bundle], Iterable[bytes | memoryview]]
@@ -52,32 +57,84 @@ def _generate_candidates(name: str) -> Iterator[str]:
         yield os.fsdecode(stem[: MAX_NAME_SIZE - len(suffix)] + suffix)
 
 
-class OutputDirectory(AbstractContextManager["OutputDirectory"]):
-    """Files in `directory`. `mailbox_name` identifies the run and the endpoint."""
+def _get_prefix(mailbox_name: str) -> str:
+    return f"{STAGING_PREFIX}{hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()[:16]}-"
 
-    def __init__(self, directory: Path, mailbox_name: str) -> None:
+
+@contextmanager
+def _hold_lock_file(path: Path) -> Iterator[None]:
+    """Lock `path`, and remove it afterwards. Raise `EndpointBusyError` if it is locked."""
+    while True:
+        with path.open("ab") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise EndpointBusyError(
+                    f"{path.parent}: another process is saving the same bundles here; continue or "
+                    "end that process"
+                ) from None
+            # Its previous holder may have removed the file meanwhile.
+            if path.exists() and os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                try:
+                    yield
+                finally:
+                    path.unlink(missing_ok=True)
+                return
+
+
+def _rename_exclusively(directory_fd: int, source: str, target: str) -> None:
+    """Rename `source`, or raise FileExistsError if `target` exists."""
+    arguments = directory_fd, os.fsencode(source), directory_fd, os.fsencode(target)
+    if not _libc.renameat2(*arguments, _RENAME_NOREPLACE):
+        return
+    if (error_number := ctypes.get_errno()) != errno.EINVAL:
+        raise OSError(error_number, os.strerror(error_number))
+    # NFS lacks the flag.
+    os.link(source, target, src_dir_fd=directory_fd, dst_dir_fd=directory_fd)
+    os.unlink(source, dir_fd=directory_fd)
+
+
+class OutputDirectory(AbstractContextManager["OutputDirectory"]):
+    """Files in `directory`. `mailbox_name` identifies the run and the endpoint.
+
+    `earlier_name` is the mailbox name with which releases up to 0.3.0 left staged files.
+    """
+
+    def __init__(self, directory: Path, mailbox_name: str, earlier_name: str = "") -> None:
         create_directory(directory)
         self.path = directory
-        self._fd = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-        digest = hashlib.sha256(os.fsencode(mailbox_name)).hexdigest()
-        self._prefix = f"{STAGING_PREFIX}{digest[:16]}-"
+        self._prefix = _get_prefix(mailbox_name)
+        self._list_path = directory / f"{self._prefix}saved"
+        self._partial_path = directory / f"{self._prefix}partial"
         self._candidates: dict[str, Iterator[str]] = {}  # for the names that have collided
         self._sync_error = 0
-        # Creating, syncing and linking files take similar times, so batches overlap in them.
+        with ExitStack() as resources:
+            self._fd = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+            resources.callback(os.close, self._fd)
+            resources.enter_context(_hold_lock_file(directory / f"{self._prefix}lock"))
+            if earlier_name:
+                for path in list(directory.glob(f"{_get_prefix(earlier_name)}*")):
+                    path.rename(directory / f"{self._prefix}{path.name[len(self._prefix) :]}")
+            self._saved_names = self._read_list()  # the staging names of unacknowledged files
+            self._discard_staged_files()
+            self._resources = resources.pop_all()
+        # Creating, syncing and renaming files take similar times, so batches overlap in them.
         self._stager = ThreadPoolExecutor(1)
         self._linker = ThreadPoolExecutor(1)
 
     def __exit__(self, *exception: object) -> None:
         self._stager.shutdown()
         self._linker.shutdown()
-        os.close(self._fd)
+        with self._resources:
+            self._discard_staged_files()
 
-    def remove_acknowledged(self, acknowledged_number: int) -> None:
-        """Remove the staging names that a killed process left after its acknowledgement."""
-        for path in self.path.glob(f"{self._prefix}*"):
-            match = re.fullmatch(r"(\d+)-[\d.]+", path.name.removeprefix(self._prefix))
-            if match and int(match[1]) <= acknowledged_number:
-                path.unlink()
+    def forget_acknowledged(self, acknowledged_number: int) -> None:
+        """Forget the bundles that a killed process had acknowledged."""
+        self._saved_names = {
+            name
+            for name in self._saved_names
+            if int(name.removeprefix(self._prefix).partition("-")[0]) > acknowledged_number
+        }
 
     def start_saving(
         self, bundles: list[Bundle], read_chunks: ChunkReader
@@ -89,24 +146,49 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
             return self._linker.submit(lambda: self._link_bundles(bundles, get_results()))
         return self._linker.submit(self._link_bundles, bundles, stage_bundles())
 
-    def remove_staged(self, bundles: list[Bundle]) -> None:
+    def forget_bundles(self, bundles: list[Bundle]) -> None:
         """Finish saved bundles that cannot be received again."""
-        self._linker.submit(self._unlink_bundles, bundles)
+        self._saved_names.difference_update(list(map(self._get_staging_name, bundles)))
+
+    def _discard_staged_files(self) -> None:
+        """Remove the staged files, once the list has only the names of saved bundles."""
+        staged_paths = list(self.path.glob(f"{self._prefix}[0-9]*"))
+        self._saved_names -= {path.name for path in staged_paths}
+        # A process may have been killed between a link and an unlink.
+        if linked_paths := [path for path in staged_paths if path.lstat().st_nlink > 1]:
+            paths = (p for p in self.path.iterdir() if not p.name.startswith(STAGING_PREFIX))
+            inodes = set()
+            for path in paths:
+                with suppress(FileNotFoundError):
+                    inodes.add(path.lstat().st_ino)
+            self._saved_names |= {p.name for p in linked_paths if p.lstat().st_ino in inodes}
+        if self._saved_names != self._read_list():  # on a full disk, a write would fail
+            self._write_list(self._saved_names)
+        for path in (*staged_paths, self._partial_path):
+            path.unlink(missing_ok=True)
+
+    def _read_list(self) -> set[str]:
+        return set(self._list_path.read_text().split() if self._list_path.exists() else ())
+
+    def _write_list(self, names: set[str]) -> None:
+        if names:
+            with replace_file(self._list_path, temporary_path=self._partial_path):
+                self._partial_path.write_text("\n".join(names))
+        else:
+            self._list_path.unlink(missing_ok=True)
+        os.fsync(self._fd)
 
     def _stage_bundles(
         self, bundles: list[Bundle], read_chunks: ChunkReader
     ) -> dict[int, SaveResult]:
         """Return the results of the bundles that are not staged, by number."""
         results: dict[int, SaveResult] = {}
-        for index, bundle in enumerate(bundles):
+        for bundle in bundles:
             try:
                 if not self._stage_bundle(bundle, read_chunks, len(bundles) < MIN_SYNCFS_COUNT):
                     results[bundle.number] = None
             except CorruptPayloadError as error:
                 results[bundle.number] = error
-            except Exception:
-                self._unlink_bundles([b for b in bundles[:index] if b.number not in results])
-                raise
         return results
 
     def _link_bundles(
@@ -114,6 +196,9 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
     ) -> list[SaveResult]:
         if len(bundles) >= MIN_SYNCFS_COUNT:
             self._sync_file_system()
+        os.fsync(self._fd)  # a listed name must not vanish in a power loss
+        staged_names = {self._get_staging_name(b) for b in bundles if b.number not in results}
+        self._write_list(staged_names | self._saved_names)
         names = [
             results[b.number] if b.number in results else self._link_bundle(b) for b in bundles
         ]
@@ -127,25 +212,16 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         if self._sync_error:
             raise OSError(self._sync_error, os.strerror(self._sync_error))
 
-    def _unlink_bundles(self, bundles: list[Bundle]) -> None:
-        for bundle in bundles:
-            with suppress(FileNotFoundError):  # a corrupt bundle has no file
-                os.unlink(self._get_staging_name(bundle), dir_fd=self._fd)
-
     def _get_staging_name(self, bundle: Bundle) -> str:
-        # The creation time differs between runs that used the same run directory.
+        # The creation time differs if a run was restored from a backup and reuses a number.
         return f"{self._prefix}{bundle.number}-{bundle.creation_time:.9f}"
 
     def _stage_bundle(self, bundle: Bundle, read_chunks: ChunkReader, syncs: bool) -> bool:
         """Write the staged file. Return False if `bundle` is already saved."""
         name = self._get_staging_name(bundle)
-        try:
-            fd = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=self._fd)
-        except FileExistsError:
-            if os.lstat(name, dir_fd=self._fd).st_nlink > 1:
-                return False
-            os.unlink(name, dir_fd=self._fd)
-            return self._stage_bundle(bundle, read_chunks, syncs)
+        if name in self._saved_names:
+            return False
+        fd = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=self._fd)
         try:
             offset = 0
             for chunk in read_chunks(bundle):
@@ -169,9 +245,10 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         name = original_name = choose_file_name(bundle)
         while True:
             try:
-                os.link(staging_name, name, src_dir_fd=self._fd, dst_dir_fd=self._fd)
+                _rename_exclusively(self._fd, staging_name, name)
             except FileExistsError:
                 candidates = _generate_candidates(original_name)
                 name = next(self._candidates.setdefault(original_name, candidates))
             else:
+                self._saved_names.add(staging_name)
                 return name

@@ -4,7 +4,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import chain, pairwise
@@ -22,10 +22,12 @@ from lighttime.analysis.audit.store_follower import StoreFollower
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT, TaskPool
 from lighttime.analysis.audit.verdict import build_summary
 from lighttime.analysis.summary import Summary, write_summary
+from lighttime.ledger.checksum import has_valid_checksum
 from lighttime.ledger.export import get_ledger_path
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.errors import StoreError
 
 # Compressed bytes of ledgers per task, unless it is a single node. A record takes about 15 bytes.
 TASK_SIZE: Final = 8_000_000
@@ -87,8 +89,7 @@ class StoreExporter:
     def export_stores(self) -> None:
         """Write the results for the closed stores. An unreadable store raises `StoreError`."""
         evidence_directory = _get_evidence_directory(self._run_directory)
-        shutil.rmtree(evidence_directory, ignore_errors=True)
-        evidence_directory.mkdir(parents=True)
+        evidence_directory.mkdir(parents=True, exist_ok=True)
         for follower in self._followers:
             follower.request_stop()
         sizes = {
@@ -96,13 +97,20 @@ class StoreExporter:
             for node, directory in self.store_directories.items()
             if not any(node in follower.archive_sizes for follower in self._followers)
         }
+        groups = _group_nodes(sizes)
+        # A launcher may be downloading the files of an earlier export, so those that this one
+        # writes again are not deleted first.
+        names = {f"{nodes[0]:05d}.{tasks.LOCAL_STAGE}" for nodes in groups}
+        for path in evidence_directory.iterdir():
+            if path.name not in names:
+                path.unlink()
         with (
             closing(self),
             _create_pool(sum(sizes.values())) as pool,
             ThreadPoolExecutor(MAX_WORKER_COUNT) as executor,
         ):
             unfinished = executor.map(StoreFollower.finish_tasks, self._followers)
-            pool.run_tasks(chain.from_iterable(map(self._list_tasks, _group_nodes(sizes))))
+            pool.run_tasks(chain.from_iterable(map(self._list_tasks, groups)))
             pool.run_tasks(chain.from_iterable(unfinished))
         shutil.rmtree(self._run_directory / tasks.STAGING_DIRECTORY_NAME, ignore_errors=True)
         sync_path(self._run_directory / "ledger")
@@ -161,18 +169,40 @@ def summarize_run(run_directory: Path) -> Summary:
         return _join_evidence(pool, run_directory, Path(name), local_stage)
 
 
+def describe_ledger_damage(run_directory: Path, nodes: Iterable[int]) -> str:
+    """Verify the checksums of the ledgers of `nodes`. Return the first problem, or ""."""
+    for node in nodes:
+        path = get_ledger_path(run_directory / "ledger", node)
+        try:
+            if not has_valid_checksum(path):
+                return f"{path}: the file's checksum is missing or wrong"
+        except OSError as error:
+            return str(error)
+    return ""
+
+
 def _complete_audit(run_directory: Path) -> Summary | None:
-    """Audit the results of `export_stores`; return None unless they cover each node once."""
+    """Audit the results of `export_stores`.
+
+    Return None unless they are intact, cover each node once, and stand for intact ledgers.
+    """
     directory = _get_evidence_directory(run_directory)
+    all_nodes = _list_nodes(run_directory)
     try:
         local_stage = tasks.open_stage(directory, tasks.LOCAL_STAGE)
-    except (OSError, ValueError, ZstdError):  # a power loss can truncate these unsynced files
+    except (OSError, ValueError, ZstdError):
         return None
     nodes = sorted(node for file in local_stage.files for node in file.result.digests)
-    if nodes != _list_nodes(run_directory):
+    if nodes != all_nodes or describe_ledger_damage(run_directory, nodes):
         return None
-    with _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool:
-        return _join_evidence(pool, run_directory, directory, local_stage)
+    for group in get_args(TableGroup):  # the output of an interrupted audit
+        for path in directory.glob(f"*.{group}"):
+            path.unlink()
+    try:
+        with _create_pool(sum(map(_measure_file, directory.iterdir()))) as pool:
+            return _join_evidence(pool, run_directory, directory, local_stage)
+    except StoreError:
+        return None
 
 
 def audit_run(

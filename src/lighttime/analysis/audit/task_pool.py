@@ -48,7 +48,12 @@ class Worker:
         if not reply:
             raise ChildProcessError(f"an audit worker exited with status {process.wait()}")
         if failure := msgspec.json.decode(reply, type=TaskFailure | None):
-            raise (StoreError if failure.is_store_error else OSError)(failure.message)
+            error = (StoreError if failure.is_store_error else OSError)(
+                os.fsdecode(failure.message)
+            )
+            if isinstance(error, OSError):
+                error.errno = failure.error_number
+            raise error
 
     def kill(self) -> None:
         if self._process is not None:

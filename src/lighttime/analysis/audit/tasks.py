@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
+from zstandard import ZstdError
 
 from lighttime.analysis.audit.evidence import Evidence, StageResult, merge_evidence
 from lighttime.analysis.audit.evidence_file import (
@@ -80,8 +81,9 @@ Steps = Generator[int, None, None]  # yields the number of records that the next
 
 
 class TaskFailure(msgspec.Struct):
-    message: str
+    message: bytes  # from `os.fsencode`, because it may have a path
     is_store_error: bool
+    error_number: int | None = None  # of an OSError
 
 
 class StageOutput(NamedTuple):
@@ -231,7 +233,10 @@ class TaskRunner:
         run_config, flows = self._get_input(_decode_path(task.run_directory))
         directory = _decode_path(task.evidence_directory)
         files, shared_tables = self._open_stage(directory, LOCAL_STAGE)
-        evidence = read_partitions(files, task.group, task.start, task.end) | shared_tables
+        try:
+            evidence = read_partitions(files, task.group, task.start, task.end) | shared_tables
+        except ZstdError as error:
+            raise CorruptStoreError(f"a file in {directory} is damaged: {error}") from error
         findings = Findings(run_config.plan)
         if task.group == "bundles":
             metrics = audit_bundles(flows, evidence, findings)
@@ -252,7 +257,11 @@ def main() -> None:
         try:
             runner.run_task(msgspec.json.decode(line, type=Task))
         except (StoreError, OSError) as error:
-            failure = TaskFailure(str(error), isinstance(error, StoreError))
+            failure = TaskFailure(
+                os.fsencode(str(error)),
+                isinstance(error, StoreError),
+                getattr(error, "errno", None),
+            )
         sys.stdout.buffer.write(msgspec.json.encode(failure) + b"\n")
         sys.stdout.buffer.flush()
 

@@ -9,11 +9,13 @@ import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from lighttime.analysis.audit.run_directory import audit_run
+from lighttime.analysis.summary import Summary
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.launch import provisioning
@@ -27,9 +29,11 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine
+from lighttime.cluster.local.results import describe_result_damage, retry_on_full_disk
 from lighttime.cluster.manifest import (
     MANIFEST_NAME,
     Manifest,
+    RunError,
     get_lock_path,
     read_manifest,
     update_manifest,
@@ -52,6 +56,12 @@ def _describe_ended_run(manifest: Manifest) -> str:
     if manifest.is_stopping and not manifest.closed_nodes:
         return "the nodes were told to close, which is final; `resume` closes and audits them"
     return ""
+
+
+def _has_custody(summary: Summary) -> bool:
+    """Return whether a node's store has a bundle or a report at the end of the audited run."""
+    stored_sizes = (node.final_storage_bytes for node in summary.nodes)
+    return bool(summary.bundles.held or summary.bundles.report_pending or any(stored_sizes))
 
 
 @dataclass
@@ -152,6 +162,8 @@ class Launcher:
                 f"{self.run_directory}: the run was started without a hosts file, so its nodes "
                 "have no mirrors and cannot move"
             )
+        if manifest.is_audited:  # nothing is written, so the directory may be read-only
+            return
         self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
         with contextlib.ExitStack() as resources:
 
@@ -199,13 +211,22 @@ class Launcher:
     def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:
         with hold_file_lock(get_lock_path(self.run_directory, "deployment")):
             manifest = read_manifest(self.run_directory)
-            is_deployable = not manifest.closed_nodes
+            damage = ""
+            if manifest.closed_nodes:
+                damage = describe_result_damage(self.run_directory, manifest.layout)
+            is_deployable = bool(damage) or not manifest.closed_nodes
             try:
                 manifest = renew_manifest(manifest) if is_deployable else manifest
             except InputError:
                 if not self._stop_requested.is_set():
                     raise
                 is_deployable = False  # a stop still reaches the hosts that answer
+            if damage and is_deployable:
+                self.on_warning(f"{damage}; collecting the results again")
+                with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+                    manifest = update_manifest(
+                        self.run_directory, closed_nodes=[], is_audited=False
+                    )
             deployment = Deployment.open(self.run_directory, manifest, self.spare_supervisor)
             if is_deployable:
                 provisioning.deploy_run(self.run_directory, manifest, deployment)
@@ -226,8 +247,18 @@ class Launcher:
             manifest = read_manifest(self.run_directory)
             if manifest.is_audited:
                 return False
+            if not manifest.closed_nodes:
+                raise RunError("another launcher is collecting the results again")
             self.on_status(build_run_status(self.run_directory, manifest, []))
             stop_time = manifest.plan_time if manifest.plan_time < manifest.plan_end else None
-            summary = audit_run(self.run_directory, self.start_time, stop_time)
-            update_manifest(self.run_directory, is_audited=True)
-        return summary.has_passed and not any(node.stored_bytes for node in manifest.closed_nodes)
+            audit = partial(audit_run, self.run_directory, self.start_time, stop_time)
+            summary = retry_on_full_disk(self.run_directory, audit)
+            # A node that was restarted after it had closed reports no stored bytes.
+            closed_nodes = [
+                msgspec.structs.replace(status, stored_bytes=node.final_storage_bytes)
+                for status, node in zip(manifest.closed_nodes, summary.nodes, strict=True)
+            ]
+            update_manifest(self.run_directory, is_audited=True, closed_nodes=closed_nodes)
+        if not manifest.layout.hosts or not summary.has_passed or _has_custody(summary):
+            return False
+        return not describe_result_damage(self.run_directory, manifest.layout)

@@ -10,8 +10,9 @@ from typing import Final
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
-from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
+from lighttime.cluster.local.results import describe_result_damage, retry_on_full_disk
 from lighttime.cluster.manifest import (
     MANIFEST_NAME,
     Manifest,
@@ -180,12 +181,20 @@ class Monitor:
         """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
         return self._poll_nodes() == nodes
 
+    def _transfer_results(self) -> None:
+        self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
+        if not self.deployment.layout.hosts:  # downloads are synced as they are written
+            for path in filter(
+                Path.exists, map(self._run_directory.joinpath, RESULT_DIRECTORY_NAMES)
+            ):
+                sync_tree(path)
+
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):
             if read_manifest(self._run_directory).closed_nodes:
                 return True
             try:
-                self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
+                retry_on_full_disk(self._run_directory, self._transfer_results)
             except (OSError, RunError) as error:
                 self._export_failure_count += isinstance(error, RunError)
                 can_retry = self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT
@@ -199,7 +208,11 @@ class Monitor:
                 raise RunError(f"cannot collect the ledgers: {error}") from error
             if not self._have_nodes_stayed_closed(nodes):
                 return False
-            sync_tree(self._run_directory / "ledger")
+            if damage := describe_result_damage(self._run_directory, self.deployment.layout):
+                self._export_failure_count += 1
+                if self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT:
+                    return False
+                raise RunError(f"cannot collect the results: {damage}")
             plan_time = min(node.plan_time for node in nodes)
             update_manifest(self._run_directory, closed_nodes=nodes, plan_time=plan_time)
         return True

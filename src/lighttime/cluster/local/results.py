@@ -1,7 +1,46 @@
 """Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
-from lighttime.analysis.audit.run_directory import StoreExporter
+import contextlib
+import errno
+import os
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Final, TypeVar
+
+from lighttime.analysis.audit.run_directory import StoreExporter, describe_ledger_damage
+from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.layout import Layout
+from lighttime.store import file_io
+from lighttime.store.errors import CorruptStoreError, StoreError
+
+ResultT = TypeVar("ResultT")
+
+_DISK_FULL_RETRY_INTERVAL_S: Final = 0.5
+
+
+def retry_on_full_disk(directory: Path, operation: Callable[[], ResultT]) -> ResultT:
+    """Return `operation()`, which writes below `directory`; if the disk stays full, name it.
+
+    Unlike `file_io.wait_for_space`, this has a deadline, because one attempt can take minutes.
+    """
+    deadline = None
+    while True:
+        try:
+            return operation()
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            deadline = deadline or time.monotonic() + file_io.DISK_FULL_TIMEOUT_SECONDS
+            if time.monotonic() >= deadline:
+                descriptor = os.open(directory, os.O_RDONLY)
+                disk = file_io.describe_disk(descriptor)
+                os.close(descriptor)
+                raise RunError(f"{disk} is full; free some space and resume the run") from error
+        time.sleep(_DISK_FULL_RETRY_INTERVAL_S)
 
 
 def create_exporter(state: HostState) -> StoreExporter:
@@ -14,6 +53,62 @@ def create_exporter(state: HostState) -> StoreExporter:
     return StoreExporter(stores, state.directory)
 
 
+def _has_held_files(layout: Layout) -> bool:
+    return bool(layout.hosts) and layout.speed is not None
+
+
+def _export_bundles(state: HostState, layout: Layout, nodes: list[int]) -> None:
+    """Raise `StoreError` once for each damaged payload, which a reopened store may repair."""
+    from lighttime.client.held_bundles import export_held_bundles  # imports Numba
+
+    damaged = {
+        (node, copy.header.stream, copy.sequence, copy.header.offset)
+        for node in nodes
+        for copy in export_held_bundles(
+            state.get_store_directory(layout.node_names[node]), state.directory, node
+        )
+    }
+    path = state.control_directory / "damaged-payloads.json"
+    known = read_record(path, set[tuple[int, int, int, int]]) or set()
+    if layout.mirror_hosts and damaged - known:
+        write_record(path, damaged | known)
+        name = layout.node_names[min(damaged - known)[0]]
+        raise CorruptStoreError(f"a client payload in the closed store of node {name} is damaged")
+
+
+def export_readable_bundles(
+    state: HostState, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
+) -> None:
+    """Export the client bundles of `nodes`, and leave no index for an unreadable store."""
+    from lighttime.client import held_bundles
+
+    assignment = state.read_assignment()
+    if assignment is None:
+        raise RunError(f"{state.directory} has no assignment")
+    for node in nodes:
+        if reads_mirrors:
+            directory = state.mirror_directory / str(node)
+        elif not has_ended or held_bundles.describe_export_damage(state.directory, node):
+            directory = state.get_store_directory(assignment.layout.node_names[node])
+        else:
+            continue
+        held_bundles.get_index_path(state.directory, node).unlink(missing_ok=True)
+        with contextlib.suppress(StoreError):
+            held_bundles.export_held_bundles(directory, state.directory, node)
+
+
+def describe_result_damage(run_directory: Path, layout: Layout) -> str:
+    """Verify the collected ledgers and client bundles. Return the first problem, or ""."""
+    nodes = range(len(layout.node_names))
+    if damage := describe_ledger_damage(run_directory, nodes):
+        return damage
+    if not _has_held_files(layout):
+        return ""
+    from lighttime.client.held_bundles import describe_export_damage
+
+    return next(filter(None, (describe_export_damage(run_directory, node) for node in nodes)), "")
+
+
 def export_results(state: HostState, exporter: StoreExporter) -> None:
     """Write the ledgers as Parquet, audit them locally, and delete the empty logs.
 
@@ -21,12 +116,10 @@ def export_results(state: HostState, exporter: StoreExporter) -> None:
     """
     assignment = state.read_assignment()
     assert assignment is not None
-    exporter.export_stores()
-    if assignment.layout.hosts and assignment.layout.speed is not None:
-        from lighttime.client.held_bundles import export_held_bundles  # imports Numba
-
-        for node, directory in exporter.store_directories.items():
-            export_held_bundles(directory, state.directory, node)
+    retry_on_full_disk(state.directory, exporter.export_stores)
+    if _has_held_files(assignment.layout):
+        export = partial(_export_bundles, state, assignment.layout, assignment.get_nodes())
+        retry_on_full_disk(state.directory, export)
     for path in state.log_directory.iterdir():
         if not path.stat().st_size:
             path.unlink()

@@ -1,5 +1,6 @@
 """Executes the requests that a host daemon receives from authenticated launchers."""
 
+import contextlib
 import select
 import shutil
 import signal
@@ -11,14 +12,16 @@ from typing import Final
 
 import msgspec
 
-from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
+from lighttime.cluster.local.result_files import list_held_files, list_result_files
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
+from lighttime.cluster.remote.worker import EXIT_REFUSED, EXPORT_LOCK_NAME, check_stores_exist
 from lighttime.plan.errors import InputError
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
@@ -51,14 +54,16 @@ class _Session:
         self.connection.send(msgspec.msgpack.encode(reply))
         return not error_text
 
-    def run_export(self, directory: Path) -> None:
+    def run_export(self, directory: Path, request: messages.ExportRequest) -> None:
         """Run `cluster.remote.worker` to its end, or until the launcher disconnects."""
         worker = spawn_module("lighttime.cluster.remote.worker", directory)
-        assert worker.stderr is not None
+        assert worker.stdin is not None and worker.stderr is not None
         output = b""
         poller = select.poll()  # `select.select` rejects descriptors from 1024 on
         poller.register(worker.stderr, select.POLLIN)
         try:
+            with contextlib.suppress(BrokenPipeError):  # the exit status has the reason
+                worker.stdin.write(msgspec.json.encode(request) + b"\n")
             while not self.is_closed:
                 if poller.poll(1000 * messages.HEARTBEAT_INTERVAL_S):
                     if not (chunk := worker.stderr.read(4096)):
@@ -71,6 +76,8 @@ class _Session:
             # A host shutdown signals every process. The launcher must see a lost host, whose
             # request it can repeat, rather than a failed request.
             self.connection.shutdown()
+        if worker.returncode == EXIT_REFUSED:
+            raise RunError(output.decode(errors="replace").strip())
         if worker.returncode:
             message = f"the export ended with status {worker.returncode}"
             raise RunError(f"{message}\n{output.decode(errors='replace')}".rstrip())
@@ -105,12 +112,10 @@ class RequestServer:
                 if session.send_result(lambda: self._get_run(run_id).state.run_id):
                     directory = self._get_run(run_id).state.input_directory
                     messages.send_files(session.connection, directory, directory.iterdir())
-            case messages.CollectResults(run_id):
-                if session.send_result(partial(self._export_ledgers, session, run_id)):
+            case messages.CollectResults(run_id) | messages.CollectHeldBundles(run_id):
+                paths: list[Path] = []
+                if session.send_result(lambda: paths.extend(self._export_files(session, request))):
                     directory = self._get_run(run_id).state.directory
-                    paths = [
-                        p for name in RESULT_DIRECTORY_NAMES for p in (directory / name).rglob("*")
-                    ]
                     messages.send_files(session.connection, directory, paths)
             case _:
                 session.send_result(partial(self._execute_request, request))
@@ -152,16 +157,24 @@ class RequestServer:
             raise RunError(f"{self._registry.directory} has no record of run {run_id}")
         return host
 
-    def _export_ledgers(self, session: _Session, run_id: str) -> None:
-        session.run_export(self._get_run(run_id).state.directory)
+    def _export_files(self, session: _Session, request: messages.ExportRequest) -> list[Path]:
+        """Return the files to send. A concurrent export replaces them only with equal ones."""
+        state = self._get_run(request.run_id).state
+        session.run_export(state.directory, request)
+        with hold_file_lock(state.control_directory / EXPORT_LOCK_NAME):
+            check_stores_exist(state)
+            if isinstance(request, messages.CollectHeldBundles):
+                return list_held_files(state, request.nodes)
+            return list_result_files(state)
 
     def _remove_run(self, host: LocalHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""
-        host.kill_nodes(host.get_status().epoch)
-        host.state.removed_path.touch()
-        for path in host.state.directory.iterdir():
-            if path != host.state.control_directory:
-                shutil.rmtree(path)
+        with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
+            host.kill_nodes(host.get_status().epoch)
+            host.state.removed_path.touch()
+            for path in host.state.directory.iterdir():
+                if path != host.state.control_directory:
+                    shutil.rmtree(path)
 
     def _serve_trial(self, session: _Session, arguments: bytes) -> None:
         def run_trial(directory: Path) -> None:
@@ -170,7 +183,7 @@ class RequestServer:
 
         with self._trial_server.create_directory() as name:
             directory = Path(name)
-            messages.receive_files(session.connection, directory)
+            messages.receive_files(session.connection, directory, sync=False)
             if session.send_result(partial(run_trial, directory)):
                 result_path = directory / messages.TRIAL_RESULT_NAME
                 messages.send_files(session.connection, directory, [result_path])

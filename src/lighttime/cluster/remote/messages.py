@@ -4,22 +4,27 @@ The daemon sends empty messages while it works on a request, so that a client ca
 operation from a silent host.
 """
 
+import os
 from collections.abc import Callable, Iterable
 from pathlib import Path, PurePosixPath
 from typing import Annotated, Final
 
 import msgspec
 import zstandard
+from xxhash import xxh3_64
 
 from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
+from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.store.file_io import create_directory
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 5
+PROTOCOL_VERSION: Final = 6
 HEARTBEAT_INTERVAL_S: Final = 0.5
 TRIAL_RESULT_NAME: Final = "result"
 _CHUNK_SIZE: Final = 1 << 20
 _COMPRESSION_LEVEL: Final = 1
+_PRIVATE_DIRECTORY_NAMES: Final = ("held",)  # has clients' payloads
 
 
 class Request(msgspec.Struct, frozen=True, tag=True):
@@ -95,10 +100,19 @@ class CollectResults(RunRequest, frozen=True):
     """Ledger, log and capture files follow the reply."""
 
 
+class CollectHeldBundles(RunRequest, frozen=True):
+    """The files in RUN/held follow the reply, for those of `nodes` whose stores are readable."""
+
+    nodes: list[int]
+    has_ended: bool  # False if the run has failed, and its stores may change again
+    reads_mirrors: bool
+
+
 class RemoveRun(RunRequest, frozen=True):
     """Delete the files of a run whose results have been collected."""
 
 
+ExportRequest = CollectResults | CollectHeldBundles
 AnyRequest = (
     DescribeMachine
     | RunTrial
@@ -113,6 +127,7 @@ AnyRequest = (
     | StopNodes
     | KillNodes
     | CollectResults
+    | CollectHeldBundles
     | RemoveRun
 )
 
@@ -122,15 +137,25 @@ class Reply(msgspec.Struct, frozen=True):
     error: str = ""
 
 
+class _FileTrailer(msgspec.Struct, frozen=True, array_like=True):
+    size: int  # when the file was opened
+    checksum: int
+
+
 def send_files(connection: BlockingConnection, directory: Path, paths: Iterable[Path]) -> None:
-    """Send the regular files among `paths`, with names relative to `directory`."""
-    files = [path for path in paths if path.is_file()]
+    """Send `paths`, except for directories, with names relative to `directory`."""
+    files = [path for path in paths if not path.is_dir()]
     connection.send(msgspec.msgpack.encode([str(path.relative_to(directory)) for path in files]))
     for path in files:
         with path.open("rb") as file:
-            while chunk := file.read(_CHUNK_SIZE):
+            size = remaining_size = os.fstat(file.fileno()).st_size
+            digest = xxh3_64()
+            while chunk := file.read(min(remaining_size, _CHUNK_SIZE)):
+                remaining_size -= len(chunk)
+                digest.update(chunk)
                 connection.send(zstandard.compress(chunk, _COMPRESSION_LEVEL))
         connection.send(b"")
+        connection.send(msgspec.msgpack.encode(_FileTrailer(size, digest.intdigest())))
 
 
 def _decompress_chunk(chunk: bytes) -> bytes:
@@ -142,20 +167,50 @@ def _decompress_chunk(chunk: bytes) -> bytes:
         raise ProtocolError(f"malformed file chunk: {error}") from error
 
 
+def _receive_file(connection: BlockingConnection, path: Path, sync: bool) -> None:
+    # A repeated transfer overwrites the temporary file that a killed one left.
+    partial_path = path.with_name(f".{path.name}.partial")
+    with (
+        replace_file(path, sync=sync, temporary_path=partial_path),
+        partial_path.open("wb") as file,
+    ):
+        digest = xxh3_64()
+        while message := connection.receive():
+            chunk = _decompress_chunk(message)
+            digest.update(chunk)
+            file.write(chunk)
+        received = _FileTrailer(file.tell(), digest.intdigest())
+        expected = msgspec.msgpack.decode(connection.receive(), type=_FileTrailer)
+        if received != expected:
+            raise ProtocolError(
+                f"{path}: received {received.size} bytes with checksum {received.checksum:x}, "
+                f"expected {expected.size} bytes with checksum {expected.checksum:x}"
+            )
+
+
 def receive_files(
     connection: BlockingConnection,
     directory: Path,
     subdirectories: tuple[str, ...] = (),
     rename: Callable[[Path], Path] = Path,
+    *,
+    sync: bool = True,
 ) -> None:
-    """Receive `send_files`. The files must lie in `subdirectories`, or else in no subdirectory."""
+    """Receive `send_files`. Each file is verified, and then replaces its path atomically.
+
+    The files must lie in `subdirectories`, or else in no subdirectory.
+    """
+    parents = set()
     for name in msgspec.msgpack.decode(connection.receive(), type=list[str]):
         parts = PurePosixPath(name).parts
         is_permitted = len(parts) > 1 and parts[0] in subdirectories
         if not (is_permitted if subdirectories else len(parts) == 1) or {"..", "/"} & set(parts):
             raise ProtocolError(f"unexpected file name {name!r}")
         path = rename(directory / name)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("wb") as file:
-            while chunk := connection.receive():
-                file.write(_decompress_chunk(chunk))
+        if path.parent not in parents:
+            create_directory(path.parent, 0o700 if parts[0] in _PRIVATE_DIRECTORY_NAMES else 0o777)
+            parents.add(path.parent)
+        _receive_file(connection, path, sync)
+    if sync:
+        for parent in parents:
+            sync_path(parent)

@@ -160,5 +160,14 @@ class RemoteHost(DaemonClient):
         self.send_request(messages.CollectResults(self._run_id))
         self.download_files(run_directory, RESULT_DIRECTORY_NAMES)
 
+    def collect_held_bundles(
+        self, directory: Path, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
+    ) -> None:
+        """Replace the files of `nodes` in `directory`/held, as far as their stores are readable."""
+        self.send_request(
+            messages.CollectHeldBundles(self._run_id, nodes, has_ended, reads_mirrors)
+        )
+        self.download_files(directory, ("held",))
+
     def remove_run(self) -> None:
         self.send_request(messages.RemoveRun(self._run_id))
