@@ -1,0 +1,265 @@
+"""Hosts delete nothing before the launcher has a verified, durable copy of their results."""
+
+import os
+import shutil
+import socket
+import stat
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from random import Random
+
+import msgspec
+import pytest
+import zstandard
+
+from lighttime.analysis.audit.run_directory import audit_run
+from lighttime.client import Client
+from lighttime.cluster.launch import launcher
+from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.launch.status import get_run_status
+from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.result_files import list_result_files
+from lighttime.cluster.manifest import read_manifest, update_manifest
+from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
+from lighttime.cluster.remote import messages
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.emulator.context import PHASE_CLOSED
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.transport.blocking import BlockingConnection
+from tests.client.test_send_recv import read_files
+from tests.support.cluster import (
+    find_local_hosts,
+    read_summary,
+    start_cluster,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.commands import capture_command
+from tests.support.live_run import PLAN_END, start_live_run
+from tests.support.scenarios import both_ways, make_scenario
+from tests.support.stores import damage_payload, flip_byte
+
+CONTENTS = {name: Random(name).randbytes(100_000) for name in ("first", "second")}
+LATE_SCENARIO = make_scenario(both_ways("rover", "earth", PLAN_END - 100, PLAN_END))
+
+
+class SimulatedKill(BaseException):
+    pass
+
+
+def submit_contents(run_directory):
+    with Client(run_directory) as client:
+        for name, content in CONTENTS.items():
+            client.submit("rover", "rover", content, name=name)
+
+
+class HeldRun:
+    """A paced, mirrored run without a launcher, in which rover holds `CONTENTS`."""
+
+    def __init__(self, testbed, capsys):
+        self.directory, self._capsys = testbed.directory / "run", capsys
+        write_files(testbed.directory / "scenario", format_scenario(LATE_SCENARIO))
+        self.daemons, command = start_cluster(testbed, "scenario", 2, 10)
+        wait_for_status(self.directory, "running")
+        submit_contents(self.directory)
+        command.kill()
+        self.hosts = find_local_hosts(testbed.directory)
+        (self.store,) = testbed.directory.glob("*/runs/*/nodes/rover")
+
+    def close_nodes(self):
+        update_manifest(self.directory, is_stopping=True)
+        for host in self.hosts:
+            host.stop_nodes(has_finished=False)
+        wait_until(
+            lambda: all(n.phase == PHASE_CLOSED for h in self.hosts for n in h.get_status().nodes),
+            "the nodes have closed",
+        )
+
+    def run_command(self, name, *options, expected_status=0):
+        status, output = capture_command(self._capsys, name, self.directory, *options)
+        assert status == expected_status, output
+        return output
+
+
+@pytest.fixture
+def held_run(testbed, capsys):
+    return HeldRun(testbed, capsys)
+
+
+def test_results_are_synced_and_private_before_they_count_as_collected(held_run, monkeypatch):
+    synced_inodes, sync_descriptor = set(), os.fsync
+
+    def record_sync(descriptor):
+        if not read_manifest(held_run.directory).closed_nodes:
+            synced_inodes.add(os.fstat(descriptor).st_ino)
+        sync_descriptor(descriptor)
+
+    for name in ("pcap/rover,earth.pcap", "logs/rover.log"):
+        path = held_run.store.parents[1] / name
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(b"content")
+    monkeypatch.setattr(os, "fsync", record_sync)
+    held_run.run_command("stop")
+    directories = [held_run.directory / name for name in ("ledger", "held", "pcap", "logs")]
+    paths = [*directories, *(path for directory in directories for path in directory.iterdir())]
+    assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []
+    assert stat.S_IMODE((held_run.directory / "held").stat().st_mode) == 0o700
+
+
+def test_hosts_keep_the_stores_if_a_node_with_custody_restarted_after_its_close(held_run):
+    held_run.close_nodes()
+    update_manifest(held_run.directory, failure="a host was silent")
+    held_run.run_command("resume")
+    assert read_summary(held_run.directory)["bundles"]["held"] == 2
+    assert held_run.store.exists()
+    assert get_run_status(held_run.directory).nodes[0].stored_bytes > 200_000
+
+
+def test_payload_that_is_damaged_after_the_close_is_repaired_from_the_mirror(held_run, tmp_path):
+    held_run.close_nodes()
+    damage_payload(held_run.store, CONTENTS["first"][1000:1100])
+    held_run.run_command("resume")
+    for daemon in held_run.daemons.values():
+        daemon.cut_power()
+    held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_concurrent_exports_give_every_launcher_intact_files(held_run, tmp_path):
+    held_run.close_nodes()
+    manifest = read_manifest(held_run.directory)
+
+    def collect_results(directory):
+        with closing(Deployment.open(held_run.directory, manifest)) as deployment:
+            deployment.map_hosts(lambda _, host: host.collect_results(directory))
+        return read_files(directory / "held")
+
+    expected = collect_results(tmp_path / "reference")
+    # A download that began before an export keeps reading the complete file.
+    with (held_run.store.parents[1] / "held/00000.payload").open("rb") as download:
+        with ThreadPoolExecutor(3) as executor:
+            directories = [tmp_path / f"launcher-{index}" for index in range(3)]
+            assert list(executor.map(collect_results, directories)) == [expected] * 3
+        assert not os.fstat(download.fileno()).st_nlink
+        assert download.read() == expected["00000.payload"]
+
+
+def test_damaged_held_files_are_fetched_again_and_never_acknowledged(held_run, tmp_path):
+    held_run.run_command("stop")
+    held_directory = held_run.directory / "held"
+    ledger_inodes = {path.stat().st_ino for path in held_run.directory.glob("ledger/*")}
+    index = (held_directory / "00000.index").read_bytes()
+    flip_byte(held_directory / "00000.index", index.index(b"first"))
+    held_run.run_command("extract", "--out", tmp_path / "extracted")
+    assert read_files(tmp_path / "extracted") == CONTENTS
+    assert {path.stat().st_ino for path in held_run.directory.glob("ledger/*")} == ledger_inodes
+
+    options = ("--endpoint", "rover", "--out", tmp_path / "out")
+    os.truncate(held_directory / "00000.payload", 0)
+    held_run.run_command("recv", *options, "--count", 1)
+    os.truncate(held_directory / "00000.payload", 0)
+    for daemon in held_run.daemons.values():
+        daemon.cut_power()
+    assert "00000.payload" in held_run.run_command("recv", *options, expected_status=2)
+    (held_directory / "00000.payload").write_bytes(b"".join(CONTENTS.values()))
+    held_run.run_command("recv", *options)
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_failed_run_gives_its_bundles_from_a_mirror(held_run, tmp_path):
+    held_run.daemons[held_run.store.parents[3].name].cut_power()
+    update_manifest(held_run.directory, failure="the nodes cannot close")
+    assert "cannot fetch" in held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+    assert not (held_run.directory / "held").exists()
+
+
+def test_deleted_stores_are_named_in_one_line(held_run, tmp_path):
+    held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "out", "--count", 2)
+    held_run.run_command("stop")
+    shutil.rmtree(held_run.directory / "held")  # as in a run of 0.1.0
+    output = held_run.run_command("extract", "--out", tmp_path / "out", expected_status=2)
+    assert "were deleted after its audit" in output
+    assert "Traceback" not in output
+    assert [path.name for path in held_run.store.parents[1].iterdir()] == ["control"]
+
+
+def test_lost_store_does_not_strand_the_bundles_of_other_nodes(tmp_path, capsys):
+    with start_live_run(tmp_path, LATE_SCENARIO, speed=10) as run:
+        run.testbed.expected_exception = "CorruptStoreError"
+        submit_contents(run.directory)
+        wait_for_status(run.directory, "running")
+        run.command.kill()
+        find_local_hosts(tmp_path)[0].kill_processes()
+        (run.directory / "nodes/earth/current/log-0").unlink()
+        run.testbed.run_command("stop", "run", expected_status=1)
+    status, output = capture_command(capsys, "extract", run.directory, "--out", tmp_path / "out")
+    assert (status, "cannot read the bundles of node earth" in output) == (1, True)
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def interrupt_audit(testbed, scenario_directory, monkeypatch, hosts_file):
+    """Return a run directory whose launcher was killed between the collection and the audit."""
+
+    def kill_launcher(*_):
+        raise SimulatedKill
+
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
+    with monkeypatch.context() as patch, pytest.raises(SimulatedKill):
+        patch.setattr(launcher, "audit_run", kill_launcher)
+        Launcher(testbed.directory / "run").start_run(run_config, hosts_file)
+    return testbed.directory / "run"
+
+
+@pytest.mark.parametrize("has_host", [False, True])
+def test_ledger_that_is_truncated_before_the_audit_is_collected_again(
+    testbed, scenario_directory, expected_digest, monkeypatch, has_host
+):
+    hosts_file = None
+    if has_host:
+        hosts_file = read_hosts_file(testbed.write_hosts_file([testbed.start_daemon("host")]))
+    directory = interrupt_audit(testbed, scenario_directory, monkeypatch, hosts_file)
+    os.truncate(directory / "ledger/00001.parquet", 1000)
+    assert not audit_run(shutil.copytree(directory, testbed.directory / "copy")).has_passed
+    assert "collecting the results again" in testbed.run_command("resume", "run")
+    testbed.run_command("audit", "run")
+    assert read_summary(directory)["digest"] == expected_digest
+
+
+def test_damaged_evidence_is_replaced_by_an_audit_of_the_ledgers(
+    testbed, scenario_directory, expected_digest, monkeypatch
+):
+    directory = interrupt_audit(testbed, scenario_directory, monkeypatch, None)
+    flip_byte(min(directory.glob("ledger/evidence/*")), 20)
+    testbed.run_command("resume", "run")
+    assert read_summary(directory)["digest"] == expected_digest
+
+
+@pytest.mark.parametrize("speed", [None, 60.0])
+def test_outdated_files_of_moved_nodes_replace_no_result(tmp_path, speed):
+    hosts = [HostEntry("127.0.0.1", 1, "alpha"), HostEntry("127.0.0.1", 2, "beta")]
+    layout = Layout("0" * 16, ["a", "b"], [0, 1], speed, hosts)
+    state = HostState(tmp_path, layout.run_id)
+    own_names = {"ledger/00000.parquet", "pcap/a,b.pcap", "logs/a.log", "held/00000.index"}
+    moved_names = {"ledger/00001.parquet", "pcap/b,a.pcap", "logs/b.log", "held/00001.index"}
+    for name in own_names | moved_names | {"control/active"}:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).touch()
+    state.assignment_path.write_bytes(msgspec.json.encode(Assignment(layout, 0)))
+    expected = own_names | {"held/00000.payload"} | ({"pcap/alpha/b,a.pcap"} if speed else set())
+    for _ in range(2):
+        assert {str(path.relative_to(tmp_path)) for path in list_result_files(state)} == expected
+
+
+def test_file_that_shrinks_during_its_transfer_replaces_nothing(tmp_path):
+    (tmp_path / "name").write_bytes(b"old")
+    sender, receiver = map(BlockingConnection, socket.socketpair())
+    with sender, receiver, pytest.raises(OSError, match=r"received 3 bytes .* expected 4 bytes"):
+        sender.send(msgspec.msgpack.encode(["name"]))
+        for message in (zstandard.compress(b"new"), b"", msgspec.msgpack.encode([4, 0])):
+            sender.send(message)
+        messages.receive_files(receiver, tmp_path)
+    assert read_files(tmp_path) == {"name": b"old"}
