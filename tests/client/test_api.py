@@ -17,7 +17,7 @@ from lighttime.client import (
     upload,
 )
 from lighttime.client.connection import NodeConnection
-from lighttime.client.endpoints import connect_to_node
+from lighttime.client.endpoints import connect_to_node, read_run_identity
 from lighttime.emulator import client_protocol
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config_files import save_run_config
@@ -212,11 +212,15 @@ def test_node_answers_mutated_requests(client):
     offer = client_protocol.Offer(b"key", 1, 1, 2, 1, 2, 1, 0, 4, 0, b"\xa1\x64name\x41a")
     requests = [
         client_protocol.encode_message(client_protocol.Submit([offer], [(1, b"key")])) + b"data",
-        client_protocol.encode_message(client_protocol.Receive(b"", "bundles", 2, 0, 1, 0)),
-        client_protocol.encode_message(client_protocol.Acknowledge(b"", "bundles", 2, 1)),
+        client_protocol.encode_message(client_protocol.Receive("bundles", 2, 0, 1, 0)),
+        client_protocol.encode_message(client_protocol.Acknowledge("bundles", 2, 1)),
     ]
     reply_types = set()
+    run_id = read_run_identity(client.run_directory).run_id
+    hello = client_protocol.Hello(client_protocol.PROTOCOL_VERSION, run_id, 0, 1, b"id", 1)
     with connect_to_node(client.run_directory, 1) as connection:
+        connection.send(client_protocol.encode_message(hello))
+        connection.receive()
         for _ in range(1500):
             request = bytearray(random.choice(requests))
             request[random.randrange(len(request))] = random.choice([0, 2, random.randrange(256)])
@@ -229,9 +233,10 @@ def test_node_answers_mutated_requests(client):
 
 @pytest.mark.parametrize("kind", ["bundles", "reports"])
 def test_position_beyond_the_mailbox_is_an_error(client, kind):
-    request = client_protocol.Receive(b"id", kind, 99, after=440, max_count=1, wait_seconds=0)
+    request = client_protocol.Receive(kind, 99, after=440, max_count=1, wait_seconds=0)
+    run_id = read_run_identity(client.run_directory).run_id
     with (
-        closing(NodeConnection(client.run_directory, 0, "first", TIMEOUT_S)) as connection,
+        closing(NodeConnection(client.run_directory, run_id, 0, "first", TIMEOUT_S)) as connection,
         pytest.raises(InputError, match="number 440 exceeds the last received number 0"),
     ):
         connection.call(request, client_protocol.Entries)

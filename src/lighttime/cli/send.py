@@ -3,23 +3,26 @@
 import os
 import stat
 import sys
-from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Final
 
 import typer
 
-from lighttime.client import Client, ClientError, Submission
+from lighttime.client import Client, ClientError, RunEndedError, Submission
 from lighttime.client.api import DEFAULT_TIMEOUT_SECONDS
-from lighttime.client.conversion import check_payload_size, convert_lifetime
+from lighttime.client.conversion import check_payload_size, convert_lifetime, encode_key
+from lighttime.client.endpoints import read_endpoints
 from lighttime.client.model import Priority
-from lighttime.emulator.client_protocol import CHUNK_SIZE
+from lighttime.client.upload import UnreadableFileError, read_file
+from lighttime.emulator.client_protocol import CHUNK_SIZE, MAX_KEY_SIZE
 from lighttime.plan.errors import InputError
-from lighttime.plan.units import describe_size, parse_size
+from lighttime.plan.units import parse_size
 
-# The size of a pipe or device is unknown until it is read, so it is read into memory.
-MAX_PIPE_SIZE: Final = 250_000_000
+UNKNOWN_OUTCOME: Final = "files that are not listed may have been accepted too"
 
 
 def check_files(paths: list[str]) -> list[int]:
@@ -44,31 +47,64 @@ def check_files(paths: list[str]) -> list[int]:
     return sizes
 
 
-def read_file(path: str, size: int) -> bytes:
-    """Read a small regular file or, if `size` is 0, any other kind of file."""
-    try:
-        with open(path, "rb", buffering=0 if size else -1) as file:
-            payload: bytes = file.read() if size else file.read(MAX_PIPE_SIZE + 1)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
-    if len(payload) > MAX_PIPE_SIZE:
-        limit = describe_size(MAX_PIPE_SIZE)
-        raise InputError(f"{path}: a pipe or device may have at most {limit}; save it as a file")
-    return payload
+def derive_file_key(key: str, path: str) -> str:
+    file_key = f"{key}\0{Path(path)}"
+    encoded = os.fsencode(file_key)
+    # No path contains a null character, so a hash equals no key that is not hashed.
+    return file_key if len(encoded) <= MAX_KEY_SIZE else f"\0\0{sha256(encoded).hexdigest()}"
 
 
-def read_submissions(
-    files: Iterable[tuple[str, int]],
-    create_submission: Callable[..., Submission],
-    key: str | None,
-    green_size: int,
-) -> Iterator[Submission]:
-    for path, size in files:
-        payload = Path(path) if size > CHUNK_SIZE else read_file(path, size)
-        yield create_submission(
-            payload,
-            key=None if key is None else f"{key}\0{Path(path)}",
-            green_size=min(green_size, len(payload) if isinstance(payload, bytes) else size),
+class FileSender:
+    """Submits files with the options of `template`, whose key and green size apply to each."""
+
+    def __init__(self, client: Client, source: str, template: Submission) -> None:
+        self._client = client
+        self._source = source
+        self._template = template
+        self._unanswered_names: deque[str] = deque()
+        self.problems: list[str] = []  # of the files that are bad input
+        self.refusal_count = 0
+
+    def check_files(self, files: Iterable[tuple[str, int]]) -> None:
+        """Record a problem for each path and size that the run cannot take."""
+        for path, size in files:
+            try:
+                submission = self._build_submission(path, Path(path), size)
+                self._client.check_submission(self._source, submission, size)
+            except InputError as error:
+                self.problems.append(f"{typer.format_filename(path)}: {error}")
+
+    def send_files(self, files: Iterable[tuple[str, int]]) -> None:
+        for result in self._client.submit_stream(self._source, self._read_submissions(files)):
+            name = self._unanswered_names.popleft()
+            if isinstance(result, InputError):
+                self.problems.append(f"{name}: {result}")
+            elif isinstance(result, ClientError):
+                self.refusal_count += 1
+                print(f"error: {name}: refused: {result}", file=sys.stderr)
+            else:
+                state = "already accepted" if result.is_duplicate else "accepted"
+                print(f"{name}: {state} as {result.bundle_id}", flush=True)
+
+    def _read_submissions(self, files: Iterable[tuple[str, int]]) -> Iterator[Submission]:
+        for path, size in files:
+            name = typer.format_filename(path)
+            try:
+                payload = Path(path) if size > CHUNK_SIZE else read_file(Path(path))
+            except UnreadableFileError as error:
+                self.problems.append(f"{name}: {error}")
+                continue
+            self._unanswered_names.append(name)
+            size = len(payload) if isinstance(payload, bytes) else size
+            yield self._build_submission(path, payload, size)
+
+    def _build_submission(self, path: str, payload: bytes | Path, size: int) -> Submission:
+        key = self._template.key
+        return replace(
+            self._template,
+            payload=payload,
+            key=None if key is None else derive_file_key(key, path),
+            green_size=min(self._template.green_size, size),
             name=path.rpartition("/")[2],
         )
 
@@ -101,30 +137,37 @@ def send_command(
 ) -> None:
     """Submit files to a paced run, and exit once the source node has stored them durably."""
     convert_lifetime(lifetime)
-    files = zip(paths, check_files(paths), strict=True)
-    create_submission = partial(
-        Submission, destination, priority=priority, lifetime=lifetime, report_to=report_to
+    if key:
+        encode_key(key)
+    files = list(zip(paths, check_files(paths), strict=True))
+    template = Submission(
+        destination,
+        b"",
+        key=key,
+        priority=priority,
+        lifetime=lifetime,
+        report_to=report_to,
+        green_size=parse_size(green),
     )
-    submissions = read_submissions(files, create_submission, key, parse_size(green))
-    problems: list[str] = []
-    failure_count = 0
-    try:
-        with Client(run_directory, timeout=timeout) as client:
-            for endpoint in (source, destination, report_to or source):
-                client.resolve_endpoint(endpoint)
-            for path, result in zip(paths, client.submit_stream(source, submissions), strict=True):
-                name = typer.format_filename(path)
-                if isinstance(result, InputError):
-                    problems.append(f"{name}: {result}")
-                elif isinstance(result, ClientError):
-                    failure_count += 1
-                    print(f"error: {name}: refused: {result}", file=sys.stderr)
-                else:
-                    state = "already accepted" if result.is_duplicate else "accepted"
-                    print(f"{name}: {state} as {result.bundle_id}", flush=True)
-    except ClientError as error:
-        sys.exit(f"error: {error}; files that are not listed may have been accepted too")
-    if problems:
-        raise InputError(*problems)
-    if failure_count:
+    with Client(run_directory, timeout=timeout) as client:
+        client.check_submission(source, replace(template, key=None, green_size=0), 0)
+        if read_endpoints(run_directory).has_ended:
+            raise RunEndedError(f"{run_directory}: the run has ended")
+        sender = FileSender(client, source, template)
+        sender.check_files(files)
+        if sender.problems:
+            raise InputError(*sender.problems)
+        try:
+            sender.send_files(files)
+        except ClientError as error:
+            messages = [*sender.problems, f"{error}; {UNKNOWN_OUTCOME}"]
+            sys.exit("\n".join(f"error: {message}" for message in messages))
+        except InputError as error:
+            raise InputError(*sender.problems, f"{error}; {UNKNOWN_OUTCOME}") from error
+        except (KeyboardInterrupt, OSError):  # such as a closed standard output
+            print(f"warning: {UNKNOWN_OUTCOME}", file=sys.stderr)
+            raise
+    if sender.problems:
+        raise InputError(*sender.problems)
+    if sender.refusal_count:
         raise typer.Exit(1)

@@ -15,6 +15,7 @@ from lighttime.client.errors import (
 from lighttime.client.model import Bundle, ExpiryReport, Receipt, Submission
 from lighttime.client.receiver import Receiver
 from lighttime.emulator.client_protocol import MAX_PAYLOAD_SIZE
+from lighttime.plan.errors import InputError
 
 __all__ = [
     "MAX_PAYLOAD_SIZE",
@@ -25,6 +26,7 @@ __all__ = [
     "DiskFullError",
     "EndpointBusyError",
     "ExpiryReport",
+    "InputError",
     "KeyConflictError",
     "NodeDownError",
     "NodeUnreachableError",

@@ -1,16 +1,17 @@
 """The client of a paced run."""
 
+import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from os import PathLike
 from pathlib import Path
 from typing import Final, Self
-from weakref import WeakSet
+from weakref import WeakValueDictionary
 
 from lighttime.client.connection import NodeConnection, sleep_before_retry
 from lighttime.client.conversion import Converter
-from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, read_run_identity
 from lighttime.client.mailbox_connection import MailboxConnection
 from lighttime.client.model import (
     ExpiryReport,
@@ -40,8 +41,8 @@ def _wait_for_path(path: Path, start_time: float, timeout: float) -> bool:
     return True
 
 
-def _wait_for_run(run_directory: Path, timeout: float) -> RunConfig:
-    """Wait until the paced run in `run_directory` has endpoints, and return its input."""
+def _wait_for_run(run_directory: Path, timeout: float) -> tuple[str, RunConfig]:
+    """Wait until the paced run in `run_directory` has endpoints, and return its ID and input."""
     start_time = time.monotonic()
     input_directory = run_directory / "input"
     _wait_for_path(input_directory, start_time, min(timeout, DIRECTORY_TIMEOUT_SECONDS))
@@ -52,7 +53,10 @@ def _wait_for_run(run_directory: Path, timeout: float) -> RunConfig:
         sleep_before_retry(start_time)
     if not input_directory.exists():
         raise InputError(f"{run_directory}: not a run directory; it has no input directory")
-    _wait_for_path(input_directory / "replay.json", start_time, timeout)
+    input_path = input_directory / "replay.json"
+    if not _wait_for_path(input_path, start_time, timeout):
+        raise timeout_error
+    modification_time = input_path.stat().st_mtime_ns
     run_config = load_run_config(input_directory)
     if run_config.speed is None:
         raise InputError(
@@ -61,7 +65,10 @@ def _wait_for_run(run_directory: Path, timeout: float) -> RunConfig:
         )
     if not _wait_for_path(run_directory / ENDPOINTS_FILE_NAME, start_time, timeout):
         raise timeout_error
-    return run_config
+    run_id = read_run_identity(run_directory).run_id
+    if input_path.stat().st_mtime_ns != modification_time:  # another run has taken the directory
+        return _wait_for_run(run_directory, timeout)
+    return run_id, run_config
 
 
 class Client:
@@ -70,17 +77,22 @@ class Client:
     An endpoint is "ipn:NODE.SERVICE", "NAME:SERVICE", or a node name, which means service 1.
     `timeout` is how many wall seconds a call waits for a run that is starting or a node that is
     restarting.
-    Several threads may share a client. Receivers also work after the run has ended.
+    Several threads may share a client, and a forked process gets connections of its own.
+    Receivers also work after the run has ended. A client never uses a later run in the directory.
     """
 
     def __init__(
         self, run_directory: str | PathLike[str], *, timeout: float = DEFAULT_TIMEOUT_SECONDS
     ) -> None:
-        self._converter = Converter(_wait_for_run(Path(run_directory), timeout))
+        try:
+            self._run_id, run_config = _wait_for_run(Path(run_directory), timeout)
+        except OSError as error:
+            raise InputError(f"{error.filename or run_directory}: {error.strerror}") from error
+        self._converter = Converter(run_config)
         self.run_directory = Path(run_directory).absolute()
         self._timeout = timeout
         self._idle_submitters: dict[int, list[Submitter]] = defaultdict(list)  # by node
-        self._connections: WeakSet[NodeConnection] = WeakSet()
+        self._connections: WeakValueDictionary[int, NodeConnection] = WeakValueDictionary()
 
     def __enter__(self) -> Self:
         return self
@@ -91,6 +103,10 @@ class Client:
     def resolve_endpoint(self, endpoint: str) -> str:
         """Return `endpoint` as "ipn:NODE.SERVICE", or raise `InputError` if it is unknown."""
         return self._converter.resolve_endpoint(endpoint)
+
+    def check_submission(self, source: str, submission: Submission, size: int) -> None:
+        """Raise `InputError` if `submission` is invalid with a payload of `size` bytes."""
+        self._converter.build_offer(self._converter.find_endpoint(source), submission, size)
 
     def submit(
         self,
@@ -129,16 +145,28 @@ class Client:
 
     def submit_many(self, source: str, submissions: Iterable[Submission]) -> list[SubmitResult]:
         """Submit in pipelined batches. Return, in order, each receipt or the error of `submit`."""
-        return list(self.submit_stream(source, submissions))
+        results: list[SubmitResult] = []
+        try:
+            for result in self.submit_stream(source, submissions):
+                results.append(result)
+        except Exception as error:
+            count = sum(isinstance(result, Receipt) for result in results)
+            error.add_note(f"At least {count} of the submissions were accepted.")
+            raise
+        return results
 
     def submit_stream(
         self, source: str, submissions: Iterable[Submission]
     ) -> Iterator[SubmitResult]:
-        """Like `submit_many`, but submit only as the results are iterated."""
+        """Like `submit_many`, but submit only as the results are iterated.
+
+        An exception from `submissions` is raised after the results of all earlier submissions.
+        """
         endpoint = self._converter.find_endpoint(source)
         idle = self._idle_submitters[endpoint.node]
         try:
-            submitter = idle.pop()
+            while (submitter := idle.pop()).is_closed():
+                pass
         except IndexError:
             submitter = Submitter(self._create_connection(endpoint.node), self._converter)
         try:
@@ -163,14 +191,16 @@ class Client:
 
     def close(self) -> None:
         """Close all connections, including those of receivers."""
-        for idle in self._idle_submitters.values():
-            while idle:
-                idle.pop().close()
-        for connection in self._connections:
-            connection.close()
+        for idle in list(self._idle_submitters.values()):
+            with contextlib.suppress(IndexError):  # other threads take submitters too
+                while True:
+                    idle.pop().close()
+        for reference in self._connections.valuerefs():
+            if (connection := reference()) is not None:
+                connection.close()
 
     def _create_connection(self, node: int) -> MailboxConnection:
-        node_name = self._converter.nodes[node].name
-        connection = MailboxConnection(self.run_directory, node, node_name, self._timeout)
-        self._connections.add(connection)
+        name = self._converter.nodes[node].name
+        connection = MailboxConnection(self.run_directory, self._run_id, node, name, self._timeout)
+        self._connections[id(connection)] = connection
         return connection

@@ -1,12 +1,15 @@
 """A connection to one node that outlasts the node's restarts."""
 
 import contextlib
+import os
+import threading
 import time
 from collections import deque
 from pathlib import Path
 from typing import Final, TypeVar
+from weakref import WeakSet
 
-from lighttime.client.endpoints import connect_to_node
+from lighttime.client.endpoints import RunEndedError, connect_to_node, read_run_identity
 from lighttime.client.errors import NodeUnreachableError, create_error
 from lighttime.emulator.client_protocol import (
     MAX_WAIT_SECONDS,
@@ -26,6 +29,7 @@ from lighttime.transport.framing import AuthenticationError
 
 MIN_RETRY_SECONDS: Final = 0.002
 MAX_RETRY_SECONDS: Final = 0.1
+EPOCH_CHECK_SECONDS: Final = 1.0
 
 ReplyT = TypeVar("ReplyT", bound=Reply)
 
@@ -37,15 +41,28 @@ def sleep_before_retry(start_time: float) -> None:
 
 
 class NodeConnection:
-    """Pipelines requests. All are idempotent, so the unanswered ones are repeated on reconnect."""
+    """Pipelines requests. All are idempotent, so the unanswered ones are repeated on reconnect.
 
-    def __init__(self, run_directory: Path, node: int, node_name: str, timeout: float) -> None:
+    It reaches only `node` of the run `run_id`. One thread uses it, but any may call `close`.
+    """
+
+    def __init__(
+        self, run_directory: Path, run_id: str, node: int, node_name: str, timeout: float
+    ) -> None:
         self._run_directory = run_directory
+        self._run_id = run_id
         self._node = node
         self._node_name = node_name
         self.timeout = timeout
+        self.is_closed = False
+        self._lock = threading.RLock()  # held while the socket is in use
+        self._client_id = os.urandom(16)
+        self._connection_count = 0
         self._connection: BlockingConnection | None = None
+        self._epoch = 0  # of the connected node
+        self._epoch_check_time = 0.0
         self._unanswered: deque[tuple[Buffer, ...]] = deque()
+        _CONNECTIONS.add(self)
 
     def call(self, request: Request, reply_type: type[ReplyT]) -> tuple[ReplyT, memoryview]:
         self.discard_unanswered()
@@ -54,17 +71,22 @@ class NodeConnection:
 
     def send_request(self, request: Request, *payloads: Buffer) -> None:
         """Send `request` if there is a connection. Otherwise `receive_reply` sends it."""
-        self._unanswered.append((encode_message(request), *payloads))
-        if self._connection is not None:
-            try:
-                self._connection.send(*self._unanswered[-1])
-            except OSError:
-                self._disconnect()
+        with self._lock:
+            self._check_open()
+            self._unanswered.append((encode_message(request), *payloads))
+            if self._connection is not None:
+                try:
+                    self._connection.send(*self._unanswered[-1])
+                except OSError:
+                    self._disconnect()
 
     def receive_reply(self, reply_type: type[ReplyT]) -> tuple[ReplyT, memoryview]:
         """Return the reply to the oldest unanswered request and its payloads, or raise."""
-        reply, payloads = decode_message(self._receive_message(), REPLY_DECODER)
-        self._unanswered.popleft()
+        with self._lock:
+            if not self._unanswered:
+                raise RuntimeError("the requests were sent by the process that forked this one")
+            reply, payloads = decode_message(self._receive_message(), REPLY_DECODER)
+            self._unanswered.popleft()
         if isinstance(reply, Failure):
             raise create_error(reply)
         if not isinstance(reply, reply_type):
@@ -73,49 +95,124 @@ class NodeConnection:
 
     def discard_unanswered(self) -> None:
         """Forget the requests that an exception, such as KeyboardInterrupt, left unanswered."""
-        if self._unanswered:
-            self.close()
+        with self._lock:
+            if self._unanswered:
+                self._unanswered.clear()
+                self._disconnect()
 
     def close(self) -> None:
+        """Make the call in progress, and all later ones, raise ValueError."""
+        self.is_closed = True
+        if (connection := self._connection) is not None:
+            connection.shutdown()
+        with self._lock:
+            self._disconnect()
+
+    def detach_from_parent(self) -> None:
+        """In a forked child, become another client, and leave the socket to the parent."""
+        self._lock = threading.RLock()
+        self._client_id = os.urandom(16)
         self._unanswered.clear()
         self._disconnect()
+
+    def _check_open(self) -> None:
+        if self.is_closed:
+            raise ValueError("the client was closed; a request in progress may have taken effect")
+
+    def _read_epoch(self) -> int:
+        """Return the run's current epoch, or raise if another run has taken its directory."""
+        identity = read_run_identity(self._run_directory)
+        if identity.run_id != self._run_id:
+            raise RunEndedError(
+                f"{self._run_directory}: the run {self._run_id} has ended, and the directory now "
+                f"holds the run {identity.run_id}"
+            )
+        return identity.epoch
 
     def _receive_message(self) -> memoryview:
         start_time = time.monotonic()
         while True:
+            self._check_open()
             try:
-                return (self._connection or self._reconnect()).receive_view()
+                return self._wait_for_message(self._connection or self._reconnect())
             except (AuthenticationError, PermissionError) as error:
-                self.close()
+                self.discard_unanswered()
                 raise InputError(f"no access to node {self._node_name}: {error}") from error
             except OSError as error:
                 self._disconnect()
+                self._check_open()
                 if time.monotonic() - start_time >= self.timeout:
-                    self.close()
+                    self.discard_unanswered()
                     raise NodeUnreachableError(
                         f"node {self._node_name} did not answer within {self.timeout:g} s "
                         f"({error}); see `lighttime status`"
                     ) from error
             sleep_before_retry(start_time)
 
+    def _wait_for_message(self, connection: BlockingConnection) -> memoryview:
+        deadline = time.monotonic() + self.timeout + MAX_WAIT_SECONDS
+        while True:
+            self._check_open()
+            self._check_epoch()
+            timeout = min(EPOCH_CHECK_SECONDS, max(0, deadline - time.monotonic()))
+            if connection.wait_until_readable(timeout):
+                return connection.receive_view()
+            if time.monotonic() >= deadline:
+                raise TimeoutError("timed out")
+
+    def _check_epoch(self) -> None:
+        """Leave a node that `resume` has replaced. It answers all that needs no commit."""
+        if time.monotonic() < self._epoch_check_time:
+            return
+        self._epoch_check_time = time.monotonic() + EPOCH_CHECK_SECONDS
+        epoch = self._epoch
+        with contextlib.suppress(OSError, InputError):  # nodes outlive their run directory
+            epoch = self._read_epoch()
+        if epoch > self._epoch:
+            raise ConnectionAbortedError(f"epoch {epoch} has replaced epoch {self._epoch}")
+
     def _reconnect(self) -> BlockingConnection:
-        with contextlib.ExitStack() as cleanup:
-            connection = cleanup.enter_context(connect_to_node(self._run_directory, self._node))
+        self._epoch = self._read_epoch()
+        self._connection = connection = connect_to_node(self._run_directory, self._node)
+        try:
             connection.set_timeout(self.timeout + MAX_WAIT_SECONDS)
-            hello = encode_message(Hello(PROTOCOL_VERSION))
-            connection.send(hello)
-            if connection.receive() != hello:
-                raise InputError(
-                    f"node {self._node_name} does not speak client protocol {PROTOCOL_VERSION}; "
-                    "use the lighttime version that started the run"
-                )
+            self._exchange_greetings(connection)
             for parts in self._unanswered:
                 connection.send(*parts)
-            cleanup.pop_all()
-        self._connection = connection
+        except BaseException:
+            self._disconnect()
+            raise
         return connection
+
+    def _exchange_greetings(self, connection: BlockingConnection) -> None:
+        self._connection_count += 1
+        expected_node = (self._run_id, self._epoch, self._node)
+        hello = Hello(PROTOCOL_VERSION, *expected_node, self._client_id, self._connection_count)
+        connection.send(encode_message(hello))
+        reply, _ = decode_message(self._wait_for_message(connection), REPLY_DECODER)
+        if not isinstance(reply, Hello) or reply.version != PROTOCOL_VERSION:
+            raise InputError(
+                f"node {self._node_name} does not speak client protocol {PROTOCOL_VERSION}; "
+                "use the lighttime version that started the run"
+            )
+        if not hello.is_served_by(reply):
+            raise ConnectionRefusedError(
+                f"node {reply.node} of the run {reply.run_id} answered, in epoch {reply.epoch}"
+            )
+        self._epoch = reply.epoch
 
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+
+_CONNECTIONS: Final[WeakSet[NodeConnection]] = WeakSet()
+
+
+def _detach_connections() -> None:
+    for connection in _CONNECTIONS:
+        connection.detach_from_parent()
+
+
+os.register_at_fork(after_in_child=_detach_connections)

@@ -17,6 +17,7 @@ from lighttime.emulator.client_protocol import (
     Entries,
     Offer,
     ReportEntry,
+    describe_oversized_payload,
 )
 from lighttime.emulator.mailbox_reader import get_stream_nodes
 from lighttime.emulator.tcpcl.addressing import map_external_nodes
@@ -54,7 +55,7 @@ def convert_lifetime(lifetime: Lifetime | None) -> int:
     return math.ceil(duration)
 
 
-def _encode_key(key: str | None) -> bytes:
+def encode_key(key: str | None) -> bytes:
     if key is None:
         return b"\xff" + os.urandom(12)  # no UTF-8 text has this prefix
     encoded = os.fsencode(key)
@@ -65,6 +66,7 @@ def _encode_key(key: str | None) -> bytes:
 
 class Converter:
     def __init__(self, run_config: RunConfig) -> None:
+        self._run_config = run_config
         self.nodes = run_config.plan.nodes
         self.find_endpoint = cache(NodeResolver(self.nodes).find_endpoint)
         self._format_source = cache(
@@ -98,11 +100,13 @@ class Converter:
         if len(name) > MAX_NAME_SIZE:
             raise InputError(f"name must have at most {MAX_NAME_SIZE} bytes, not {len(name)}")
         destination, external = self.find_destination(submission.destination)
+        if problem := describe_oversized_payload(self._run_config, destination.node, size):
+            raise InputError(problem)
         report_to = (
             source if submission.report_to is None else self.find_endpoint(submission.report_to)
         )
         return Offer(
-            key=_encode_key(submission.key),
+            key=encode_key(submission.key),
             source_service=source.service,
             destination=destination.node,
             destination_service=destination.service,
@@ -115,9 +119,10 @@ class Converter:
             metadata=encode_metadata(Metadata(name, destination=external)),
         )
 
-    def build_receipt(self, accepted: Accepted) -> Receipt:
+    def build_receipt(self, accepted: Accepted, has_generated_key: bool) -> Receipt:
         bundle_id = self.format_bundle_id(accepted.stream, accepted.sequence)
-        return Receipt(bundle_id, accepted.created / SECOND, accepted.is_duplicate)
+        is_duplicate = accepted.is_duplicate and not has_generated_key
+        return Receipt(bundle_id, accepted.created / SECOND, is_duplicate)
 
     def build_bundles(self, entries: Entries, payloads: memoryview) -> list[Bundle]:
         """A bundle above `CHUNK_SIZE` has an empty `payload`."""

@@ -45,6 +45,7 @@ _ERROR_TYPES: Final[dict[FailureReason, type[ClientError] | type[InputError]]] =
     "storage_full": StorageFullError,
     "disk_full": DiskFullError,
     "interrupted": NodeUnreachableError,
+    "damaged": ClientError,
     "starting": NodeUnreachableError,
     "down": NodeDownError,
     "ended": RunEndedError,

@@ -14,19 +14,24 @@ if TYPE_CHECKING:
 
 
 class MailboxConnection(NodeConnection):
-    def __init__(self, run_directory: Path, node: int, node_name: str, timeout: float) -> None:
-        super().__init__(run_directory, node, node_name, timeout)
+    def __init__(
+        self, run_directory: Path, run_id: str, node: int, node_name: str, timeout: float
+    ) -> None:
+        super().__init__(run_directory, run_id, node, node_name, timeout)
         self._ended_node: EndedNode | None = None
 
     def call_mailbox(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
         """Raise `RunEndedError` only for a `Receive` beyond the last entry of an ended run."""
-        if self._ended_node is None:
-            try:
-                return self.call(request, Entries)
-            except RunEndedError:
-                self.close()
-            self._ended_node = self._open_ended_node(request)
-        reply, parts = self._ended_node.answer_request(request)
+        with self._lock:
+            self._check_open()
+            if self._ended_node is None:
+                try:
+                    return self.call(request, Entries)
+                except RunEndedError:
+                    self.discard_unanswered()
+                    self._disconnect()
+                self._ended_node = self._open_ended_node(request)
+            reply, parts = self._ended_node.answer_request(request)
         if isinstance(reply, Failure):
             raise create_error(reply)
         is_empty = not reply.bundles and not reply.reports
@@ -36,6 +41,14 @@ class MailboxConnection(NodeConnection):
 
     def close(self) -> None:
         super().close()
+        with self._lock:
+            self._close_ended_node()
+
+    def detach_from_parent(self) -> None:
+        super().detach_from_parent()
+        self._close_ended_node()
+
+    def _close_ended_node(self) -> None:
         if self._ended_node is not None:
             self._ended_node.close()
             self._ended_node = None
@@ -44,7 +57,8 @@ class MailboxConnection(NodeConnection):
         from lighttime.client.ended_mailbox import EndedNode  # imports Numba
 
         start_time = time.monotonic()
-        while not read_endpoints(self._run_directory).has_ended:
+        while not self._has_run_ended():
+            self._check_open()
             if time.monotonic() - start_time >= self.timeout:
                 raise NodeUnreachableError(
                     f"node {self._node_name} has reached the plan's end, but the run did not close "
@@ -54,3 +68,8 @@ class MailboxConnection(NodeConnection):
         node = EndedNode(self._run_directory, self._node, self._node_name)
         node.claim_mailbox(request.kind, request.service)
         return node
+
+    def _has_run_ended(self) -> bool:
+        has_ended = read_endpoints(self._run_directory).has_ended
+        self._read_epoch()  # raises if those were the endpoints of another run
+        return has_ended

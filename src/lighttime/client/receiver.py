@@ -1,7 +1,6 @@
 """Reads and acknowledges the bundles or the expiry reports of one endpoint."""
 
 import math
-import os
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -21,6 +20,7 @@ from lighttime.emulator.client_protocol import (
     MailboxKind,
     MailboxRequest,
     Receive,
+    Repetition,
 )
 from lighttime.plan.errors import InputError
 
@@ -45,10 +45,10 @@ class Receiver(Generic[ItemT]):
         convert_entries: Callable[[Entries, memoryview], list[ItemT]],
     ) -> None:
         self._connection = connection
-        self._mailbox = (os.urandom(16), kind, service)
+        self._mailbox = (kind, service)
         self._convert_entries: Callable[[Entries, memoryview], list[ItemT]] = convert_entries
         self._received_number = 0
-        self._is_closed = False
+        self._is_continuous = False  # it has waited without a timeout
         self.acknowledged_number = 0
         try:
             self._call_node(Receive(*self._mailbox, 0, 0, 0))
@@ -84,14 +84,21 @@ class Receiver(Generic[ItemT]):
         if max_count < 1:
             raise InputError(f"max_count must be positive, not {max_count}")
         max_count = min(max_count, MAX_BATCH_COUNT)
+        self._is_continuous |= timeout is None
         deadline = math.inf if timeout is None else time.monotonic() + float(timeout)
         while True:
             wait_seconds = min(MAX_WAIT_SECONDS, max(0, deadline - time.monotonic()))
-            request = Receive(*self._mailbox, self._received_number, max_count, wait_seconds)
+            is_last = wait_seconds < MAX_WAIT_SECONDS
+            repetition: Repetition = "never" if is_last else "if_empty"
+            if self._is_continuous:
+                repetition = "always"
+            request = Receive(
+                *self._mailbox, self._received_number, max_count, wait_seconds, repetition
+            )
             items = self._convert_entries(*self._call_node(request))
             if items:
                 self._received_number = items[-1].number
-            if items or time.monotonic() >= deadline:
+            if items or (is_last and time.monotonic() >= deadline):
                 return items
 
     def acknowledge(self, last: ItemT | int) -> None:
@@ -100,11 +107,10 @@ class Receiver(Generic[ItemT]):
         self._call_node(Acknowledge(*self._mailbox, number))
 
     def close(self) -> None:
-        self._is_closed = True
         self._connection.close()
 
     def _call_node(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
-        if self._is_closed:
+        if self._connection.is_closed:
             raise ValueError("the receiver is closed")
         start_time = time.monotonic()
         while True:

@@ -9,7 +9,7 @@ from lighttime.client.connection import NodeConnection
 from lighttime.client.conversion import Converter
 from lighttime.client.errors import ClientError, create_error
 from lighttime.client.model import Payload, Receipt, Submission
-from lighttime.client.upload import UnreadableFileError, measure_file, read_chunks, upload_payload
+from lighttime.client.upload import UnreadableFileError, measure_file, read_file, upload_payload
 from lighttime.emulator.client_protocol import (
     CHUNK_SIZE,
     MAX_BATCH_COUNT,
@@ -37,13 +37,16 @@ class _Batch:
         self.payloads: list[bytes] = []
         self.size = 0
         self.upload: memoryview | Path | None = None  # the large payload of the only item
+        self.error: Exception | None = None  # ended the submissions after these items
 
 
 def _prepare_payload(payload: Payload) -> tuple[bytes | memoryview | Path, int]:
     """Return the payload, as `bytes` only if it fits in one chunk, and its size."""
     if isinstance(payload, Path):
         size = measure_file(payload)
-        return payload if size > CHUNK_SIZE else b"".join(read_chunks(payload, size)), size
+        if size > CHUNK_SIZE:
+            return payload, size
+        payload = read_file(payload)
     # The caller may reuse a mutable buffer for its next submission.
     data = payload if isinstance(payload, bytes) else memoryview(payload).tobytes()
     return memoryview(data) if len(data) > CHUNK_SIZE else data, len(data)
@@ -61,7 +64,11 @@ class Submitter:
     ) -> Iterator[SubmitResult]:
         self._connection.discard_unanswered()
         unanswered: deque[_Batch] = deque()
+        error = None
         for batch in self._build_batches(source, submissions):
+            error = batch.error
+            if not batch.items:
+                continue
             if batch.upload is not None:
                 while unanswered:
                     yield from self._receive_results(unanswered.popleft())
@@ -76,10 +83,15 @@ class Submitter:
                 yield from self._receive_results(unanswered.popleft())
         while unanswered:
             yield from self._receive_results(unanswered.popleft())
+        if error is not None:
+            raise error
+
+    def is_closed(self) -> bool:
+        return self._connection.is_closed
 
     def close(self) -> None:
         self._connection.discard_unanswered()
-        if self._released_keys:
+        if self._released_keys and not self.is_closed():
             self._send_batch(_Batch())
         self._connection.close()
 
@@ -87,27 +99,29 @@ class Submitter:
         self, source: Endpoint, submissions: Iterable[Submission]
     ) -> Iterator[_Batch]:
         batch = _Batch()
-        for submission in submissions:
-            try:
-                payload, size = _prepare_payload(submission.payload)
-                item = self._converter.build_offer(source, submission, size), submission.key is None
-            except InputError as error:
-                batch.items.append(error)
-            else:
-                if size > CHUNK_SIZE and batch.items:
+        try:
+            for submission in submissions:
+                try:
+                    payload, size = _prepare_payload(submission.payload)
+                    offer = self._converter.build_offer(source, submission, size)
+                except InputError as error:
+                    batch.items.append(error)
+                else:
+                    if size > CHUNK_SIZE and batch.items:
+                        yield batch
+                        batch = _Batch()
+                    batch.items.append((offer, submission.key is None))
+                    batch.size += size
+                    if isinstance(payload, bytes):
+                        batch.payloads.append(payload)
+                    else:
+                        batch.upload = payload
+                if len(batch.items) == MAX_BATCH_COUNT or batch.size >= MAX_BATCH_SIZE:
                     yield batch
                     batch = _Batch()
-                batch.items.append(item)
-                batch.size += size
-                if isinstance(payload, bytes):
-                    batch.payloads.append(payload)
-                else:
-                    batch.upload = payload
-            if len(batch.items) == MAX_BATCH_COUNT or batch.size >= MAX_BATCH_SIZE:
-                yield batch
-                batch = _Batch()
-        if batch.items:
-            yield batch
+        except Exception as error:  # the caller must first get the receipts of earlier batches
+            batch.error = error
+        yield batch
 
     def _send_batch(self, batch: _Batch) -> None:
         offers = [item[0] for item in batch.items if not isinstance(item, InputError)]
@@ -137,8 +151,8 @@ class Submitter:
             elif isinstance(reply := next(replies), Failure):
                 results.append(create_error(reply))
             else:
-                results.append(self._converter.build_receipt(reply))
                 offer, has_generated_key = item
+                results.append(self._converter.build_receipt(reply, has_generated_key))
                 if has_generated_key:
                     self._released_keys.append((offer.source_service, offer.key))
         return results

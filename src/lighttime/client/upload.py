@@ -11,13 +11,18 @@ from lighttime.emulator.client_protocol import (
     CHUNK_SIZE,
     Accepted,
     Failure,
+    FinishUpload,
     Offer,
     Submitted,
     Upload,
+    create_digest,
 )
 from lighttime.plan.errors import InputError
+from lighttime.plan.units import describe_size
 
 MAX_PIPELINE_CHUNKS: Final = 4
+# The size of a pipe, a device or a file in /proc is unknown until it is read into memory.
+MAX_PIPE_SIZE: Final = 250_000_000
 
 
 class UnreadableFileError(InputError):
@@ -34,6 +39,34 @@ def measure_file(path: Path) -> int:
     return status.st_size
 
 
+def _get_version(status: os.stat_result) -> tuple[int, int]:
+    return status.st_size, status.st_mtime_ns
+
+
+def read_file(path: Path) -> bytes:
+    """Read a pipe, a device or a small file to its end, or raise if the file changes meanwhile."""
+    try:
+        with path.open("rb") as file:
+            status = os.fstat(file.fileno())
+            payload = file.read(min(status.st_size, MAX_PIPE_SIZE) + 1)
+            if len(payload) > status.st_size:
+                payload += file.read(MAX_PIPE_SIZE + 1 - len(payload))
+            has_changed = False
+            if stat.S_ISREG(status.st_mode):
+                # The modification time is too coarse to show every write.
+                if payload and len(payload) == status.st_size:
+                    has_changed = os.pread(file.fileno(), len(payload), 0) != payload
+                has_changed |= _get_version(os.fstat(file.fileno())) != _get_version(status)
+    except OSError as error:
+        raise UnreadableFileError(f"cannot read {path}: {error.strerror}") from error
+    if has_changed:
+        raise UnreadableFileError(f"{path} changed while it was read")
+    if len(payload) > MAX_PIPE_SIZE:
+        limit = describe_size(MAX_PIPE_SIZE)
+        raise UnreadableFileError(f"a pipe or device may have at most {limit}; save it as a file")
+    return payload
+
+
 def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memoryview]:
     """Yield the `size` bytes of `payload`, or raise if its file changes meanwhile."""
     offsets = range(0, size, CHUNK_SIZE)
@@ -43,10 +76,11 @@ def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memor
     try:
         with payload.open("rb") as file:
             modification_time = os.fstat(file.fileno()).st_mtime_ns
-            for _ in offsets:
+            for offset in offsets:
                 chunk = file.read(CHUNK_SIZE)
-                status = os.fstat(file.fileno())
-                if (status.st_size, status.st_mtime_ns) != (size, modification_time):
+                is_complete = len(chunk) == min(CHUNK_SIZE, size - offset)
+                version = _get_version(os.fstat(file.fileno()))
+                if not is_complete or version != (size, modification_time):
                     raise UnreadableFileError(f"{payload} changed while it was read")
                 yield chunk
     except OSError as error:
@@ -56,13 +90,21 @@ def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memor
 def _attempt_upload(
     connection: NodeConnection, offer: Offer, payload: memoryview | Path
 ) -> Accepted | Failure:
+    digest = create_digest(offer)
     chunks = enumerate(read_chunks(payload, offer.size))
-    while True:
+    for _ in range(0, offer.size, CHUNK_SIZE):
         for index, chunk in chunks:
+            digest.update(chunk)
             connection.send_request(Upload(offer, index * CHUNK_SIZE), chunk)
             if index + 1 >= MAX_PIPELINE_CHUNKS:
                 break
         if results := connection.receive_reply(Submitted)[0].results:
+            return results[0]
+    # Only this request can be accepted, and its repetition after a restart needs no file.
+    while True:
+        if results := connection.call(FinishUpload(offer, digest.intdigest()), Submitted)[
+            0
+        ].results:
             return results[0]
 
 

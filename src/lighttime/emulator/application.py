@@ -4,21 +4,32 @@ from collections.abc import Callable
 from typing import Final
 
 from lighttime.emulator.client_protocol import (
+    PROTOCOL_VERSION,
     Failure,
+    Hello,
     MailboxKind,
 )
 from lighttime.emulator.client_submissions import ClientSubmissions, DeferredDispatch
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
+from lighttime.emulator.descriptors import compute_max_client_descriptor
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.mailbox import Mailbox, get_active_services, set_active_services
 
-# A receiver is active until this many checks, a second apart, find no request since its last one.
+# A receiver that does not wait is active until this many checks, a second apart, find no request.
 # A count instead of a deadline, which would expire while the node is paused.
 MAX_IDLE_CHECKS: Final = 5
 _IDLE_CHECK_SECONDS: Final = 1.0
+
+
+class MailboxOwner:
+    """A client or a TCPCL session. It stays active while it waits for bundles or for a reply."""
+
+    def __init__(self, is_waiting: bool) -> None:
+        self.is_waiting = is_waiting
+        self.unsent_reply_count = 0
 
 
 class ApplicationPort(MailboxReader):
@@ -32,24 +43,33 @@ class ApplicationPort(MailboxReader):
         self.submissions = ClientSubmissions(context, node_loop, self._dispatch)
         self._observed_agent: Agent | None = None
         self._observed_arrival_count = 0
-        self._claims: dict[tuple[MailboxKind, int], tuple[bytes, object]] = {}
+        self._claims: dict[tuple[MailboxKind, int], MailboxOwner] = {}
         self._idle_counts = dict.fromkeys(get_active_services(node_loop.node.agent.journal), 0)
         self.node_name = self._plan.nodes[context.node].name
+        self.greeting = Hello(PROTOCOL_VERSION, context.run_id, context.epoch, context.node)
+        neighbor_count = len(self._plan.get_neighbors(context.node))
+        self.max_descriptor = compute_max_client_descriptor(neighbor_count)
         # Called when a mailbox may have new entries.
         self.arrival_callbacks: list[Callable[[], None]] = []
         node_loop.after_events = self._notify_arrivals
         self._has_idle_timer = False
         self._schedule_idle_check()
 
+    def is_starting(self) -> bool:
+        """Return whether the node cannot answer requests yet, but will soon."""
+        node = self._node_loop.node
+        # Without the wall clock, a submission would get a creation time in the past.
+        has_clock = self._context.status[STATUS_WALL_ORIGIN] != 0
+        return node.has_crashed or not has_clock or node.is_restart_due()
+
     def begin_request(self) -> Failure | None:
         """Advance the node's clock, or return why the node cannot change its state."""
         node = self._node_loop.node
-        # Without the wall clock, a submission would get a creation time in the past.
-        is_starting = node.has_crashed or not self._context.status[STATUS_WALL_ORIGIN]
+        is_starting = self.is_starting()
         self._dispatch.admission_time = -1 if is_starting else self._node_loop.begin_client_event()
         if self._dispatch.admission_time >= 0:
             return None
-        if is_starting or node.is_restart_due():
+        if is_starting:
             return Failure("starting", f"node {self.node_name} is starting")
         if node.has_started:
             return Failure("ended", "the run has reached the end of its plan")
@@ -65,25 +85,19 @@ class ApplicationPort(MailboxReader):
         else:
             callback()
 
-    def claim_mailbox(
-        self, kind: MailboxKind, service: int, receiver_id: bytes, connection: object
-    ) -> bool:
-        """Reserve a mailbox for `connection`; return False if another receiver has it."""
-        claim = self._claims.get((kind, service))
-        if claim is not None and claim[0] != receiver_id:
+    def claim_mailbox(self, kind: MailboxKind, service: int, owner: MailboxOwner) -> bool:
+        """Reserve a mailbox for `owner`; return False if another one has it."""
+        if self._claims.setdefault((kind, service), owner) is not owner:
             return False
-        self._claims[kind, service] = (receiver_id, connection)
         if kind == "bundles":
             self._idle_counts[service] = 0
             self._store_active_services()
             self._schedule_idle_check()
         return True
 
-    def release_connection(self, connection: object) -> None:
-        """Release the mailboxes and the incomplete upload of a closed `connection`."""
-        self.submissions.close_upload(connection)
-        for key, claim in list(self._claims.items()):
-            if claim[1] is connection:
+    def release_mailboxes(self, owner: MailboxOwner) -> None:
+        for key, claimant in list(self._claims.items()):
+            if claimant is owner:
                 del self._claims[key]
                 if key[0] == "bundles":
                     self._idle_counts.pop(key[1], 0)
@@ -128,13 +142,17 @@ class ApplicationPort(MailboxReader):
                 callback()
 
     def _schedule_idle_check(self) -> None:
-        if not self._has_idle_timer and get_active_services(self._node_loop.node.agent.journal):
+        stored = get_active_services(self._node_loop.node.agent.journal)
+        if not self._has_idle_timer and (stored or self._idle_counts):
             self._has_idle_timer = True
             self._node_loop.loop.call_later(_IDLE_CHECK_SECONDS, self._check_idle_receivers)
 
     def _check_idle_receivers(self) -> None:
         self._has_idle_timer = False
         if self._node_loop.node.has_started and self._context.status[STATUS_WALL_ORIGIN]:
+            for (kind, service), owner in self._claims.items():
+                if kind == "bundles" and (owner.is_waiting or owner.unsent_reply_count):
+                    self._idle_counts[service] = 0
             self._idle_counts = {
                 service: count + 1
                 for service, count in self._idle_counts.items()

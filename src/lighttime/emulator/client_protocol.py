@@ -10,10 +10,14 @@ from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
+from xxhash import xxh3_64
 
 from lighttime.plan.constants import BULK, EXPEDITED, NEVER
+from lighttime.plan.fragments import compute_charge
+from lighttime.plan.units import describe_size
+from lighttime.scenario.run_config import RunConfig
 
-PROTOCOL_VERSION: Final = 2
+PROTOCOL_VERSION: Final = 3
 CLIENT_SERVICE_PREFIX: Final = "client-"
 MAX_PAYLOAD_SIZE: Final = 100_000_000_000
 # A larger payload travels in parts of this size, with `Upload` and `Download`.
@@ -31,12 +35,15 @@ _SIZE: Final = struct.Struct("<I")
 Natural = Annotated[int, Meta(ge=0, le=NEVER)]
 Service = Annotated[int, Meta(ge=0, le=MAX_SERVICE)]
 MailboxKind = Literal["bundles", "reports"]
+# After which replies to a `Receive` its receiver asks again without being told to.
+Repetition = Literal["never", "if_empty", "always"]
 FailureReason = Literal[
     "invalid",
     "key_conflict",
     "storage_full",
     "disk_full",
     "interrupted",
+    "damaged",
     "starting",
     "down",
     "ended",
@@ -66,9 +73,26 @@ class Offer(msgspec.Struct, array_like=True, gc=False):
 
 
 class Hello(Message):
-    """The first request, and its reply."""
+    """The first request, and its reply. The defaults decode a greeting of an earlier version.
+
+    The request names the node that the client expects, and the reply the one that it has reached.
+    A connection ends the connection with the same `client_id` and a lower `connection_number`.
+    """
 
     version: int
+    run_id: str = ""
+    epoch: int = 0
+    node: int = -1
+    client_id: bytes = b""
+    connection_number: int = 0
+
+    def is_served_by(self, reply: "Hello") -> bool:
+        """Return whether `reply` is from the expected node, in that epoch or a later one."""
+        return (
+            reply.version == self.version
+            and (reply.run_id, reply.node) == (self.run_id, self.node)
+            and reply.epoch >= self.epoch
+        )
 
 
 class Submit(Message):
@@ -77,7 +101,7 @@ class Submit(Message):
 
 
 class Upload(Message):
-    """The next chunk of one submission. `Submitted` has no result until it is decided.
+    """The next chunk of one submission. `Submitted` has a result only if it fails.
 
     The failure "interrupted" means that the node lacks the earlier chunks.
     """
@@ -86,21 +110,30 @@ class Upload(Message):
     offset: Natural
 
 
+class FinishUpload(Message):
+    """Accept the uploaded payload, or return the receipt that the offer's key has for `digest`.
+
+    The node reads the payload back in steps. Repeat the request until `Submitted` has a result.
+    """
+
+    offer: Offer
+    digest: Annotated[int, Meta(ge=0)]
+
+
 class Receive(Message):
     """Read unacknowledged mailbox entries with numbers above `after`."""
 
-    receiver_id: bytes
     kind: MailboxKind
     service: Service
     after: Natural
     max_count: Annotated[int, Meta(ge=0, le=MAX_BATCH_COUNT)]
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
+    repetition: Repetition = "never"
 
 
 class Acknowledge(Message):
     """Remove the mailbox entries up to and including `number`. The reply is `Entries`."""
 
-    receiver_id: bytes
     kind: MailboxKind
     service: Service
     number: Natural
@@ -109,7 +142,6 @@ class Acknowledge(Message):
 class Download(Message):
     """Read a chunk of a bundle. The reply is `Entries`, with no bytes if the bundle is corrupt."""
 
-    receiver_id: bytes
     kind: MailboxKind
     service: Service
     number: Natural
@@ -166,7 +198,7 @@ class Entries(Message):
 
 
 MailboxRequest = Receive | Download | Acknowledge
-Request = Hello | Submit | Upload | MailboxRequest
+Request = Hello | Submit | Upload | FinishUpload | MailboxRequest
 Reply = Hello | Submitted | Entries | Failure
 
 REQUEST_DECODER: Final[msgspec.msgpack.Decoder[Request]] = msgspec.msgpack.Decoder(Request)
@@ -175,6 +207,22 @@ REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(R
 
 def get_client_socket_path(runtime_directory: Path, node_index: int) -> Path:
     return runtime_directory / f"{CLIENT_SERVICE_PREFIX}{node_index}.sock"
+
+
+def create_digest(offer: Offer) -> xxh3_64:
+    """Return the hash that, updated with the payload, is stored with the offer's key."""
+    return xxh3_64(msgspec.msgpack.encode(offer))
+
+
+def describe_oversized_payload(run_config: RunConfig, destination: int, size: int) -> str:
+    """Say why the node `destination` can never store a payload of `size` bytes, or return ""."""
+    node = run_config.plan.nodes[destination]
+    if compute_charge(size, run_config.settings.max_bundle_size) <= node.bundle_capacity:
+        return ""
+    return (
+        f"node {node.name} cannot reassemble a payload of {size} bytes in its storage of "
+        f"{describe_size(node.bundle_capacity)}"
+    )
 
 
 def encode_message(message: Message) -> bytes:

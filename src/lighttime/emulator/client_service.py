@@ -8,12 +8,13 @@ from pathlib import Path
 
 import msgspec
 
-from lighttime.emulator.application import ApplicationPort
+from lighttime.emulator.application import ApplicationPort, MailboxOwner
 from lighttime.emulator.client_protocol import (
-    PROTOCOL_VERSION,
     REQUEST_DECODER,
+    Accepted,
     Entries,
     Failure,
+    FinishUpload,
     Hello,
     MailboxRequest,
     Receive,
@@ -34,9 +35,11 @@ class ClientService:
     def __init__(self, loop: EventLoop, port: ApplicationPort, socket_path: Path) -> None:
         self.loop = loop
         self.port = port
+        self.connections: dict[bytes, ClientConnection] = {}  # by `Hello.client_id`
         self.waiting: dict[ClientConnection, Receive] = {}
         port.arrival_callbacks.append(self._retry_waiting)
-        Acceptor(loop, create_listener(socket_path), partial(ClientConnection, self))
+        listener = create_listener(socket_path)
+        Acceptor(loop, listener, partial(ClientConnection, self), port.max_descriptor)
 
     def _retry_waiting(self) -> None:
         for connection, request in list(self.waiting.items()):
@@ -48,6 +51,8 @@ class ClientConnection(Connection):
         super().__init__(service.loop, stream)
         self._service = service
         self._port = service.port
+        self._hello: Hello | None = None
+        self._owner = MailboxOwner(False)
 
     def on_message(self, data: memoryview) -> None:
         self._end_wait(self._service.waiting.get(self))
@@ -59,26 +64,29 @@ class ClientConnection(Connection):
             self.handle_request(request, payloads, may_wait=True)
 
     def on_close(self, error: OSError | None) -> None:
-        self._service.waiting.pop(self, None)
-        self._port.release_connection(self)
+        self._end_requests()
+        self._port.release_mailboxes(self._owner)
 
     def handle_request(
         self, request: Request, payloads: memoryview | None = None, *, may_wait: bool
     ) -> None:
+        submissions = self._port.submissions
         failure = self._port.begin_request()
         if failure is not None and failure.reason == "starting":
             # The client connects again and repeats its unanswered requests.
             self.abort(None)
+        elif isinstance(request, Hello) != (self._hello is None):
+            self._send_reply(Failure("invalid", "a connection must begin with its only greeting"))
         elif isinstance(request, Hello):
-            self._send_reply(Hello(PROTOCOL_VERSION))
+            self._handle_greeting(request)
         elif isinstance(request, Submit):
             self._send_reply(self._submit_offers(request, payloads or memoryview(b""), failure))
         elif isinstance(request, Upload):
-            result = self._port.submissions.upload_chunk(
-                self, request, payloads or memoryview(b""), failure
-            )
-            self._send_reply(Submitted([] if result is None else [result]))
-        elif not self._port.claim_mailbox(request.kind, request.service, request.receiver_id, self):
+            chunk = payloads or memoryview(b"")
+            self._send_result(submissions.upload_chunk(self, request, chunk, failure))
+        elif isinstance(request, FinishUpload):
+            self._send_result(submissions.finish_upload(self, request, failure))
+        elif not self._port.claim_mailbox(request.kind, request.service, self._owner):
             endpoint = f"{self._port.node_name}:{request.service}"
             text = f"another receiver is reading the {request.kind} of {endpoint}"
             self._send_reply(Failure("busy", text))
@@ -90,6 +98,28 @@ class ClientConnection(Connection):
         else:
             mailbox = self._port.get_mailbox(request.kind, request.service)
             self._reply_or_wait(request, Entries(mailbox.get_acknowledged_number()), [], may_wait)
+
+    def _handle_greeting(self, hello: Hello) -> None:
+        """Fence the client's earlier connection, whose requests may still be on their way."""
+        if hello.is_served_by(self._port.greeting):
+            previous = self._service.connections.get(hello.client_id)
+            if previous is not None:
+                assert previous._hello is not None
+                if previous._hello.connection_number >= hello.connection_number:
+                    self.abort(None)
+                    return
+                previous.close()
+                previous._end_requests()
+                self._owner = previous._owner
+            self._hello = hello
+            self._service.connections[hello.client_id] = self
+        self._send_reply(self._port.greeting)
+
+    def _end_requests(self) -> None:
+        self._service.waiting.pop(self, None)
+        self._port.submissions.close_upload(self)
+        if self._hello is not None:
+            del self._service.connections[self._hello.client_id]
 
     def _submit_offers(
         self, request: Submit, payloads: memoryview, failure: Failure | None
@@ -106,6 +136,9 @@ class ClientConnection(Connection):
         self, request: MailboxRequest, reply: Reply, parts: list[memoryview], may_wait: bool
     ) -> None:
         is_empty = isinstance(reply, Entries) and not reply.bundles and not reply.reports
+        if isinstance(request, Receive):
+            repetition = request.repetition
+            self._owner.is_waiting = repetition == "always" or (is_empty and repetition != "never")
         if not (isinstance(request, Receive) and is_empty and may_wait and request.wait_seconds):
             self._send_reply(reply, *parts)
         elif self not in self._service.waiting:
@@ -116,6 +149,16 @@ class ClientConnection(Connection):
         if request is not None and self._service.waiting.get(self) is request:
             self.handle_request(request, may_wait=False)
 
+    def _send_result(self, result: Accepted | Failure | None) -> None:
+        self._send_reply(Submitted([] if result is None else [result]))
+
     def _send_reply(self, reply: Reply, *payloads: memoryview) -> None:
         self._service.waiting.pop(self, None)
-        self._port.finish_request(partial(self.send, encode_message(reply), *payloads))
+        self._owner.unsent_reply_count += 1
+        self._port.finish_request(partial(self._write_reply, self._owner, reply, payloads))
+
+    def _write_reply(
+        self, owner: MailboxOwner, reply: Reply, payloads: tuple[memoryview, ...]
+    ) -> None:
+        owner.unsent_reply_count -= 1
+        self.send(encode_message(reply), *payloads)

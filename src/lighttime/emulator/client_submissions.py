@@ -1,45 +1,34 @@
 """Takes the submissions of clients into custody at their source."""
 
+from secrets import randbits
 from time import monotonic_ns, time_ns
-
-import msgspec
-from crc32c import crc32c
-from xxhash import xxh3_64
+from typing import Final
 
 from lighttime.emulator.client_protocol import (
     Accepted,
     Failure,
+    FinishUpload,
     Offer,
     Upload,
+    create_digest,
+    describe_oversized_payload,
 )
 from lighttime.emulator.client_upload import StagedBatch, StagedSubmission
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW, REFUSED_STORAGE, STATE_NO_ROUTE
 from lighttime.plan.constants import SECOND
-from lighttime.plan.fragments import compute_charge
 from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, copy_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
 from lighttime.protocol.custody.holdings import RangeList
 
+_SEQUENCE_JUMP_BITS: Final = 40
+
 
 def _get_key_name(service: int, key: bytes) -> str:
     return f"key/{service}/{key.decode('latin-1')}"
-
-
-def _compute_digest(offer: Offer, payload: memoryview) -> int:
-    digest = xxh3_64(msgspec.msgpack.encode(offer))
-    digest.update(payload)
-    return digest.intdigest()
-
-
-def _add_checksum(fragment: Header, payload: memoryview) -> Header:
-    red_end = fragment.offset + fragment.length - fragment.green_length
-    fragment = copy_header(fragment)
-    fragment.checksum = crc32c(payload[fragment.offset : red_end])
-    return fragment
 
 
 class DeferredDispatch:
@@ -73,7 +62,7 @@ class ClientSubmissions:
         self._uploads: dict[object, StagedSubmission] = {}  # by connection
         self._used_streams: set[int] = set()
         # The store of a restarted process may be a backup that lacks the latest sequence numbers.
-        # A node allocates less than one per microsecond, so the clock exceeds them all.
+        # A node allocates less than one per microsecond, so a correct clock exceeds them all.
         self._min_sequence = time_ns() // 1000 if node_loop.node.context.incarnation else 0
 
     def submit_offers(
@@ -88,14 +77,31 @@ class ClientSubmissions:
             start = end
             end += offer.size
             results.append(self._submit_offer(offer, payloads[start:end], batch, start, failure))
+        batch.close()
         return results
 
     def upload_chunk(
         self, connection: object, request: Upload, chunk: memoryview, failure: Failure | None
-    ) -> Accepted | Failure | None:
-        """Like `submit_offers` for a part of a payload. Return None if more chunks must follow."""
+    ) -> Failure | None:
+        """Stage a part of a payload. `failure` is from `begin_request`."""
         refusal = None if request.offset else self._begin_upload(connection, request.offer, failure)
-        result = refusal or self._continue_upload(connection, request, chunk, failure)
+        refusal = refusal or self._continue_upload(connection, request, chunk, failure)
+        if refusal is not None:
+            self.close_upload(connection)
+        return refusal
+
+    def finish_upload(
+        self, connection: object, request: FinishUpload, failure: Failure | None
+    ) -> Accepted | Failure | None:
+        """Like `submit_offers` for a staged payload. Return None if more must be verified."""
+        offer = request.offer
+        result = self._find_receipt(offer, request.digest) or failure
+        if result is None:
+            staged = self._find_upload(connection, offer, offer.size)
+            if staged is None or not staged.fragments:
+                result = self._create_interruption()
+            else:
+                result = self._verify_upload(staged, request.digest)
         if result is not None:
             self.close_upload(connection)
         return result
@@ -123,15 +129,8 @@ class ClientSubmissions:
             decode_metadata(offer.metadata)
         except ValueError as error:
             return Failure("invalid", str(error))
-        destination = nodes[offer.destination]
-        max_bundle_size = self._context.run_config.settings.max_bundle_size
-        if compute_charge(offer.size, max_bundle_size) > destination.bundle_capacity:
-            return Failure(
-                "invalid",
-                f"node {destination.name} cannot reassemble a payload of {offer.size} bytes in "
-                f"its storage of {describe_size(destination.bundle_capacity)}",
-            )
-        return None
+        text = describe_oversized_payload(self._context.run_config, offer.destination, offer.size)
+        return Failure("invalid", text) if text else None
 
     def _submit_offer(
         self,
@@ -141,7 +140,9 @@ class ClientSubmissions:
         start: int,
         failure: Failure | None,
     ) -> Accepted | Failure:
-        digest = _compute_digest(offer, payload)
+        hasher = create_digest(offer)
+        hasher.update(payload)
+        digest = hasher.intdigest()
         result = self._find_receipt(offer, digest) or failure or self._check_offer(offer)
         if result is not None:
             return result
@@ -149,10 +150,19 @@ class ClientSubmissions:
         result = self._check_space(fragments)
         if result is not None:
             return result
-        sequence = self._allocate_sequence(fragments[0].stream)
-        fragments = [_add_checksum(fragment, payload) for fragment in fragments]
-        batch.adopt_submission(fragments, sequence, start)
-        return self._accept_submission(offer, digest, fragments, sequence)
+        header = fragments[0]
+        if not offer.size or batch.can_hold(fragments):
+            if offer.size and not batch.write_extent():
+                return self._create_damage_failure()
+            sequence = self._allocate_sequence(header.stream)
+            fragments = [batch.adopt_bundle(header, sequence, start)]
+            return self._accept_submission(offer, digest, fragments, sequence)
+        staged = StagedSubmission(self._node_loop.node.payloads, offer, fragments)
+        staged.append_chunk(payload)
+        while result is None:
+            result = self._verify_upload(staged, digest)
+        staged.close()
+        return result
 
     def _begin_upload(
         self, connection: object, offer: Offer, failure: Failure | None
@@ -171,29 +181,35 @@ class ClientSubmissions:
 
     def _continue_upload(
         self, connection: object, request: Upload, chunk: memoryview, failure: Failure | None
-    ) -> Accepted | Failure | None:
-        node = self._node_loop.node
+    ) -> Failure | None:
         offer = request.offer
         if not 0 < len(chunk) <= offer.size - request.offset:
             text = f"{len(chunk)} bytes at offset {request.offset} are no chunk of {offer.size}"
             return Failure("invalid", text)
-        staged = self._uploads.get(connection)
-        interruption = Failure("interrupted", f"node {self._node_name} lacks the earlier chunks")
-        if staged is None or staged.payloads is not node.payloads:
-            return interruption
-        if staged.size != request.offset or staged.offer != offer:
-            return interruption
+        staged = self._find_upload(connection, offer, request.offset)
+        if staged is None:
+            return self._create_interruption()
         if staged.fragments:
             if failure := failure or self._check_disk(len(chunk)):
                 return failure
-            node.agent.journal.request_sync()  # limits the client to the speed of disk and mirror
+            # This limits the client to the speed of disk and mirror.
+            self._node_loop.node.agent.journal.request_sync()
         staged.append_chunk(chunk)
-        if staged.size < offer.size:
+        return None
+
+    def _find_upload(self, connection: object, offer: Offer, size: int) -> StagedSubmission | None:
+        """Return the upload of `connection` if it has the first `size` bytes of `offer`."""
+        staged = self._uploads.get(connection)
+        if staged is None or staged.payloads is not self._node_loop.node.payloads:
             return None
-        digest = staged.digest.intdigest()
-        result = self._find_receipt(offer, digest)
-        if result is not None or not staged.fragments:
-            return result or interruption
+        return staged if staged.size == size and staged.offer == offer else None
+
+    def _verify_upload(self, staged: StagedSubmission, digest: int) -> Accepted | Failure | None:
+        """Verify a step of a complete payload, and take custody of it after the last one."""
+        if not staged.verify_step():
+            return self._create_damage_failure()
+        if staged.verified_size < staged.size:
+            return None
         created = self._allocate_creation_time()
         staged.fragments[0] = copy_header(staged.fragments[0])
         staged.fragments[0].origin = created
@@ -201,7 +217,14 @@ class ClientSubmissions:
             return failure
         sequence = self._allocate_sequence(staged.fragments[0].stream)
         fragments = staged.adopt_fragments(sequence, created)
-        return self._accept_submission(offer, digest, fragments, sequence)
+        return self._accept_submission(staged.offer, digest, fragments, sequence)
+
+    def _create_interruption(self) -> Failure:
+        return Failure("interrupted", f"node {self._node_name} lacks the earlier chunks")
+
+    def _create_damage_failure(self) -> Failure:
+        text = f"the disk of node {self._node_name} damaged the payload before it was accepted"
+        return Failure("damaged", text)
 
     def _find_receipt(self, offer: Offer, digest: int) -> Accepted | Failure | None:
         journal = self._node_loop.node.agent.journal
@@ -240,10 +263,14 @@ class ClientSubmissions:
 
     def _allocate_sequence(self, stream: int) -> int:
         agent = self._node_loop.node.agent
-        if stream not in self._used_streams:
+        if self._min_sequence and stream not in self._used_streams:
             self._used_streams.add(stream)
-            if agent.journal.get_counter(f"sequence/{stream}") < self._min_sequence:
-                agent.journal.set_value(f"sequence/{stream}", (self._min_sequence,))
+            sequence = agent.journal.get_counter(f"sequence/{stream}")
+            if sequence < self._min_sequence:
+                sequence = self._min_sequence
+            else:  # the clock was set back, so it is no bound on the numbers after a backup
+                sequence += randbits(_SEQUENCE_JUMP_BITS)
+            agent.journal.set_value(f"sequence/{stream}", (sequence,))
         return agent.admission.allocate_sequence(stream)
 
     def _accept_submission(

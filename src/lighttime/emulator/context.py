@@ -63,6 +63,8 @@ class NodeContext:
     open_store: Callable[[], Store]
     is_store_disposable: bool  # no client has had access to the node
     shared_objects: SharedObjects | None = None  # None disables checkpoints
+    run_id: str = ""
+    epoch: int = 0
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import contextlib
 import select
 import socket
+import time
 from collections import deque
 from typing import Self
 
@@ -20,6 +21,7 @@ from lighttime.transport.sockets import (
     Address,
     configure_socket,
     connect_socket,
+    set_deadline,
 )
 from lighttime.transport.tls import TlsSession
 
@@ -31,7 +33,7 @@ class PeerClosedError(ConnectionResetError):
 class BlockingConnection:
     """Owns `stream`. One thread may send while another receives.
 
-    With a `key`, the constructor performs the handshake, to which `timeout` applies. Afterwards
+    With a `key`, the constructor performs the handshake, within `timeout` in all. Afterwards
     calls block indefinitely unless `set_timeout` is called. Every failure raises OSError.
     """
 
@@ -54,7 +56,7 @@ class BlockingConnection:
             if key is not None:
                 stream.settimeout(timeout)
                 stream.sendall(route)
-                self._authenticate_peer(key, is_client)
+                self._authenticate_peer(key, is_client, timeout)
             stream.settimeout(None)
         except BaseException:
             stream.close()
@@ -139,9 +141,12 @@ class BlockingConnection:
     def _read_records(self, session: TlsSession) -> None:
         session.add_input(self._read_socket(session.input_buffer))
 
-    def _authenticate_peer(self, key: bytes, is_client: bool) -> None:
+    def _authenticate_peer(self, key: bytes, is_client: bool, timeout: float | None) -> None:
         self._session = session = TlsSession(key, is_client)
+        start_time = time.monotonic()
         while not session.advance_handshake(self._send_handshake):
+            if timeout is not None:
+                set_deadline(self._stream, start_time + timeout)
             self._read_records(session)
 
     def _send_handshake(self, records: bytes) -> None:

@@ -10,11 +10,12 @@ import hmac
 import re
 import socket
 import struct
+import time
 from pathlib import Path
 from typing import Final
 
 from lighttime.transport.framing import HEADER, HEADER_SIZE, AuthenticationError, ProtocolError
-from lighttime.transport.sockets import HANDSHAKE_TIMEOUT_SECONDS, bind_unix_socket
+from lighttime.transport.sockets import HANDSHAKE_TIMEOUT_SECONDS, bind_unix_socket, set_deadline
 
 _MAX_RUN_ID_SIZE: Final = 96
 _ROUTE: Final = struct.Struct(f"<{_MAX_RUN_ID_SIZE}s32s")  # run identifier, service
@@ -35,11 +36,13 @@ def read_route(stream: socket.socket, key: bytes) -> tuple[str, str] | None:
 
     Return None, having consumed nothing, if the client addresses the daemon itself.
     """
-    stream.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
+    deadline = time.monotonic() + HANDSHAKE_TIMEOUT_SECONDS
+    set_deadline(stream, deadline)
     if stream.recv(1, socket.MSG_PEEK) != _ROUTE_HEADER[:1]:
         return None
     frame = b""
     while missing_size := HEADER_SIZE + _BODY_SIZE - len(frame):
+        set_deadline(stream, deadline)
         data = stream.recv(missing_size)
         if not data:
             raise ProtocolError("truncated route frame")

@@ -2,6 +2,8 @@
 
 import errno
 import socket
+import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
@@ -62,6 +64,14 @@ def connect_socket(address: Address, timeout: float | None) -> socket.socket:
     return stream
 
 
+def set_deadline(stream: socket.socket, deadline: float) -> None:
+    """Let the next call on `stream` wait until `deadline`, a value of `time.monotonic`."""
+    timeout = deadline - time.monotonic()
+    if timeout <= 0:
+        raise TimeoutError("timed out")
+    stream.settimeout(timeout)
+
+
 def configure_socket(stream: socket.socket, key: bytes | None) -> None:
     """Set the options of a connected socket. TCP requires a `key`."""
     if stream.family == socket.AF_UNIX:
@@ -85,11 +95,20 @@ def _get_family(address: Address) -> socket.AddressFamily:
 
 
 class Acceptor:
-    """Owns `listener` and passes each accepted socket to `on_accept`."""
+    """Owns `listener` and passes each accepted socket to `on_accept`.
+
+    It closes a socket whose descriptor exceeds `max_descriptor`. The kernel assigns the lowest free
+    number, so the higher ones remain for the rest of the process.
+    """
 
     def __init__(
-        self, loop: EventLoop, listener: socket.socket, on_accept: Callable[[socket.socket], object]
+        self,
+        loop: EventLoop,
+        listener: socket.socket,
+        on_accept: Callable[[socket.socket], object],
+        max_descriptor: int = sys.maxsize,
     ) -> None:
+        self._max_descriptor = max_descriptor
         self._loop = loop
         self._listener = listener
         self._on_accept = on_accept
@@ -115,6 +134,10 @@ class Acceptor:
             # Typically EMFILE. The listener stays readable, so polling it would spin.
             self._loop.remove_reader(self._listener.fileno())
             self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting)
+            return
+        if stream.fileno() > self._max_descriptor:
+            stream.close()
+            self._retry_log.record_failure("too many connections for the limit on open files")
             return
         self._retry_log.record_success()
         self._on_accept(stream)

@@ -70,6 +70,8 @@ class HostServices:
                 open_store=partial(self._open_store, node),
                 is_store_disposable=is_store_disposable,
                 shared_objects=self._shared_objects,
+                run_id=self._layout.run_id,
+                epoch=self._layout.epoch,
             )
         )
 

@@ -120,6 +120,8 @@ class HostDaemon:
         if host is None:
             raise FileNotFoundError(f"{self._registry.directory} has no record of the run")
         runtime_directory = host.state.runtime_directory
+        if not host.state.has_runtime_directory():  # raises if it is another user's
+            raise FileNotFoundError(f"{runtime_directory} does not exist")
         if not service.startswith(CLIENT_SERVICE_PREFIX):
             forward_socket(stream, runtime_directory, service)
             return

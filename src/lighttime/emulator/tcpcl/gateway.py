@@ -40,12 +40,26 @@ class Gateway:
         self._own_endpoint = Endpoint(node, LISTENER_SERVICE)
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
         self._external_nodes = map_external_nodes(run_config)
+        self._listener_count = sum(listener.node == node for listener in run_config.tcpcl_listeners)
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
 
     def find_mailbox_service(self, peer_number: int) -> int | None:
         """Return the service number at which this node keeps an external node's bundles."""
         endpoint = self._external_nodes.get(peer_number)
         return endpoint.service if endpoint and endpoint.node == self._own_endpoint.node else None
+
+    def find_bundle_service(self, service: int, data: bytes) -> int:
+        """Return the mailbox that the bundle `data` from the mailbox `service` belongs in.
+
+        Up to version 0.3.0, the n-th external nodes of all listeners of a node shared a mailbox.
+        """
+        if self._listener_count == 1:
+            return service
+        try:
+            number = decode_bundle(memoryview(data)).destination.node_number
+        except BundleError:
+            return service
+        return self.find_mailbox_service(number) or service
 
     def import_bundle(self, data: memoryview) -> RefusalReason | None:
         """Submit an external node's bundle, or return why not. The caller finishes the request."""

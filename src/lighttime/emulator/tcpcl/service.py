@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import os
 import socket
 from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from lighttime.emulator.application import ApplicationPort
+from lighttime.emulator.application import ApplicationPort, MailboxOwner
 from lighttime.emulator.tcpcl.addressing import LISTENER_SERVICE
 from lighttime.emulator.tcpcl.gateway import Gateway
 from lighttime.emulator.tcpcl.messages import RefusalReason, SessionInit
@@ -18,10 +19,12 @@ from lighttime.emulator.tcpcl.session import TRANSFER_MRU, Session
 from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.run_config import RunConfig
 from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.peer_users import find_tcp_peer_user
 from lighttime.transport.sockets import Acceptor, create_listener
 
 READ_SIZE: Final = 1 << 18
 TICK_SECONDS: Final = 1.0
+START_POLL_SECONDS: Final = 0.02
 # After a session, the peer has this long to read the remaining data and close its end.
 LINGER_SECONDS: Final = 10.0
 
@@ -36,22 +39,43 @@ class TcpclService:
         self.port = port
         self.gateway = Gateway(run_config, node, port)
         self.connections: list[TcpclConnection] = []
-        # Peers wait in the listen queue until the node's first event.
-        self._idle_listeners = [
+        self._logged_refusals: set[str] = set()
+        self._listeners = [
             create_listener((LOOPBACK_ADDRESS, listener.port))
             for listener in run_config.tcpcl_listeners
             if listener.node == node
         ]
         port.arrival_callbacks.append(self._handle_arrival)
+        self._start_accepting()
 
     def close(self) -> None:
         """End all sessions without waiting. No durability callback may be pending."""
         for connection in self.connections.copy():
             connection.terminate_session()
 
+    def _start_accepting(self) -> None:
+        """Leave peers in the listen queue while the node is starting."""
+        if self.port.is_starting():
+            self.loop.call_later(START_POLL_SECONDS, self._start_accepting)
+            return
+        for listener in self._listeners:
+            Acceptor(self.loop, listener, self._admit_peer, self.port.max_descriptor)
+
+    def _admit_peer(self, stream: socket.socket) -> None:
+        try:
+            user_id = find_tcp_peer_user(stream)
+            if user_id not in (os.geteuid(), 0):
+                raise PermissionError(f"user {user_id} is neither the run's user nor root")
+        except OSError as error:
+            stream.close()
+            if str(error) not in self._logged_refusals:  # so that no user can fill the disk
+                self._logged_refusals.add(str(error))
+                node_id = self.gateway.node_id
+                _logger.warning("TCPCL listener of %s refused a connection: %s", node_id, error)
+        else:
+            TcpclConnection(self, stream)
+
     def _handle_arrival(self) -> None:
-        while self._idle_listeners:
-            Acceptor(self.loop, self._idle_listeners.pop(), partial(TcpclConnection, self))
         for connection in self.connections.copy():
             connection.forward_next_bundle()
 
@@ -71,6 +95,7 @@ class TcpclConnection:
         self._is_closing = False
         self._is_closed = False
         self._has_input_ended = False
+        self._owner = MailboxOwner(True)
         self._mailbox_service: int | None = None
         self._sent_number = 0  # the mailbox entry in transfer, or 0
         self._pending_removal: Callable[[], None] | None = None  # waits while the node is down
@@ -89,7 +114,7 @@ class TcpclConnection:
         if cause:
             _logger.warning("TCPCL session of %s ended: %s", self._service.gateway.node_id, cause)
         self._is_closing = True
-        self._port.release_connection(self)
+        self._port.release_mailboxes(self._owner)
         self._loop.call_later(LINGER_SECONDS, self._close_socket)
 
     def terminate_session(self) -> None:
@@ -122,7 +147,7 @@ class TcpclConnection:
         elif refusal_reason == RefusalReason.NOT_ACCEPTABLE:
             node_id = self._service.gateway.node_id
             _logger.warning("a TCPCL peer does not accept a bundle; it is kept at %s", node_id)
-            self._pending_removal = partial(self._move_to_listener, service, number)
+            self._pending_removal = partial(self._move_entry, service, number, LISTENER_SERVICE)
         else:
             self._is_paused = True
         self.forward_next_bundle()
@@ -138,25 +163,35 @@ class TcpclConnection:
             self._pending_removal()
             self._pending_removal = None
         data = None
-        receiver_id = b"tcpcl/%d" % self._stream.fileno()
-        if self._session.can_send() and port.claim_mailbox("bundles", service, receiver_id, self):
-            entries, parts = port.read_bundles(service, 0, 1, TRANSFER_MRU)
-            while entries and (entries[0].is_corrupt or entries[0].size > TRANSFER_MRU):
-                self._move_to_listener(service, entries[0].number)
-                entries, parts = port.read_bundles(service, 0, 1, TRANSFER_MRU)
-            if entries:
-                self._sent_number = entries[0].number
-                data = self._service.gateway.export_bundle(entries[0], b"".join(parts))
+        if self._session.can_send() and port.claim_mailbox("bundles", service, self._owner):
+            data = self._read_next_bundle(service)
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))
+
+    def _read_next_bundle(self, service: int) -> bytes | None:
+        """Return the first bundle for the peer. Move those before it to other mailboxes."""
+        gateway = self._service.gateway
+        while True:
+            entries, parts = self._port.read_bundles(service, 0, 1, TRANSFER_MRU)
+            if not entries:
+                return None
+            entry = entries[0]
+            target_service = LISTENER_SERVICE
+            if not entry.is_corrupt and entry.size <= TRANSFER_MRU:
+                data = gateway.export_bundle(entry, b"".join(parts))
+                target_service = gateway.find_bundle_service(service, data)
+                if target_service == service:
+                    self._sent_number = entry.number
+                    return data
+            self._move_entry(service, entry.number, target_service)
 
     def _send_bundle(self, data: bytes | None) -> None:
         if data is not None and self._session.can_send():
             self._session.send_bundle(data)
 
-    def _move_to_listener(self, service: int, number: int) -> None:
+    def _move_entry(self, service: int, number: int, target_service: int) -> None:
         for entry in self._port.get_mailbox("bundles", service).acknowledge(number):
-            self._port.get_mailbox("bundles", LISTENER_SERVICE).append(entry)
+            self._port.get_mailbox("bundles", target_service).append(entry)
 
     def _handle_tick(self) -> None:
         if not self._is_closing:
@@ -208,5 +243,5 @@ class TcpclConnection:
         self._loop.remove_reader(self._stream.fileno())
         self._loop.remove_writer(self._stream.fileno())
         self._stream.close()
-        self._port.release_connection(self)
+        self._port.release_mailboxes(self._owner)
         self._service.connections.remove(self)
