@@ -92,3 +92,46 @@ def test_mean_range_gives_the_delay(load_report):
 def test_unreadable_pass_is_refused_with_the_cause(load_report, text, message):
     with pytest.raises(InputError, match=f"report.txt{message}"):
         load_report(text)
+
+
+def format_table(heading, hour=6):
+    row = f"3 Mar 2031 {hour:02}:00:00.000    3 Mar 2031 {hour:02}:18:00.000"
+    return f"{heading}\nStart Time (UTCG)    Stop Time (UTCG)\n{row}\n\n"
+
+
+def format_sensor_table(satellite):
+    title = f"Satellite-{satellite}-Sensor-Dish-To-Place-c:  Access Summary Report"
+    return format_table(f"{title}\n\nDish-To-c\n---------")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (format_sensor_table("a") + format_sensor_table("b"), [("a", "c"), ("b", "c")]),
+        (format_table("a-To-b") + format_table("A2-TO-C"), [("a", "b"), ("A2", "C")]),
+        (format_table("a-To-b") + format_table("a 2-To-c"), [("a", "b"), ("a 2", "c")]),
+        (format_table("a-To-b 1") + format_table("a-To-b 2"), [("a", "b 1"), ("a", "b 2")]),
+    ],
+)
+def test_each_table_has_its_own_nodes(load_report, text, expected):
+    assert [contact[:2] for contact in load_report(text).list_contacts()[::2]] == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (format_table("a-To-b") + format_table("", 7), ":7: no .* precede the pass"),
+        (format_table("a-To-b") + format_table("a to c", 7), ":7: no .* precede the pass"),
+        (format_table("a-To-b") + format_table("a-To-b-To-c"), ":5: .* more than two objects"),
+        (format_table("a-To-b").replace("3 Mar", "Mar 3"), ":3: .* times such as 03 Mar 2031"),
+    ],
+)
+def test_pass_is_not_skipped_or_given_to_other_nodes(load_report, text, message):
+    with pytest.raises(InputError, match=f"report.txt{message}"):
+        load_report(text)
+
+
+@pytest.mark.parametrize("unit", ["ISO-LTZ", "ISO-LCL"])
+def test_local_iso_time_is_read_by_its_offset(load_report, unit):
+    text = format_stk(unit, "2031-03-03T08:00:00.000+02:00", "2031-03-03T08:18:00.000+02:00")
+    assert load_report(text).epoch == parse_timestamp("2031-03-03T06:00:00Z")

@@ -92,7 +92,8 @@ def list_rows(contacts):
 def test_every_format_gives_the_same_contact(load_text, name):
     contacts, _ = load_text(name, EQUIVALENT_PLANS[name])
     assert list_rows(contacts) == [("1", "2", 60, 600, 256_000, 240)]
-    assert contacts.warnings == []
+    expected = ["the column 'note' is ignored"] if "note" in EQUIVALENT_PLANS[name] else []
+    assert [warning.partition(": ")[2] for warning in contacts.warnings] == expected
 
 
 @pytest.mark.parametrize(
@@ -299,7 +300,7 @@ def test_bare_number_under_a_clock_format_is_refused(load_text):
         ("Return rate (kbps)", 0, 1),
         ("Frame error rate", 0, 1),
         ("Expected loss", 0, 1),
-        ("Path loss (dB)", 0, 0),
+        ("Path loss (dB)", 0, 1),
     ],
 )
 def test_loss_column_is_read_or_causes_a_warning(load_text, title, expected_loss, warning_count):

@@ -29,7 +29,7 @@ EXTENSIONS = {
     "retry": True,
 }
 CCSDS_FILES = {
-    "planned_contacts.csv": "source,destination,start,end,rate(bps),delay,link_type\n"
+    "planned_contacts.csv": "source,destination,start,end,rate(bps),delay,link_type,loss\n"
     "a,b,100,200,8000,1,x,0.01\na,b,200,300,8000,1,x\nb,a,100,300,8000,1,s\n",
     "nodes.json": json.dumps(
         [
@@ -98,7 +98,7 @@ def test_problems_of_all_files_are_reported_at_once(tmp_path):
         ('kind="cut_short", at=100, duration="2m"', 180, 300, {"outage": True}),
         ('kind="interrupted", at=190, duration=20', 190, 210, {"outage": True}),
         ('kind="outage", end=150, announced=true', 0, 150, {"outage": True, "announced": True}),
-        ('kind="change", end=9, rate="1 kbit/s", burst=8', 0, 9, {"rate": 1000, "burst": 8}),
+        ('kind="change", end=150, rate="1 kbit/s", burst=8', 0, 150, {"rate": 1000, "burst": 8}),
     ],
 )
 def test_scripted_fault_becomes_a_time_window(tmp_path, keys, start, end, fields):

@@ -24,7 +24,7 @@ EQUIVALENT_LISTS = [
     f'date,{HEADER}2030-01-01,00:00:01.500,a,b,"1,500",bulk,3600,images\n'
     '2030-01-01,00:01:30,a,b,"2,000,000",bulk,7200,images\n',
     f"units,{HEADER}kB,1.5,a,b,1.5,bulk,3600,images\nMB,90,a,b,2,bulk,7200,images\n",
-    f"{REQUIRED},lifetime,flow,Einheit\n1.5,a,b,1500 B,1h,images,\n90,a,b,2,2h,images,MB\n",
+    f"{REQUIRED},lifetime,flow,Unit\n1.5,a,b,1500 B,1h,images,\n90,a,b,2,2h,images,MB\n",
     f"date,tz,{HEADER}2030-01-01 00:00:01.5,UTC,00:00:01.5,a,b,1500,bulk,3600,images\n"
     "2030-01-01 00:01:30,+00:00,00:01:30,a,b,2000000,bulk,7200,images\n",
     f"doy,{HEADER}1,00:00:01.5,a,b,1500,bulk,3600,images\n1,0:01:30,a,b,2e6,bulk,7200,images\n",

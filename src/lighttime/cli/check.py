@@ -56,7 +56,7 @@ def check_command(
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.loader import inspect_scenario
     from lighttime.scenario.resolve import build_run_config, resolve_plan
-    from lighttime.scenario.traffic_limit import check_traffic_limit
+    from lighttime.scenario.traffic_limit import check_traffic_limit, may_exceed_traffic_limit
 
     traffic_end = None if duration is None else parse_duration(duration)
     scenario, problems = inspect_scenario(scenario_path)
@@ -68,8 +68,8 @@ def check_command(
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
-    if scenario.backlog_lines and not problems:
-        try:  # the storage that a backlog takes depends on the run's fragment sizes
+    if (scenario.backlog_lines or may_exceed_traffic_limit(plan)) and not problems:
+        try:  # that limit, and the storage that a backlog takes, depend on the run's fragment sizes
             build_run_config(scenario, settings, duration=traffic_end, load=load)
         except InputError as error:
             problems += error.problems

@@ -15,6 +15,7 @@ from lighttime.protocol.ranges import add_range
 
 REFERENCE_SEGMENT_SIZE: Final = 1400
 MAX_CELL_LENGTH: Final = DAY
+_MAX_EVENT_LENGTH: Final = 3650 * DAY  # no plan is longer
 _DRAW_MASK: Final = (1 << 52) - 1
 _NO_SEGMENTS: Final[list[int]] = []
 _compute_digest: Final = xxh3_64_digest
@@ -100,9 +101,11 @@ class PoissonLoss(LossModel):
         airtime = compute_airtime(REFERENCE_SEGMENT_SIZE, contact.rate)
         self._row = contact.row
         self._clear_start = self._clear_end = 0
-        self._event_length = (contact.burst - 1) * airtime
-        self._mean_gap = airtime * contact.burst / -math.log1p(-contact.loss)
-        self._cell_length = max(1, min(MAX_CELL_LENGTH, int(self._mean_gap)))
+        burst = min(contact.burst, _MAX_EVENT_LENGTH // airtime)
+        self._event_length = (burst - 1) * airtime
+        self._mean_gap = airtime * burst / -math.log1p(-contact.loss)
+        max_cell_length = max(MAX_CELL_LENGTH, self._event_length)
+        self._cell_length = max(1, min(max_cell_length, int(self._mean_gap)))
 
 
 def create_loss_model(name: str, seed: int, link: int) -> LossModel:

@@ -28,16 +28,24 @@ def matches_pattern(pattern: str, name: str) -> bool:
     return _compile_pattern(pattern).match(name) is not None
 
 
+def compute_specificity(pattern: str) -> int:
+    return len(pattern) - pattern.count(WILDCARD)
+
+
 @lru_cache(maxsize=16)
 def _list_patterns(keys: tuple[str, ...]) -> list[str]:
     """Return the patterns among `keys`, least specific first."""
     patterns = (key for key in keys if WILDCARD in key)
-    return sorted(patterns, key=lambda pattern: len(pattern) - pattern.count(WILDCARD))
+    return sorted(patterns, key=compute_specificity)
 
 
 def _merge_entries(table: dict[str, SectionT], merged: SectionT, *names: str) -> SectionT:
-    """Apply to `merged` the patterns of `table` that match `names[0]`, then the keys `names`."""
-    patterns = [key for key in _list_patterns(tuple(table)) if matches_pattern(key, names[0])]
+    """Apply to `merged` the patterns of `table` that match any of `names`, then those keys."""
+    patterns = [
+        key
+        for key in _list_patterns(tuple(table))
+        if any(matches_pattern(key, name) for name in names)
+    ]
     for key in filter(table.__contains__, (*patterns, *names)):
         fields = structs.asdict(table[key]).items()
         merged = structs.replace(

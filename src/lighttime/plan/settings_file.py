@@ -10,7 +10,7 @@ import msgspec
 from lighttime.plan.document import Document, KeyPath, NameSuggester, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
-from lighttime.plan.overrides import WILDCARD, matches_pattern
+from lighttime.plan.overrides import WILDCARD, compute_specificity, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.toml_file import format_toml, read_toml
 
@@ -73,6 +73,32 @@ def _merge_tables(base: dict[str, Any], layer: dict[str, Any]) -> dict[str, Any]
     }
 
 
+def _move_pattern_last(entries: dict[str, Any], pattern: str, fields: dict[str, Any]) -> None:
+    """Reorder `entries`, so that the `fields` of `pattern` win among equally specific patterns.
+
+    If that would make its other fields win too, they keep their position under an equivalent key.
+    """
+    keys = list(entries)
+    later_fields = {
+        field
+        for key in keys[keys.index(pattern) + 1 :]
+        if WILDCARD in key and compute_specificity(key) == compute_specificity(pattern)
+        for field, value in entries[key].items()
+        if value is not None
+    }
+    if later_fields.isdisjoint(fields):
+        return
+    entry = entries[pattern]
+    if any(entry.get(field) is not None for field in later_fields - fields.keys()):
+        equivalent = pattern
+        while equivalent in entries:
+            equivalent = equivalent.replace(WILDCARD, 2 * WILDCARD, 1)
+        items = [(equivalent if key == pattern else key, entries.pop(key)) for key in keys]
+        entries.update(items)
+    else:
+        entries[pattern] = entries.pop(pattern)
+
+
 def apply_settings_table(
     base: Settings, document: Document, table: object, plan: Plan | None, key_path: KeyPath = ()
 ) -> Settings:
@@ -80,7 +106,14 @@ def apply_settings_table(
     values = document.convert_table(table, Settings, key_path)
     if plan is not None:
         _remove_unknown_names(document, values, plan, key_path)
-    return msgspec.convert(_merge_tables(msgspec.to_builtins(base), values), Settings)
+    merged = msgspec.to_builtins(base)
+    for name in filter(values.get, _NAMED_TABLES):
+        entries = merged.setdefault(name, {})
+        for key, fields in values.pop(name).items():
+            if WILDCARD in key and key in entries:
+                _move_pattern_last(entries, key, fields)
+            entries[key] = entries.get(key, {}) | fields
+    return msgspec.convert(_merge_tables(merged, values), Settings)
 
 
 def split_assignment(assignment: str) -> tuple[str, str]:

@@ -117,7 +117,7 @@ def _format_exactly(value: int, scales: dict[str, int]) -> str:
     if value // scales[unit] > 1000:  # prefer "43.5 MB" to "43500 kB"
         for larger_unit, scale in scales.items():
             if value >= scale and value * 100 % scale == 0:
-                return f"{Decimal(value) / scale} {larger_unit}"
+                return f"{Decimal(int(value)) / scale} {larger_unit}"
     return f"{value // scales[unit]} {unit}"
 
 

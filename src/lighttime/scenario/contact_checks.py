@@ -137,10 +137,26 @@ def _find_row_problems(contacts: ContactList) -> list[tuple[int, str]]:
     return sorted(row_problems)
 
 
+def check_link_types(*lists: ContactList) -> None:
+    """Raise `InputError` if the files of one plan together have too many link types."""
+    names: set[str] = set()
+    for contacts in lists:
+        names.update(contacts.link_types)
+        if len(names) > (limit := ALL_LINK_TYPES.bit_length()):
+            raise InputError(
+                f"{contacts.path}:1: the plan's {len(names)} link types exceed {limit}"
+            )
+
+
 def remove_invalid_contacts(contacts: ContactList) -> ContactList:
     """Return the valid rows of `contacts`, with the others added to its `problems`."""
-    if len(contacts.link_types) > (limit := ALL_LINK_TYPES.bit_length()):
-        raise InputError(f"{contacts.path}:1: {len(contacts.link_types)} link types exceed {limit}")
+    check_link_types(contacts)
+    if len(rows := np.flatnonzero(contacts.start == contacts.end)):
+        warning = (
+            f"{contacts.locate_row(rows[0])}: contacts that end when they start are ignored "
+            f"({len(rows):,} of {len(contacts.start):,})"
+        )
+        contacts = replace(contacts, warnings=[*contacts.warnings, warning])
     if not (row_problems := _find_row_problems(contacts)):
         return contacts
     problems = [f"{contacts.locate_row(row)}: {message}" for row, message in row_problems]

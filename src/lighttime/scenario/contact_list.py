@@ -49,6 +49,7 @@ class ContactList:
     path: str = "contacts"
     epoch: int | None = None  # Unix time of plan time 0 in nanoseconds, if the file has dates
     first_day: int | None = None  # the number of the day at plan time 0, if the file numbers days
+    has_days_of_year: bool = False  # whether `first_day` counts from 1 January
     warnings: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # the rows that they name are omitted
     acquisition_time: IntArray | None = None  # `UNSTATED` for an empty cell

@@ -13,7 +13,8 @@ from lighttime.plan.units import format_duration
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.nodes import NodeResolver
-from lighttime.scenario.run_config import Crash
+from lighttime.scenario.revisions import merge_revisions
+from lighttime.scenario.run_config import Crash, PlanRevision
 from lighttime.scenario.schema import Entry, FaultTable
 
 CHANGE_KEYS: Final = ("rate", "delay", "loss", "burst")
@@ -39,6 +40,8 @@ def _check_keys(table: FaultTable) -> None:
         problems.append(f"needs one of the keys {', '.join(CHANGE_KEYS)}")
     if table.end is not None and table.end <= (table.start or 0):
         problems.append("must end after it starts")
+    if table.duration == 0 and table.kind != "crash":
+        problems.append("needs a duration above 0")
     if problems:
         raise InputError(*(f"a fault of kind {table.kind!r} {problem}" for problem in problems))
 
@@ -96,8 +99,14 @@ def build_pass_faults(table: FaultTable, links: list[int], passes: ContactTable)
     return faults
 
 
+def list_affected_links(fault: LinkFault, contacts: ContactTable) -> list[int]:
+    """Return the links of `fault` that have one of `contacts` while it lasts."""
+    links = contacts.link[(contacts.start < fault.end) & (contacts.end > fault.start)]
+    return np.intersect1d(fault.links, links).tolist()  # type: ignore[no-any-return]
+
+
 def build_faults(
-    entries: list[Entry[FaultTable]], plan: Plan
+    entries: list[Entry[FaultTable]], plan: Plan, revisions: list[PlanRevision]
 ) -> tuple[list[LinkFault], list[Crash]]:
     faults: list[LinkFault] = []
     crashes: list[Crash] = []
@@ -105,6 +114,7 @@ def build_faults(
         return faults, crashes
     resolver = NodeResolver(plan.nodes)
     passes = find_passes(plan.contacts)
+    contacts = merge_revisions(plan, revisions).contacts
     for entry in entries:
         if not entry.is_complete:
             continue
@@ -113,6 +123,8 @@ def build_faults(
             _check_keys(table)
             if table.kind == "crash":
                 node = resolver.find_node(table.node or "")
+                if (table.at or 0) >= plan.end:
+                    raise InputError(f"the plan has ended by then, at {format_duration(plan.end)}")
                 crashes.append(Crash(node, table.at or 0, table.duration or 0))
             elif table.kind in ("outage", "change"):
                 fault = LinkFault(
@@ -123,6 +135,12 @@ def build_faults(
                     announced=bool(table.announced),
                     **{key: getattr(table, key) for key in CHANGE_KEYS},
                 )
+                if not list_affected_links(fault, contacts):
+                    end = f"to {format_duration(table.end)}" if table.end else "on"
+                    raise InputError(
+                        f"link {table.link!r} has no planned contact from "
+                        f"{format_duration(fault.start)} {end}"
+                    )
                 faults.append(fault)
             else:
                 faults += build_pass_faults(table, _find_links(table, plan, resolver), passes)

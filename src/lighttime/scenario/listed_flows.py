@@ -100,11 +100,7 @@ class _NameTable:
 
 
 def _list_warnings(table: CsvTable, times: IntArray, plan: Plan) -> list[str]:
-    warnings = table.list_warnings() + [
-        f"{table.path}:{table.header.line}: the column {title!r} is ignored"
-        for title in table.header.ignored_cells
-        if title
-    ]
+    warnings = table.list_warnings()
     if len(rows := np.flatnonzero(table.is_valid & (times >= plan.end))):
         warnings.append(
             f"{table.path}:{table.cells['line'][rows.item(0)]}: submissions after the plan's end "
@@ -139,6 +135,18 @@ def _group_rows(
     priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)
     warnings += _list_warnings(table, rows.times, plan)
 
+    if "" in classes:
+        is_derived = table.is_valid & (class_indexes == classes.index(""))
+        pair_keys = (source_indexes * len(destinations) + destination_indexes)[is_derived]
+        pairs, pair_indexes = np.unique(pair_keys, return_inverse=True)
+        indexes, derived_indexes = {name: index for index, name in enumerate(classes)}, []
+        for pair in pairs.tolist():
+            ends = sources[pair // len(destinations)], destinations[pair % len(destinations)]
+            name = derive_name_stem(" ".join(plan.nodes[end.node].name for end in ends))
+            derived_indexes.append(indexes.setdefault(name, len(indexes)))
+        classes, class_indexes = list(indexes), class_indexes.copy()
+        class_indexes[is_derived] = np.take(derived_indexes, pair_indexes)
+
     keys = pl.DataFrame(
         [class_indexes, source_indexes, destination_indexes, priority_indexes, node_indexes]
     )
@@ -157,8 +165,7 @@ def _group_rows(
     flows, first_row = [], 0
     for *key, row_count in groups.with_columns(pl.col("row").list.len()).iter_rows():
         source, destination = sources[key[1]], destinations[key[2]]
-        node_names = f"{plan.nodes[source.node].name} {plan.nodes[destination.node].name}"
-        name = classes[key[0]] or derive_name_stem(node_names)
+        name = classes[key[0]]
         flow = Flow(name, source, destination, source, 0, 0, 0, 0, 0, priorities[key[3]])
         flow_rows = rows.select_rows(slice(first_row, first_row + row_count))
         if names:

@@ -21,6 +21,7 @@ from lighttime.plan.toml_file import read_toml
 from lighttime.plan.units import describe_duration, format_duration, parse_duration
 from lighttime.scenario import schema
 from lighttime.scenario.contact_checks import (
+    check_link_types,
     check_not_empty,
     describe_omitted_contacts,
     describe_unplanned_contacts,
@@ -184,10 +185,41 @@ class _ScenarioLoader:
             add_entry(self.document, (key, index), item)
         return entries
 
+    def _align_days(self, contacts: ContactList, first_day: int) -> ContactList:
+        """Align `contacts`, whose times count from midnight of day `first_day`, with the plan."""
+        if contacts.has_days_of_year and self.epoch is not None:
+            year = times.convert_to_datetime(self.epoch).year
+            return replace(
+                contacts, epoch=times.parse_timestamp(f"{year}-001") + (first_day - 1) * DAY
+            )
+        if self.epoch is not None and self.epoch % DAY:
+            reason = f"the epoch, {times.format_timestamp(self.epoch)}, is not at midnight"
+        elif self.first_day is not None:
+            return times.shift_times(contacts, (first_day - self.first_day) * DAY)
+        elif first_day > 1:
+            reason = f"the days start at {first_day}, and the plan does not number its days"
+        else:
+            return contacts
+        self.problems.append(
+            f"{contacts.path}:{contacts.line.min(initial=2)}: the day numbers are ambiguous: "
+            f"{reason}; give dates, or durations since the plan's start"
+        )
+        return contacts
+
+    def _find_first_day(self, planned: ContactList) -> int | None:
+        """Return the number of the day that begins at plan time 0, if `planned` numbers days."""
+        if planned.first_day is None or not planned.has_days_of_year or self.epoch is None:
+            return planned.first_day
+        return (
+            None if self.epoch % DAY else times.convert_to_datetime(self.epoch).timetuple().tm_yday
+        )
+
     def _check_contacts(self, contacts: ContactList, nodes: list[Node] | None) -> ContactList:
         """Index `contacts` by `nodes`, align them with the epoch and record their problems."""
         if nodes is not None:
             contacts = resolve_node_labels(contacts, nodes)
+        if contacts.first_day is not None:
+            contacts = self._align_days(contacts, contacts.first_day)
         if contacts.epoch is not None:
             if self.epoch is None:
                 self.problems.append(
@@ -196,8 +228,6 @@ class _ScenarioLoader:
                 )
             else:
                 contacts = times.shift_times(contacts, contacts.epoch - self.epoch)
-        if contacts.first_day is not None and self.first_day is not None:
-            contacts = times.shift_times(contacts, (contacts.first_day - self.first_day) * DAY)
         contacts = remove_invalid_contacts(contacts)
         self.problems += contacts.problems
         self.warnings += contacts.warnings
@@ -230,9 +260,7 @@ class _ScenarioLoader:
     ) -> int:
         end = self._parse_key("end", lambda value: parse_duration(str(self._replace_date(value))))
         if end is None:
-            end = times.find_last_end(contacts)
-            for ends in (update.contacts.end for update in updates):
-                end = int(ends[ends != NEVER].max(initial=end))
+            end = times.find_last_end(contacts, *(update.contacts for update in updates))
             if (contacts.end == NEVER).any():  # permanent contacts can carry later traffic
                 end = max([end, *(entry.table.end or 0 for entry in flows)])
             if (contacts.end == NEVER).all():
@@ -341,7 +369,8 @@ class _ScenarioLoader:
             self._read_file(files.actual_contacts, lambda _: pending.result()) if pending else None
         )
         if planned:
-            self.epoch, self.first_day = self.epoch or planned.epoch, planned.first_day
+            self.epoch = self.epoch or planned.epoch
+            self.first_day = self._find_first_day(planned)
             self.problems += check_not_empty(planned)
         nodes = self._read_nodes(planned or build_contact_list([]))
         planned = planned and self._check_contacts(planned, nodes)
@@ -357,6 +386,7 @@ class _ScenarioLoader:
         updates = [
             update for entry in update_entries if (update := self._read_update(entry, nodes))
         ]
+        check_link_types(planned, *(update.contacts for update in updates))
         end = self._find_plan_end(planned, updates, flow_entries)
         for entry in update_entries:
             if entry.table.at >= end:
@@ -370,7 +400,7 @@ class _ScenarioLoader:
         start = self._parse_start(end)
         plan, backlog_lines = self._add_backlog(plan, start, flow_locations)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
-        faults, crashes = build_faults(fault_entries, plan)
+        faults, crashes = build_faults(fault_entries, plan, revisions)
         self._check_crash_models(error_model, plan)
         settings = self._read_settings(plan)
         actual_table = self._build_actual(actual, plan, revisions) if actual else None

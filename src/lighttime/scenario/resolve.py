@@ -141,6 +141,7 @@ def build_run_config(
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
     first_tables = revisions[0].routing_tables if revisions else routing_tables
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
+    raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
     raise_problems(check_backlog_storage(scenario, plan, settings))
     return RunConfig(
         name=scenario.name,

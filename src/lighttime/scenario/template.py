@@ -15,7 +15,7 @@ from lighttime.plan.units import format_duration, format_rate
 from lighttime.scenario.contact_list import build_plan
 from lighttime.scenario.conversion import load_plan_file
 from lighttime.scenario.formats.options import PlanOptions
-from lighttime.scenario.formats.times import find_last_end, format_timestamp
+from lighttime.scenario.formats.times import MAX_PLAN_TIME, find_last_end, format_timestamp
 from lighttime.solvers.arrivals import ArrivalFinder
 
 _SAMPLE_FLOW_COUNT: Final = 10
@@ -36,6 +36,7 @@ def format_initial_scenario(
     contacts, nodes = load_plan_file(plan_path, options)
     # Leave time for the last transmission to arrive and be processed.
     end = (find_last_end(contacts) + int(contacts.delay.max())) // SECOND * SECOND + 10 * SECOND
+    end = min(end, MAX_PLAN_TIME)
     plan = build_plan(nodes, contacts, [], end)
     source, destination = _choose_sample_flow(plan)
     environment = jinja2.Environment(

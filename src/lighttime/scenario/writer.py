@@ -23,11 +23,12 @@ from lighttime.plan.units import format_duration
 from lighttime.scenario import schema
 from lighttime.scenario.backlog_table import tabulate_backlog
 from lighttime.scenario.contact_list import list_table_contacts
-from lighttime.scenario.faults import CHANGE_KEYS
+from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint
+from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.usable_time import restore_schedule
 
@@ -73,6 +74,7 @@ def _build_policy_table(plan: Plan, policy: Policy) -> schema.PolicyTable:
 def _build_fault_tables(scenario: Scenario) -> list[schema.FaultTable]:
     plan = scenario.plan
     hop_names = list_hop_names(plan)
+    contacts = merge_revisions(plan, scenario.revisions).contacts
     link_faults = [
         schema.FaultTable(
             kind="outage" if fault.outage else "change",
@@ -84,13 +86,14 @@ def _build_fault_tables(scenario: Scenario) -> list[schema.FaultTable]:
             **{key: getattr(fault, key) for key in CHANGE_KEYS},
         )
         for fault in scenario.faults
-        for link in fault.links
+        for link in list_affected_links(fault, contacts)
     ]
     return link_faults + [
         schema.FaultTable(
             "crash", plan.nodes[crash.node].name, at=crash.time, duration=crash.downtime
         )
         for crash in scenario.crashes
+        if crash.time < plan.end
     ]
 
 

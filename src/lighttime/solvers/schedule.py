@@ -159,7 +159,7 @@ def _build_quotas(
     for path in np.flatnonzero(path_flow.sizes).tolist():
         demand = path_flow.demand.item(path)
         flow = flows[demands.flow.item(demand)]
-        if flow.priority == EXPEDITED:
+        if flow.priority == EXPEDITED or flow.source.node == flow.destination.node:
             continue
         arcs = path_flow.arcs[path_flow.offsets[path] : path_flow.offsets[path + 1]]
         arcs = arcs[graph.window[arcs] != STORAGE_ARC]

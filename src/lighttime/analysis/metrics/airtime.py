@@ -109,18 +109,18 @@ def summarize_links(
     )
     times.append(np.maximum(sum_groups(radio.link, durations, link_count) - sum(times), 0))
     seconds = np.array(times).T / SECOND
-    columns = [plan.link_source, plan.link_destination, plan.link_type, np.rint(capacities), *sizes]
+    columns = [plan.link_source, plan.link_destination, plan.link_type, *sizes]
     links = []
-    for row, link_seconds in zip(
-        np.array(columns, np.int64).T.tolist(), seconds.tolist(), strict=True
+    for row, capacity, link_seconds in zip(
+        np.array(columns, np.int64).T.tolist(), capacities.tolist(), seconds.tolist(), strict=True
     ):
-        source, destination, link_type, capacity, *link_sizes = row
+        source, destination, link_type, *link_sizes = row
         links.append(
             LinkSummary(
                 source=plan.nodes[source].name,
                 destination=plan.nodes[destination].name,
                 link_type=plan.link_types[link_type],
-                capacity_bytes=capacity,
+                capacity_bytes=round(capacity),
                 airtime_s=Airtime(*link_seconds),
                 **dict(zip(_SIZE_COLUMNS, link_sizes, strict=True)),
             )

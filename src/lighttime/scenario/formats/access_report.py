@@ -1,6 +1,7 @@
 """Visibility reports of GMAT's ContactLocator and of STK's Access tool. A pass is two-way."""
 
 import re
+from collections import Counter
 from typing import Final
 
 from lighttime.plan.constants import DAY, MILLISECOND, SECOND
@@ -23,7 +24,12 @@ _TITLE_SEPARATOR: Final = re.compile(
     r'\s{2,}|[\t,;"]|(?<=\)) |(?<=^Observer) |(?<=^Access) | (?=(?:Start|Stop) Time)'
 )
 _TITLE: Final = re.compile(r"(.*?)\s*(?:\((.*)\))?")
-_LOCAL_TIME_UNITS: Final = ("ltzg", "lclg", "local")
+_STK_NAME: Final = r"[^\s:,;\"]+(?: [^\s:,;\"]+)*+"
+_STK_SENSOR: Final = re.compile(
+    rf"\b{_STK_CLASS}-((?:(?!-To-)[^:,])+?)-(?:Sensor|Transmitter|Receiver|Antenna)-"
+    r"(.+?)(?=-To-|[:,]|$)"
+)
+_ROW_MESSAGE: Final = "expected one value per title, with times such as 03 Mar 2031 02:10:00.000"
 # 1970-01-01 as a modified Julian date. Those of GMAT count from 1941, and STK's from 1858.
 _UNIX_EPOCH_DAYS: Final = {"utc-mjd": 10_587.5, "utcmjd": 10_587.5, "modjdate": 40_587}
 
@@ -52,8 +58,10 @@ def _parse_time(cell: str, unit: str) -> int:
             raise InputError(f"time {cell!r} is out of range for {unit}")
         return (unix_time + MILLISECOND // 2) // MILLISECOND * MILLISECOND
     is_utc = not unit or re.fullmatch(times.UTC_FORMATS, unit, re.IGNORECASE)
-    has_offset = unit.lower() in _LOCAL_TIME_UNITS and re.search(times.UTC_OFFSET, cell)
-    if not is_utc and not has_offset:
+    is_local = re.fullmatch(f"{times.LOCAL_FORMATS}|local", unit, re.IGNORECASE)
+    if not is_utc and not is_local:
+        raise InputError(f"the time system {unit!r} is not UTC; write the report in UTCG")
+    if is_local and not re.search(times.UTC_OFFSET, cell):
         raise InputError(f"the time system {times.describe_other_time_system(unit)}")
     return times.parse_timestamp(cell)
 
@@ -61,23 +69,48 @@ def _parse_time(cell: str, unit: str) -> int:
 class _ReportParser:
     """Reads each pass by the last heading and the last row of titles above it."""
 
-    def __init__(self, reader: LineReader) -> None:
+    def __init__(self, reader: LineReader, text: str) -> None:
         self._reader = reader
         self._names = {"Target": "", "Observer": ""}
         self._columns: dict[str, tuple[int, str]] = {}
+        self._has_passes = False  # since the last heading
+        self._title_sensors: set[tuple[str, str]] = set()  # (owner, sensor) of the last title
+        sensors = Counter(sensor for _, sensor in set(_STK_SENSOR.findall(text)))
+        self._shared_sensors = {sensor for sensor, count in sensors.items() if count > 1}
 
     def parse_line(self, line: str) -> None:
         if match := re.fullmatch(r"(Target|Observer):\s*(.+)", line):
-            self._names[match[1]] = match[2]
-        elif match := re.match(r"([^\s:,]+)-To-([^\s:,]+)", line):
-            labels = (remove_stk_path(label, "-") for label in match.groups())
-            self._names = dict(zip(self._names, labels, strict=True))
+            self._names[match[1]], self._has_passes = match[2], False
+        elif (match := re.match(_STK_NAME, line)) and re.search(r".-T[oO]-.", match[0]):
+            self._read_heading(line, re.split("-T[oO]-", match[0]))
         elif re.search(r"(?i)start time.*stop time", line):
             self._columns = _split_titles(line)
+            if self._has_passes:  # a heading applies to one table
+                self._names["Observer"] = ""
         elif re.match(r"Pass Number\s+Observer", line):
             raise InputError("the report lists samples, not passes; write a ContactRangeReport")
         elif self._is_pass(line):
+            self._has_passes = True
             self._add_pass(_CELL.findall(line))
+        elif self._columns and re.match(r"(?!M.. Duration|[A-Za-z ]+:)(.*?\d:\d\d:\d\d){2}", line):
+            raise InputError(_ROW_MESSAGE)
+
+    def _read_heading(self, line: str, labels: list[str]) -> None:
+        self._names, self._has_passes = dict.fromkeys(self._names, ""), False
+        if len(labels) > 2:
+            raise InputError("the heading has more than two objects; write one report per hop")
+        if sensors := set(_STK_SENSOR.findall(line)):
+            self._title_sensors = sensors
+        self._names = dict(zip(self._names, map(self._find_node_name, labels), strict=True))
+
+    def _find_node_name(self, label: str) -> str:
+        """Return the name for `label`. A sensor whose name is not unique stands for its owner."""
+        if label not in self._shared_sensors:
+            return remove_stk_path(label, "-")
+        owners = [owner for owner, sensor in self._title_sensors if sensor == label]
+        if len(owners) != 1:
+            raise InputError(f"several objects have a sensor {label!r}; give each its own name")
+        return owners[0]
 
     def _is_pass(self, line: str) -> bool:
         if _TIMESTAMP.fullmatch(line):  # STK starts a report with the time of its creation
@@ -92,9 +125,7 @@ class _ReportParser:
         if len(texts) < 2:
             texts = list(filter(_TIMESTAMP.fullmatch, cells))
         if len(texts) < 2:
-            raise InputError(
-                "expected one value per title, with times such as 03 Mar 2031 02:10:00.000"
-            )
+            raise InputError(_ROW_MESSAGE)
         units = [self._columns.get(title, (0, ""))[1] for title in titles]
         start, end = map(_parse_time, texts, units)
         if units[0].lower() in _UNIX_EPOCH_DAYS and "duration" in row:
@@ -129,7 +160,7 @@ class _ReportParser:
 
 def parse_access_report(path: str, text: str, options: PlanOptions) -> ContactList:
     reader = LineReader(path, options)
-    parser = _ReportParser(reader)
+    parser = _ReportParser(reader, text)
     for line_number, line in enumerate(text.split("\n"), 1):
         with reader.read_line(line_number):
             parser.parse_line(line.strip(' \t",;'))

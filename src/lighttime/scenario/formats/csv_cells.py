@@ -14,6 +14,8 @@ from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import QUANTITY_KINDS, Column, Header
 
 _TEXT_MEANINGS: Final = ("name", "flow", "link_type")  # whose values may start with "#"
+_MAX_OTHER_CELLS: Final = 100  # distinct values per column
+_MAX_EXCESS_COUNT: Final = 200  # cells per row beyond the last title
 _SPREADSHEET_ERROR: Final = r"^#(N/A|NV|[A-Z/0]+[!?]|#+)$"
 
 
@@ -66,8 +68,8 @@ def _select_cells(column: Column) -> pl.Expr:
     if column.unit_position is None or column.kind not in QUANTITY_KINDS:
         return cells
     units = pl.col(str(column.unit_position))
-    is_bare = cells.str.contains(r"^[\d.,' ]+([eE][+-]?\d+)?$") & (units != "")
-    return pl.when(is_bare).then(cells + " " + units).otherwise(cells)
+    is_bare = cells.str.contains(r"^[+-]?[\d.,' ]+([eE][+-]?\d+)?$") & (cells != "-1")
+    return pl.when(is_bare & (units != "")).then(cells + " " + units).otherwise(cells)
 
 
 def _classify_rows(text: str, header: Header) -> pl.Expr:
@@ -102,9 +104,20 @@ def _classify_rows(text: str, header: Header) -> pl.Expr:
     )
 
 
-def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str]) -> pl.LazyFrame:
+def _count_columns(text: str, header: Header) -> int:
+    """Return a number of columns that exceeds the titles, and includes every non-empty cell."""
+    count, separator = len(header.titles) + 1, header.separator
+    pattern = rf"(?m)^([^\n{separator}]*[{separator}]){{{count}}}[ {separator}]*[^\s{separator}]"
+    if count > _MAX_EXCESS_COUNT or not pl.Series([text]).str.contains(pattern).any():
+        return count
+    longest = max(line.count(separator) for line in text.split("\n")) + 1
+    return min(longest, count + _MAX_EXCESS_COUNT)
+
+
+def _scan_rows(path: str, text: str, header: Header) -> pl.LazyFrame:
+    """Return the trimmed cells of the data rows by position, `line`, `row_kind`, `has_excess`."""
     row_kinds = _classify_rows(text, header)
-    names = [str(position) for position in range(len(header.titles) + 1)]
+    names = [str(position) for position in range(_count_columns(text, header))]
     body_start = 0
     for _ in range(header.line):
         body_start = text.find("\n", body_start) + 1 or len(text)
@@ -116,19 +129,18 @@ def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str
     ).with_row_index("line", header.line + 1)
     if not text.isascii():
         verbatim = {str(item.position) for item in header.columns.values() if item.kind == "text"}
+        # NFKC would turn an exponent, or the mark of a footnote, into a plain digit.
+        numeric = {str(item.position) for item in header.columns.values() if item.kind != "label"}
+        frame = frame.with_columns(pl.col(numeric - verbatim).str.replace_all(r"\p{No}+", "^${0}"))
         frame = frame.with_columns(pl.col(set(names) - verbatim).str.normalize("NFKC"))
     line = pl.col("line").cast(pl.Int64)
     if '"' in text:  # a quoted cell may span lines
         line_breaks = pl.sum_horizontal(pl.col(names).str.count_matches("\n", literal=True))
         line += line_breaks.cum_sum() - line_breaks
-    columns = {meaning: _select_cells(column) for meaning, column in header.columns.items()}
-    for meaning, default in defaults.items():
-        columns[meaning] = columns.get(meaning, pl.lit("")).replace("", default)
     is_title = [
         pl.col(str(column.position)).is_in([column.title, *([""] * (column.kind != "time"))])
         for column in header.columns.values()
     ]
-    labels = [meaning for meaning, column in header.columns.items() if column.kind == "label"]
     return (
         frame.with_columns(pl.col(names).str.strip_chars().fill_null(""), line=line)
         .with_columns(row_kind=row_kinds)
@@ -137,9 +149,20 @@ def _scan_cells(path: str, text: str, header: Header, defaults: Mapping[str, str
             pl.col("row_kind") != RowKind.COMMENT.value,
             ~pl.all_horizontal(is_title),  # a repeated header
         )
-        .select("line", "row_kind", has_excess=pl.col(names[-1]) != "", **columns)
-        .cast(dict.fromkeys(labels, pl.Categorical))
+        .with_columns(has_excess=pl.any_horizontal(pl.col(names[len(header.titles) :]) != ""))
     )
+
+
+def read_other_cells(path: str, text: str, header: Header) -> dict[int, list[str]]:
+    """Return `Header.other_cells`, which do not depend on the order of the rows."""
+    if not header.other_cells:
+        return {}
+    columns = (pl.col(str(position)) for position in header.other_cells)
+    samples = _scan_rows(path, text, header).select(
+        cells.filter(cells != "").unique().bottom_k(_MAX_OTHER_CELLS).sort().implode()
+        for cells in columns
+    )
+    return dict(zip(header.other_cells, samples.collect().row(0), strict=True))
 
 
 def read_cells(
@@ -149,7 +172,15 @@ def read_cells(
 
     The `numeric` columns are floats if all their cells are plain numbers, and otherwise text.
     """
-    cells = _scan_cells(path, text, header, defaults)
+    columns = {meaning: _select_cells(column) for meaning, column in header.columns.items()}
+    for meaning, default in defaults.items():
+        columns[meaning] = columns.get(meaning, pl.lit("")).replace("", default)
+    labels = [meaning for meaning, column in header.columns.items() if column.kind == "label"]
+    cells = (
+        _scan_rows(path, text, header)
+        .select("line", "row_kind", "has_excess", **columns)
+        .cast(dict.fromkeys(labels, pl.Categorical))
+    )
     if numeric:
         # Converting while streaming never holds the text of all cells in memory at once.
         with contextlib.suppress(pl.exceptions.PolarsError):

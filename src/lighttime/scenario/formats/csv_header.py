@@ -6,13 +6,14 @@ import io
 import itertools
 import re
 import unicodedata
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, Literal, NamedTuple
 
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import get_rate_scale, parse_size
-from lighttime.scenario.formats.times import TIME_UNITS, UTC_FORMATS
+from lighttime.scenario.formats.time_zones import ZoneStatement, find_zone_statement
+from lighttime.scenario.formats.times import LOCAL_FORMATS, TIME_UNITS, UTC_FORMATS
 
 Kind = Literal["label", "text", "date", "time", "duration", "rate", "size", "range", "probability"]
 QUANTITY_KINDS: Final = ("time", "duration", "rate", "size", "range", "probability")
@@ -20,11 +21,7 @@ QUANTITY_KINDS: Final = ("time", "duration", "rate", "size", "range", "probabili
 _SPEED_OF_LIGHT_KM_PER_S: Final = 299_792.458
 _RANGE_UNITS_KM: Final = {"km": 1.0, "au": 149_597_870.7}
 # Bare numbers are refused under these: date formats, and "BPS", which may be bits or bytes.
-_UNSCALED_UNIT: Final = re.compile(rf"{UTC_FORMATS}|ltzg|[kmg]?bps", re.IGNORECASE)
-_OTHER_TIME_SYSTEM: Final = re.compile(
-    r"(?i:\btimes\b|\btime[ _]?(zone|system|scale)\b)[^,;]{0,20}?\b"
-    r"((?i:local)|TAI|TDB|TT|GPS|LMST|[ECMP][SD]T|CES?T|JST|(UTC|GMT) ?[+-]0?[1-9]\S*)\b"
-)
+_UNSCALED_UNIT: Final = re.compile(rf"{UTC_FORMATS}|{LOCAL_FORMATS}|[kmg]?bps", re.IGNORECASE)
 # Formats that the cells show themselves. "mm/dd/yyyy" and "hh:mm" are not among them.
 _TIME_FORMAT: Final = re.compile(
     r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ])?h+:mm:ss(\.[sf]+)?z?|yyyy[-/](ddd|doy|mm[-/]dd)",
@@ -62,15 +59,20 @@ class Column(NamedTuple):
 
 @dataclass(frozen=True)
 class Header:
-    line: int  # 0 if the file has no header row
+    line: int  # the last one; 0 if the file has no header row
     separator: str
     titles: list[str]
     columns: dict[str, Column]  # by meaning
-    ignored_cells: dict[str, str]  # the first non-empty cell of every other column, by title
+    other_cells: dict[int, list[str]]  # distinct non-empty cells of every other column, by position
     allows_comments: bool = True
+    zone_statement: ZoneStatement | None = None
+
+    def describe_column(self, position: int) -> str:
+        title = self.titles[position]
+        return f"the column {title!r}" if title else f"the untitled column {position + 1}"
 
 
-def _find_meaning(title: str, fields: dict[str, Field]) -> str | None:
+def find_meaning(title: str, fields: dict[str, Field]) -> str | None:
     letters = re.sub(r"[\W_]", "", title.lower())
     return next((key for key in fields if re.fullmatch(fields[key].pattern, letters)), None)
 
@@ -110,10 +112,10 @@ def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str
         words = _WORD.findall(_TIME_FORMAT.sub("UTC", title))
         name = "".join(word for word in words[:-1] if word not in ("in", "UTC"))
         unit = words[-1] if words else ""
-        if unit != "%" and (meaning := _find_meaning(title, fields)):
+        if unit != "%" and (meaning := find_meaning(title, fields)):
             unit = "%" if "%" in title else ""
         else:
-            meaning = _find_meaning(name, fields)
+            meaning = find_meaning(name, fields)
         if meaning is None:
             continue
         kind = fields[meaning].kind
@@ -127,39 +129,10 @@ def _is_unscaled(kind: Kind, unit: str) -> bool:
     return kind not in ("label", "text") and bool(_UNSCALED_UNIT.fullmatch(unit))
 
 
-def _find_unit_targets(
-    position: int, title: str, cell: str, columns: dict[str, Column], fields: dict[str, Field]
-) -> list[str]:
-    """Return the meanings whose unit the column at `position`, with the first `cell`, gives."""
-    match = re.fullmatch(r"(?:units? of (.*)|(.*?)[\W_]*(?:units?|uom)\W*)", title.lower())
-    subject = match and (match[1] or match[2])
-    if subject and (meaning := _find_meaning(subject, fields)):
-        return [meaning] if meaning in columns else []
-    if subject == "time":
-        return [key for key in columns if columns[key].kind == "time" or key == "duration"]
-    quantities = [key for key in columns if columns[key].kind in QUANTITY_KINDS]
-    adjacent = [key for key in quantities if columns[key].position == position - 1]
-    matching = [key for key in quantities if cell and get_scale(columns[key].kind, cell)]
-    unitless = [key for key in matching if not columns[key].unit]
-    is_unit_title = bool(match) and not subject
-    if (is_unit_title or not title) and set(adjacent) & set(matching):
-        return adjacent
-    if unitless in (["rate"], ["size"]) and (match or cell != "B"):  # "B" may be a grade or a band
-        return unitless
-    if not is_unit_title:
-        return []
-    if len({columns[key].kind for key in unitless}) > 1:
-        titles = ", ".join(repr(columns[key].title) for key in unitless)
-        raise InputError(f"{title!r} is ambiguous: it could give the unit of any of {titles}")
-    # An unknown unit goes to the likeliest column, whose cells are then refused.
-    sizes = [key for key in quantities if columns[key].kind == "size" and not columns[key].unit]
-    return unitless or adjacent or sizes
-
-
 def _check_ignored_title(title: str, columns: dict[str, Column], fields: dict[str, Field]) -> None:
     """Refuse a known title with an unknown unit, unless a column or an option can replace it."""
     match = re.fullmatch(r"(.+?)[\s_(\[]+([^\s_(\[]+?)[)\]]?", title)
-    meaning = match and _find_meaning(match[1], fields)
+    meaning = match and find_meaning(match[1], fields)
     if not match or not meaning or meaning in columns:
         return
     if meaning in ("delay", "duration") or (meaning == "end" and "duration" in columns):
@@ -175,10 +148,9 @@ def _check_ignored_title(title: str, columns: dict[str, Column], fields: dict[st
 
 
 def build_header(
-    path: str, line: int, separator: str, rows: list[list[str]], fields: dict[str, Field]
+    path: str, line: int, separator: str, titles: list[str], fields: dict[str, Field]
 ) -> Header:
-    """Interpret `rows`: the titles, then the first rows of data, if any."""
-    titles = rows[0]
+    """Interpret `titles`. `csv_columns.assign_other_columns` completes the result."""
     parsed = _parse_titles(titles, fields)
     columns = dict(parsed)
     if problems := [
@@ -188,31 +160,28 @@ def build_header(
         if columns[meaning] != column and not (meaning == "range" and "delay" in columns)
     ]:
         raise InputError(*problems)
-    ignored_cells = {}
-    known_positions = {column.position for _, column in parsed}
-    for position, title in enumerate(titles):
-        if position in known_positions:
-            continue
-        cell = next((row[position] for row in rows[1:] if any(row[position : position + 1])), "")
+    positions = sorted({*range(len(titles))} - {column.position for _, column in parsed})
+    for position in positions:
         try:
-            _check_ignored_title(title, columns, fields)
-            targets = _find_unit_targets(position, title, cell, columns, fields)
+            _check_ignored_title(titles[position], columns, fields)
         except InputError as error:
             raise InputError(f"{path}:{line}: the column {error}") from error
-        for meaning in targets:
-            column = columns[meaning]
-            # Beside rows that state a unit, a row without one is not in bytes or seconds.
-            needs_unit = cell and not column.unit and column.kind != "probability"
-            scale = None if needs_unit else column.scale
-            columns[meaning] = column._replace(unit_position=position, scale=scale)
-        if not targets:
-            ignored_cells[title] = cell
-    return Header(line, separator, titles, columns, ignored_cells)
+    return Header(line, separator, titles, columns, {position: [] for position in positions})
 
 
-def _split_line(line: str, separator: str) -> list[str]:
-    cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True), [])
-    return [cell.strip() for cell in cells]
+def _read_row(lines: list[str], separator: str) -> tuple[list[str], int]:
+    """Return the cells of the first row in `lines`, and the number of lines that it takes."""
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
+    cells = next(reader, [])
+    if reader.line_num > 1 and any("\n" in cell and cell.count(separator) > 2 for cell in cells):
+        return _read_row(lines[:1], separator)  # a stray quotation mark encloses the next row
+    return [re.sub(r"\s*\n\s*", " ", cell.strip()) for cell in cells], reader.line_num
+
+
+def _remove_comment(title: str, fields: dict[str, Field]) -> str:
+    """Return a known title without the comment that follows it, and any other title whole."""
+    prefix = title.partition(" # ")[0]
+    return prefix if prefix != title and _parse_titles([prefix], fields) else title
 
 
 def _is_unit_row(cells: list[str]) -> bool:
@@ -227,15 +196,6 @@ def _append_unit(title: str, cell: str) -> str:
     return title if unit in ("", *_WORD.findall(title)[1:]) else f"{title} {cell}"
 
 
-def _check_time_system(path: str, title_rows: list[str]) -> None:
-    for line_number, line in enumerate(title_rows, 1):
-        if match := _OTHER_TIME_SYSTEM.search(line):
-            raise InputError(
-                f"{path}:{line_number}: {match[0]!r} names a time system other than UTC; convert "
-                "the times to UTC or give each its offset, and remove this line"
-            )
-
-
 def find_header(
     path: str, text: str, fields: dict[str, Field], min_title_count: int
 ) -> Header | None:
@@ -245,16 +205,16 @@ def find_header(
             io.StringIO(unicodedata.normalize("NFKC", text[:100_000])), _MAX_HEADER_LINE
         )
     )
-    for (line_number, line), separator in itertools.product(enumerate(lines, 1), ",;\t|"):
-        titles = _split_line(re.sub(r"\s#\s.*", "", line.removeprefix("#")), separator)
+    for (index, line), separator in itertools.product(enumerate(lines), ",;\t|"):
+        cells, line_count = _read_row([line.removeprefix("#"), *lines[index + 1 :]], separator)
+        titles = [_remove_comment(cell, fields) for cell in cells]
         if len(dict(_parse_titles(titles, fields)).keys() - DATE_FIELDS.keys()) >= min_title_count:
-            _check_time_system(path, lines[: line_number - 1])
-            units = _split_line("".join(lines[line_number : line_number + 1]), separator)
+            last_line = index + line_count
+            units, line_count = _read_row(lines[last_line:], separator)
             if _is_unit_row(units):
                 pairs = itertools.zip_longest(titles, units, fillvalue="")
                 titles = list(itertools.starmap(_append_unit, pairs))
-                line_number += 1
-            body = sorted(lines[line_number:], key=lambda row: row.startswith("#"))
-            rows = [titles, *(_split_line(row, separator) for row in body)]
-            return build_header(path, line_number, separator, rows, fields)
+                last_line += line_count
+            header = build_header(path, last_line, separator, titles, fields)
+            return replace(header, zone_statement=find_zone_statement(lines[:index], text))
     return None

@@ -5,12 +5,13 @@ from typing import Final
 import polars as pl
 
 GROUP_SPACE: Final = "[ '\u2019]"
+_SIGN: Final = "[-+\u2212]?"
 _UNIT: Final = r"([eE][+-]?\d+)?\s*[A-Za-z/%]*$"
 _OTHER_MARK: Final = {".": ",", ",": "."}
 
 
 def _has_match(cells: pl.Series, pattern: str) -> bool:
-    return cells.str.contains(f"^({pattern}){_UNIT}").any()
+    return cells.str.contains(f"^{_SIGN}({pattern}){_UNIT}").any()
 
 
 class NumberFormat:
@@ -43,16 +44,16 @@ class NumberFormat:
 
         With `is_integer`, a bare number has no fraction other than zeros.
         """
-        grouped_integer = rf"^[1-9]\d?\d?[{self._integer_marks}]([1-9]..|.[1-9].|..[1-9])$"
+        grouped_integer = rf"^{_SIGN}[1-9]\d?\d?[{self._integer_marks}]([1-9]..|.[1-9].|..[1-9])$"
         if is_integer and cells.str.contains(grouped_integer).any():
-            is_grouped = cells.str.contains(r"^[1-9]\d?\d?((\.\d{3})+|(,\d{3})+)$")
+            is_grouped = cells.str.contains(rf"^{_SIGN}[1-9]\d?\d?((\.\d{{3}})+|(,\d{{3}})+)$")
             cells = cells.str.replace_all("[.,]", "").zip_with(is_grouped, cells)
         if mark := self._grouping_mark:
-            is_grouped = cells.str.contains(rf"^[1-9]\d?\d?([{mark}]\d{{3}})+(\D|$)")
+            is_grouped = cells.str.contains(rf"^{_SIGN}[1-9]\d?\d?([{mark}]\d{{3}})+(\D|$)")
             cells = cells.str.replace_all(mark, "", literal=True).zip_with(is_grouped, cells)
         is_ambiguous = pl.repeat(False, len(cells), eager=True)
         if marks := self._ambiguous_marks:
-            is_ambiguous = cells.str.contains(rf"^[1-9]\d?\d?[{marks}]\d{{3}}{_UNIT}")
-        has_decimal_comma = cells.str.contains(rf"^-?[\d{GROUP_SPACE}]+,\d+{_UNIT}")
+            is_ambiguous = cells.str.contains(rf"^{_SIGN}[1-9]\d?\d?[{marks}]\d{{3}}{_UNIT}")
+        has_decimal_comma = cells.str.contains(rf"^{_SIGN}[\d{GROUP_SPACE}]+,\d+{_UNIT}")
         cells = cells.str.replace(",", ".", literal=True).zip_with(has_decimal_comma, cells)
         return cells, is_ambiguous

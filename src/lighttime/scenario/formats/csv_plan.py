@@ -14,6 +14,7 @@ from lighttime.plan.model import UNSTATED, IntArray
 from lighttime.scenario.contact_list import DEFAULT_LINK_TYPE, ContactList
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.access_report import remove_stk_path
+from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import (
     DATE_FIELDS,
     Field,
@@ -36,7 +37,6 @@ CCSDS_HEADER: Final = (
     "loss_rate",
 )
 _NODE_SUFFIX: Final = "(node|object)?(label|name|id)?"
-# The first eight are in CCSDS order.
 _FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
     "destination": Field(rf"(destination|dest|dst|to|receiver|rx|target){_NODE_SUFFIX}", "label"),
@@ -62,24 +62,26 @@ def _find_contact_header(path: str, text: str) -> Header:
     header = find_header(path, text, _FIELDS, min_title_count=4)
     if header is None:
         if re.match(r"([^,\n]+,){2}( *-?[\d.]+ *,){4}[^,\n]+(,[^,\n]*)?(\n|$)", text):
-            return build_header(path, 0, ",", [list(CCSDS_HEADER)], _FIELDS)
+            return build_header(path, 0, ",", list(CCSDS_HEADER), _FIELDS)
         header = find_header(path, text, _FIELDS, min_title_count=2)
     if header is None:
         raise InputError(
             f"{path}:1: no header row such as {','.join(CCSDS_HEADER[:7])}; "
             f"if the file is not CSV, give {describe_option('format')}"
         )
-    columns = header.columns
-    if list(columns)[:7] != list(_FIELDS)[:7] or columns["link_type"].position != 6:
+    titles = header.titles
+    if [re.sub(r"\s", "", title.lower()) for title in titles[:7]] != list(CCSDS_HEADER[:7]):
         return header
     # The CCSDS layout defines "BPS", and the meaning of an eighth column.
-    titles = header.titles
-    if columns["rate"].unit.lower() == "bps":
-        columns["rate"] = columns["rate"]._replace(scale=1)
-    if not any(titles[7:]) and columns["rate"].unit_position is None:
+    if not any(titles[7:]):
         titles = [*titles[:7], CCSDS_HEADER[7], *titles[8:]]
-        columns["loss"] = build_header(path, 0, ",", [titles], _FIELDS).columns["loss"]
-    return replace(header, titles=titles)
+        header = replace(
+            build_header(path, header.line, header.separator, titles, _FIELDS),
+            zone_statement=header.zone_statement,
+        )
+    if (rate := header.columns["rate"]).unit == "BPS":
+        header.columns["rate"] = rate._replace(scale=1)
+    return header
 
 
 def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[str]:
@@ -117,7 +119,7 @@ def _check_header(path: str, header: Header, defaults: dict[str, str]) -> list[s
     notes += [
         f"the column {title!r} has no known unit, so {describe_option(meaning)} replaces it"
         for meaning in ("rate", "delay")
-        for title in header.ignored_cells
+        for title in header.titles
         if meaning not in header.columns and meaning in defaults and meaning in title.lower()
     ]
     return [f"{path}:{header.line}: {note}" for note in notes]
@@ -137,7 +139,7 @@ def _parse_acquisition_times(table: CsvTable) -> IntArray:
 
 
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
-    header = _find_contact_header(path, text)
+    header = assign_other_columns(path, text, _find_contact_header(path, text), _FIELDS)
     columns = header.columns
     has_range = "range" in columns and "delay" not in columns
     if not has_range:
@@ -164,6 +166,10 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     if "loss" in columns:
         loss += table.parse_column("loss", "probability") / PROBABILITY_SCALE
     node_names = list(map(remove_stk_path, labels))
+    explained = {warning.partition(" is ignored")[0] for warning in warnings}
+    warnings += [
+        item for item in table.list_warnings() if item.removesuffix(" is ignored") not in explained
+    ]
     contacts = ContactList(
         node_names if len(set(node_names)) == len(labels) else labels,
         link_types,
@@ -179,8 +185,9 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         link_type,
         table.cells["line"].to_numpy(),
         path,
-        warnings=warnings + table.list_warnings(),
+        warnings=warnings,
         first_day=parser.first_day,
+        has_days_of_year="day_of_year" in columns and "date" not in columns,
         acquisition_time=_parse_acquisition_times(table) if "acquisition_time" in columns else None,
     )
     if problems := table.list_problems():

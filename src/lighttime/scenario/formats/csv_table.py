@@ -28,7 +28,8 @@ from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
 
 PROBABILITY_SCALE: Final = 10**15  # probabilities are parsed as fixed-point integers
 _MAX_INVALID_VALUES: Final = 10_000  # of one column; its later values count as invalid too
-_MINUTES_AND_SECONDS: Final = r":([0-5][0-9]):([0-5][0-9](?:[.,][0-9]+)?)($|[^:.,0-9])"
+# The first group is the hours, so the day of "2030:044:14:05" does not match.
+_CLOCK_TIME: Final = r"(^T?\+?\d+|\D\d\d?):([0-5][0-9]):([0-5][0-9](?:[.,][0-9]+)?)($|[^:.,0-9])"
 
 
 def parse_offset(cell: str) -> int:
@@ -59,11 +60,11 @@ def _scale_numbers(numbers: FloatArray, scales: FloatArray | float) -> IntArray:
 
 def _split_hours(cells: pl.Series) -> tuple[pl.Series, IntArray]:
     """Return `cells` with the minutes and seconds of a clock time zeroed, and their value."""
-    groups = cells.str.extract_groups(_MINUTES_AND_SECONDS).struct.unnest()
-    minutes = groups["1"].cast(pl.Int64) * MINUTE
-    seconds = groups["2"].str.replace(",", ".", literal=True).cast(pl.Float64) * SECOND
+    groups = cells.str.extract_groups(_CLOCK_TIME).struct.unnest()
+    minutes = groups["2"].cast(pl.Int64) * MINUTE
+    seconds = groups["3"].str.replace(",", ".", literal=True).cast(pl.Float64) * SECOND
     remainders = (minutes + seconds.round().cast(pl.Int64)).fill_null(0)
-    return cells.str.replace(_MINUTES_AND_SECONDS, ":00:00${3}"), remainders.to_numpy()
+    return cells.str.replace(_CLOCK_TIME, "${1}:00:00${4}"), remainders.to_numpy()
 
 
 class CsvTable:
@@ -74,6 +75,10 @@ class CsvTable:
         self.path = path
         self.header = header
         self._problems: list[tuple[int, str]] = []
+        self._warnings = [
+            (header.line, f"{header.describe_column(position)} is ignored")
+            for position in header.other_cells
+        ]
         numeric = [key for key, column in header.columns.items() if column.kind in _CELL_PARSERS]
         # Only quoted cells, or another separator, allow a comma inside a number.
         is_localized = '"' in text or header.separator != ","
@@ -95,13 +100,15 @@ class CsvTable:
         return [f"{self.path}:{line}: {message}" for line, message in sorted(self._problems)]
 
     def list_warnings(self) -> list[str]:
+        warnings = list(self._warnings)
         lines = self.cells["line"].filter(self.cells["row_kind"] == RowKind.HASH_DATA.value)
-        if len(lines) in (0, len(self.cells)):
-            return []
-        return [
-            f"{self.path}:{lines[0]}: complete rows that start with '#' are read as data, not as "
-            f"comments ({len(lines):,} of {len(self.cells):,})"
-        ]
+        if 0 < len(lines) < len(self.cells):
+            message = "complete rows that start with '#' are read as data, not as comments"
+            warnings.insert(0, (lines[0], f"{message} ({len(lines):,} of {len(self.cells):,})"))
+        return [f"{self.path}:{line}: {message}" for line, message in warnings]
+
+    def add_warning(self, row: int, message: str) -> None:
+        self._warnings.append((self.cells["line"][row], message))
 
     def reject_rows(
         self, mask: pl.Series | NDArray[np.bool_], describe: Callable[[int], str]
@@ -160,7 +167,7 @@ class CsvTable:
         """Return each cell's number, or NaN, and the base units that one of it stands for."""
         cells, column = self.cells[meaning], self.header.columns.get(meaning)
         numbers = cells.cast(pl.Float64, strict=False)
-        if numbers.has_nulls() and cells.str.contains(rf"^(\u2212|[-\d]+{GROUP_SPACE}\d)").any():
+        if numbers.has_nulls() and cells.str.contains(rf"^(\u2212|[-+\d]+{GROUP_SPACE}\d)").any():
             cells = cells.str.replace_all(rf"{GROUP_SPACE}(\d{{3}})", "${1}")
             numbers = cells.str.replace("^\u2212", "-").cast(pl.Float64, strict=False)
         if column and column.scale is None:
@@ -168,7 +175,7 @@ class CsvTable:
         scale = (column.scale if column else None) or 1
         if not numbers.has_nulls():
             return numbers.to_numpy(), scale
-        amounts, units = cells.str.extract_groups(r"^([0-9.]+) *([A-Za-z/]+)$").struct.unnest()
+        amounts, units = cells.str.extract_groups(r"^\+?([0-9.]+) *([A-Za-z/]+)$").struct.unnest()
         unit_scales = {unit: get_scale(kind, unit) for unit in units.unique().drop_nulls()}
         known_scales = {unit: float(value) for unit, value in unit_scales.items() if value}
         scales = units.replace_strict(known_scales, default=None, return_dtype=pl.Float64)

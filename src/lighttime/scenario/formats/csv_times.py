@@ -12,10 +12,19 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
+from lighttime.scenario.formats.time_zones import ZONE_NAME, ZoneStatement
 
 _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
 _UTC_ZONE: Final = r"(?i)^((etc/)?(utc|gmt|z|zulu))?([+-]?0+([:.]0+)?)?$"
 _UTC_TIME_SUFFIX: Final = r"[T ]\d\d?:\d\d[\d:.]* ?([AP]M|Z|UTC|\+00:?00)?$"
+_CLOCK_OR_DATE: Final = r"^[^T+].*[-/:]\w|\w \d{4}$"
+_NONZERO_OFFSET: Final = r":\d\d(\.\d+)? ?(UTC|GMT)?[+-](0[1-9]|1\d)(:?\d\d)?$"
+_DAY_TITLE: Final = re.compile(
+    r"((?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))(?i:sol|date|(week)?day|doy|m?jd)(?![a-z])"
+)
+_DATE_CELL: Final = re.compile(
+    r"\d{1,4}([-/. ])(\d\d?|[A-Za-z]{3})\1\d{2,4}|\d\d?[- ][A-Z][a-z]{2}"
+)
 _ANY_DATE: Final = "2030-01-01"
 _MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
 # Spreadsheet dates from 2000 to 2080, which include the Modified Julian Dates up to 2039.
@@ -74,11 +83,34 @@ class TimeParser:
         for meaning, column in table.header.columns.items():
             if meaning == "time_zone":
                 is_utc = table.cells[meaning].str.contains(_UTC_ZONE)
-            elif column.unit.lower() == "ltzg":
+            elif re.fullmatch(times.LOCAL_FORMATS, column.unit, re.IGNORECASE):
                 is_utc = table.cells[meaning].cast(pl.String).str.contains(times.UTC_OFFSET)
             else:
                 continue
             table.reject_cells(meaning, ~is_utc, times.describe_other_time_system)
+        if (statement := self._find_zone_statement()) and self._has_local_times():
+            raise InputError(
+                f"{table.path}:{statement.line}: {statement.text!r} names a time system other than "
+                "UTC; convert the times to UTC or give each its offset, and remove that text"
+            )
+
+    def _find_zone_statement(self) -> ZoneStatement | None:
+        header = self._table.header
+        for position, cells in header.other_cells.items():
+            if "zone" in header.titles[position].lower():
+                for cell in filter(re.compile(ZONE_NAME).fullmatch, cells):
+                    return ZoneStatement(header.line, cell)
+        return header.zone_statement
+
+    def _has_local_times(self) -> bool:
+        """Return whether the zone matters: whether a date or clock time lacks its own offset."""
+        table = self._table
+        columns = (key for key, item in table.header.columns.items() if item.kind == "time")
+        return any(
+            (cells.str.contains(_CLOCK_OR_DATE) & ~cells.str.contains(_NONZERO_OFFSET)).any()
+            for cells in map(table.cells.get_column, columns)
+            if cells.dtype == pl.String
+        )
 
     def parse_cell(self, cell: str) -> int:
         if times.is_timestamp(cell):
@@ -137,21 +169,48 @@ class TimeParser:
         except InputError:
             return False
 
+    def _check_other_columns(self, meaning: str, row: int) -> None:
+        """Check for days beside the clock times of `meaning`, of which `row` has the first."""
+        table = self._table
+        for position, cells in table.header.other_cells.items():
+            if _DAY_TITLE.search(table.header.titles[position]) or any(
+                _DATE_CELL.fullmatch(cell) or times.is_valid_timestamp(cell) for cell in cells
+            ):
+                self._reject_column(
+                    meaning,
+                    f"is ambiguous beside {table.header.describe_column(position)}: if that holds "
+                    "the UTC date of this time of day, title it 'date', or 'day' for a number; "
+                    "otherwise remove it",
+                )
+        if any(len(cells) > 1 for cells in table.header.other_cells.values()):
+            table.add_warning(
+                row,
+                f"{table.cells[meaning][row]!r} counts from the plan's start; if an ignored column "
+                "gives its day, title that 'day' or 'date'",
+            )
+
+    def _may_be_clock_numbers(self, meaning: str, offsets: IntArray) -> bool:
+        """Return whether `offsets` may be times of day without colons, such as 2330 or 233000."""
+        table = self._table
+        has_unit = table.cells[meaning].cast(pl.Float64, strict=False).null_count() == len(offsets)
+        if has_unit or table.header.columns[meaning].unit or (offsets % SECOND).any():
+            return False
+        numbers = offsets // SECOND
+        return bool(((numbers % 100 < 60) & (numbers % 10_000 < 6000) & (numbers < 240_000)).all())
+
     def _reject_ignored_dates(self, meaning: str, start: IntArray) -> None:
         table = self._table
-        if (is_time_of_day := self._find_times_of_day(meaning)).any():
-            for title, cell in () if self._date_meaning else table.header.ignored_cells.items():
-                if times.is_valid_timestamp(cell) or re.match(r"(?i)(sol|date|weekday)\b", title):
-                    self._reject_column(
-                        meaning,
-                        f"is ambiguous beside the column {title!r}: if that holds the UTC date "
-                        "of this time of day, title it 'date'; otherwise remove it",
-                    )
+        is_time_of_day = self._find_times_of_day(meaning)
+        if is_time_of_day.any() and not self._date_meaning:
+            self._check_other_columns(meaning, int(is_time_of_day.argmax()))
         offsets = start[~is_time_of_day]
-        if self._date_meaning and len(offsets) and offsets.max() < DAY:
+        if self._date_meaning and len(offsets):
             title = table.header.columns[self._date_meaning].title
             dates = set(table.cells[self._date_meaning].unique()) - {""}
-            if len(dates) > 1 or not all(map(self._is_epoch_date, dates)):
+            has_other_date = len(dates) > 1 or not all(map(self._is_epoch_date, dates))
+            if (has_other_date and offsets.max() < DAY) or (
+                dates and offsets.any() and self._may_be_clock_numbers(meaning, offsets)
+            ):
                 table.reject_cells(
                     meaning,
                     table.is_valid & ~is_time_of_day,
@@ -195,7 +254,16 @@ class TimeParser:
         elif self._date_meaning or (start > times.MAX_PLAN_TIME).any():
             end = table.parse_column("end", "time", self._parse_dated_cell)
             is_time_of_day = self._find_times_of_day("end")
-            durations = (end - start) % DAY
+            durations = np.where(end < DAY, (end - start) % DAY, end - start % DAY)
+            is_equal = table.cells["start"].cast(pl.String) == table.cells["end"].cast(pl.String)
+            table.reject_cells(
+                "end",
+                is_time_of_day & ((durations == 0) | is_equal.to_numpy()) & table.is_valid,
+                lambda cell: (
+                    f"{cell!r} equals the start, so the contact lasts no time or a whole day; "
+                    "remove the row, or give the end with its date"
+                ),
+            )
             # An end shortly before the start is an error, not a pass of almost a day.
             durations[(end < start % DAY) & (durations > _MAX_OVERNIGHT_DURATION)] -= DAY
             end[is_time_of_day] = (start + durations)[is_time_of_day]

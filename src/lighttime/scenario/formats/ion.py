@@ -244,6 +244,13 @@ def parse_ion(path: str, text: str, options: PlanOptions, dialect: Dialect) -> C
         with reader.read_line(line_number):
             reader.run_command(words)
     reader.apply_ranges()
+    is_guess = dialect == "pycgr" and options.format is None and reader.contacts
+    if is_guess and all(contact.delay <= SECOND for contact in reader.contacts):
+        raise InputError(
+            f"{path}:{reader.contacts[0].line}: the last field is ambiguous: it could be ION's "
+            f"confidence or pyCGR's delay in seconds; give ion or pycgr as "
+            + describe_option("format")
+        )
     dates = [contact.start for contact in reader.contacts if contact.start > times.MAX_PLAN_TIME]
     return reader.build_list(min(dates + reader.reference_dates) if dates else None)
 

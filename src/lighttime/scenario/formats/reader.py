@@ -43,7 +43,8 @@ _CONTENT_PATTERNS: Final = _JSON_PATTERNS | {
     "ccp": r"^[ \t]*a[ \t]+(fixed|contact([ \t]+[^\s#]+){8})",
     "ion": r"^[ \t]*a[ \t]+o?(contact|range)[ \t]",
     "asabr": r"^[ \t]*contact([ \t]+[\d.]+){4}",
-    "access": r'^[ \t]*(Pass Number +)?Observer(:|\s.*Time \()|^[ \t"]*[\w-]+-To-[\w-]+[ \t",]*$',
+    "access": r"^[ \t]*(Pass Number +)?Observer(:|\s.*Time \()"
+    r'|^[ \t"]*+[\w -]+-To-[\w -]++[\t", ]*$',
 }
 
 

@@ -1,5 +1,7 @@
 """Lists of single submissions, and backlogs, as CSV or Parquet."""
 
+import contextlib
+import itertools
 import re
 from dataclasses import replace
 from pathlib import Path
@@ -10,6 +12,7 @@ import polars.selectors as selectors
 
 from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, find_header
 from lighttime.scenario.formats.csv_table import CsvTable
 
@@ -43,12 +46,28 @@ _BACKLOG_FIELDS: Final = {
 }
 
 
-def _convert_parquet(path: Path) -> str:
-    """Return a Parquet file as CSV text, so that both have one set of spellings."""
+def _decode_column(cells: pl.Series) -> pl.Series | None:
+    """Return a binary or nested column as text, or None if it is not text."""
+    if cells.dtype == pl.Binary:
+        with contextlib.suppress(pl.exceptions.PolarsError):
+            return cells.cast(pl.String).str.strip_chars_end("\0")  # fixed-width text is padded
+    return None
+
+
+def _convert_parquet(path: Path) -> tuple[str, list[int]]:
+    """Return a Parquet file as CSV text, so that both have one set of spellings.
+
+    Also return the positions of the columns that have no text, and so hold a placeholder.
+    """
     try:
-        frame = pl.read_parquet(path.read_bytes()).drop(selectors.nested(), selectors.binary())
+        frame = pl.read_parquet(path.read_bytes())
+        positions = []
+        for cells in frame.select(selectors.nested() | selectors.binary()):
+            if (text := _decode_column(cells)) is None:
+                positions.append(frame.get_column_index(cells.name))
+            frame = frame.with_columns(pl.lit("?" if text is None else text).alias(cells.name))
         durations = selectors.duration().dt.total_nanoseconds().cast(pl.String) + " ns"
-        return frame.with_columns(durations).write_csv()
+        return frame.with_columns(durations).write_csv(), positions
     except OSError as error:
         raise InputError(f"{path}: {error.strerror or error}") from error
     except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
@@ -63,12 +82,22 @@ def _read_table(
     defaults: dict[str, str],
 ) -> CsvTable:
     is_parquet = path.suffix.lower() in (".parquet", ".pq")
-    text = _convert_parquet(path) if is_parquet else read_text(path)
+    text, placeholder_positions = _convert_parquet(path) if is_parquet else (read_text(path), [])
     header = find_header(str(path), text, fields, min_title_count=3)
     if header is None:
         raise InputError(f"{path}:1: no header row such as {','.join(titles)}")
+    header = assign_other_columns(
+        str(path), text, replace(header, allows_comments=not is_parquet), fields
+    )
     columns = header.columns
-    has_clock = any(re.match(r"\d\d?:\d\d", cell) for cell in header.ignored_cells.values())
+    if problems := [
+        f"{path}:1: {header.describe_column(column.position)} is neither UTF-8 text nor a number"
+        for column in columns.values()
+        if column.position in placeholder_positions
+    ]:
+        raise InputError(*problems)
+    other_cells = itertools.chain(*header.other_cells.values())
+    has_clock = any(re.match(r"\d\d?:\d\d", cell) for cell in other_cells)
     if "time" not in columns and "date" in columns and not has_clock:
         columns["time"] = columns.pop("date")._replace(kind="time")
     if problems := [
@@ -77,7 +106,7 @@ def _read_table(
         if meaning not in columns
     ]:
         raise InputError(*problems)
-    return CsvTable(str(path), text, replace(header, allows_comments=not is_parquet), defaults)
+    return CsvTable(str(path), text, header, defaults)
 
 
 def read_submission_table(path: Path) -> CsvTable:

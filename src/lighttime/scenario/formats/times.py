@@ -24,6 +24,8 @@ MAX_PLAN_TIME: Final = 3650 * DAY
 MAX_UNIX_SECONDS: Final = 9_000_000_000  # the year 2255; nanoseconds still fit 64 bits
 # In titles: the names that GMAT and STK give to UTC dates, and STK's units of time since an epoch.
 UTC_FORMATS: Final = "utc(?:g|gregorian)?|gmt|zulu|doy|iso(?:-?ym?d|-?8601)?"
+# Their names for local dates, which need an offset.
+LOCAL_FORMATS: Final = "(?:iso-?)?(?:ltz|lcl)g?"
 TIME_UNITS: Final = DURATION_UNITS | {"epsec": SECOND, "epmin": MINUTE, "ephr": HOUR, "epday": DAY}
 UTC_OFFSET: Final = r":\d\d(?:\.\d+)? ?(?:Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)$"
 _UNIX_EPOCH: Final = datetime(1970, 1, 1, tzinfo=UTC)
@@ -91,7 +93,7 @@ def _parse_date(text: str, day_first: bool | None) -> date:
 
 def is_timestamp(text: str) -> bool:
     """Return whether `text` is meant as a date, whether valid or not, rather than a duration."""
-    if not re.search(r"\d[-/]\w|\b\d{4}:\d{3}|[.,\s]\d{4}(\s+\d|,|$)|^\d{4} \w+ ", text):
+    if not re.search(r"\d[-/]\w|\b\d{4}:\d{3}|[.,\s]\d{4}([\s:]+\d|,|$)|^\d{4} \w+ ", text):
         return False
     try:
         parse_duration(text)  # "0.1234" and "1000 h 5 min" match the pattern too
@@ -148,10 +150,19 @@ def is_valid_timestamp(text: str) -> bool:
     return False
 
 
-def find_last_end(contacts: ContactList) -> int:
-    """Return the latest finite end of a contact, or `DEFAULT_PLAN_END` if all are permanent."""
+def find_last_end(contacts: ContactList, *updates: ContactList) -> int:
+    """Return the latest finite end of a contact, or `DEFAULT_PLAN_END` if all are permanent.
+
+    If a permanent contact starts no earlier than that, it is given `DEFAULT_PLAN_END`.
+    """
     finite_ends = contacts.end[contacts.end != NEVER]
-    return int(finite_ends.max()) if len(finite_ends) else DEFAULT_PLAN_END
+    end = int(finite_ends.max()) if len(finite_ends) else DEFAULT_PLAN_END
+    for item in updates:
+        end = int(item.end[item.end != NEVER].max(initial=end))
+    starts = np.concatenate([item.start[item.end == NEVER] for item in (contacts, *updates)])
+    if (starts >= end).any():
+        return min(int(starts.max()) + DEFAULT_PLAN_END, MAX_PLAN_TIME)
+    return end
 
 
 def shift_times(contacts: ContactList, shift: int) -> ContactList:

@@ -1,0 +1,150 @@
+"""A time in a CSV file is read as written, or refused."""
+
+import pytest
+
+from lighttime.plan.constants import HOUR, SECOND
+from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.times import parse_timestamp
+from tests.support.input_files import (
+    PLAN_TITLES,
+    list_intervals,
+    load_plan_text,
+    load_scenario_text,
+)
+
+DATED_ROW = "a,b,2030-01-01 11:00,2030-01-01 12:30,8,1"
+DATED_PLAN = f"{PLAN_TITLES}\na,b,2030-044T06:00,2030-046T11:00,8,1"
+UPDATE = '[[plan_updates]]\nat = "1 h"\nplanned_contacts = "update.csv"'
+
+
+@pytest.mark.parametrize(("title", "day"), [("date", "2030-01-01"), ("doy", "044"), ("day", "1")])
+@pytest.mark.parametrize(("end", "duration"), [("24:00", 86_400), ("24:30:00", 88_200)])
+def test_contact_may_last_a_whole_day(tmp_path, title, day, end, duration):
+    contacts = load_plan_text(tmp_path, f"{title},{PLAN_TITLES}\n{day},a,b,00:00,{end},8,1")
+    assert list_intervals(contacts) == [(0, duration)]
+
+
+@pytest.mark.parametrize("time", ["00:00", "06:00:00", "24:00"])
+def test_equal_times_of_day_are_refused(tmp_path, time):
+    with pytest.raises(InputError, match=r":2: end: .* no time or a whole day"):
+        load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{time},{time},8,1")
+
+
+def test_contact_without_duration_causes_a_warning(tmp_path):
+    contacts = load_plan_text(tmp_path, f"{PLAN_TITLES}\na,b,0,9,8,1\na,b,20,20,8,1")
+    (warning,) = contacts.warnings
+    assert "plan.csv:3: contacts that end when they start" in warning
+
+
+@pytest.mark.parametrize("date", ["2030:044", "2030-044", "13 Feb 2030"])
+def test_colon_before_the_hour_without_seconds(tmp_path, date):
+    contacts = load_plan_text(tmp_path, f"{PLAN_TITLES}\na,b,{date}:01:05,{date}:02:35,8,1")
+    assert contacts.epoch == parse_timestamp("2030-02-13T01:05:00Z")
+    assert list_intervals(contacts) == [(0, 5400)]
+
+
+def format_day_plan(title, days):
+    rows = [f"{day},a,b,0{hour}:00:00,0{hour}:30:00,8,1" for hour, day in enumerate(days, 1)]
+    return "\n".join([f"{title},{PLAN_TITLES}", *rows])
+
+
+@pytest.mark.parametrize(
+    ("title", "days"),
+    [
+        *((title, (44, 45)) for title in ("Day No.", "FlightDay", "Pass DOY", "MJD", "Mars Sol")),
+        ("Schedule", ("13-Feb-30", "14-Feb-30")),
+        ("Tag", ("", "2030-01-05")),
+    ],
+)
+def test_time_of_day_beside_an_unknown_day_column_is_refused(tmp_path, title, days):
+    with pytest.raises(InputError, match=f"ambiguous beside the column '{title}'"):
+        load_plan_text(tmp_path, format_day_plan(title, days))
+
+
+def test_clock_offsets_beside_any_other_column_cause_a_warning(tmp_path):
+    warnings = load_plan_text(tmp_path, format_day_plan("Jour", (44, 45))).warnings
+    assert "the column 'Jour' is ignored" in warnings[0]
+    assert "'01:00:00' counts from the plan's start" in warnings[1]
+
+
+@pytest.mark.parametrize("interval", ["2300,2330", "230000,233000"])
+def test_clock_without_colons_beside_a_date_is_refused(tmp_path, interval):
+    with pytest.raises(InputError, match="ambiguous beside the column 'date'"):
+        load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
+
+
+def test_day_of_year_is_in_the_year_of_the_epoch(tmp_path):
+    days = f"doy,{PLAN_TITLES}\n045,a,b,12:00,13:00,8,1"
+    scenario = load_scenario_text(
+        tmp_path,
+        "epoch = 2030-02-10",
+        days,
+        submissions="day,time,from,to,size\n45,12:00,a,b,9",
+    )
+    assert scenario.plan.contacts.start.tolist() == [scenario.plan.flows[0].start] == [108 * HOUR]
+    (tmp_path / "update.csv").write_text(days)
+    scenario = load_scenario_text(tmp_path, UPDATE, DATED_PLAN, actual_contacts=days)
+    assert scenario.plan.contacts.start[-1] == scenario.actual.start[0] == 30 * HOUR
+
+
+@pytest.mark.parametrize(
+    ("plan", "title", "day", "message"),
+    [
+        (f"{PLAN_TITLES}\na,b,0,9 d,8,1", "day", 3, "the days start at 3"),
+        (f"{PLAN_TITLES}\na,b,0,9 d,8,1", "doy", 45, "the days start at 45"),
+        (DATED_PLAN, "day", 1, "the epoch, 2030-02-13T06:00:00Z, is not at midnight"),
+    ],
+)
+def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, day, message):
+    with pytest.raises(InputError, match=f"actual_contacts.csv:2: .*{message}"):
+        load_scenario_text(tmp_path, "", plan, actual_contacts=format_day_plan(title, [day]))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            f"{title}\n{PLAN_TITLES}\n{DATED_ROW}"
+            for title in (
+                "All times in AEST",
+                "All times are in Pacific Time",
+                "Times given in Europe/Madrid",
+                "All times in tai",
+                "All times are IST",
+                "Time zone,MSK,,,,",
+                "Time system: UT1",
+                "Times in UTC+10",
+                "Pass schedule (local time)",
+                "Week 7 (AEDT)",
+            )
+        ),
+        f"{PLAN_TITLES}\n# All times in TAI\n{DATED_ROW}",
+        f"{PLAN_TITLES},Zone\n{DATED_ROW},EST",
+    ],
+)
+def test_other_time_zone_is_refused(tmp_path, text):
+    with pytest.raises(InputError, match=r"plan.csv:[12]: .* other than UTC"):
+        load_plan_text(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    ("title", "row"),
+    [
+        *(
+            (title, DATED_ROW)
+            for title in (
+                "All times in UTC",
+                "Time zone,GMT+00:00,,",
+                "Times in this file are UTC",
+                "All times in ISO 8601",
+                "Pass times for DSS-14 (DRAFT)",
+                "Light times in seconds",
+            )
+        ),
+        ("All times in MET", "a,b,0,5400,8,1"),
+        ("All times in AEST", "a,b,2030-01-01 11:00+10:00,2030-01-01 12:30+10:00,8,1"),
+    ],
+)
+def test_title_that_changes_no_time_is_accepted(tmp_path, title, row):
+    contacts = load_plan_text(tmp_path, f"{title}\n{PLAN_TITLES}\n{row}")
+    assert (contacts.end - contacts.start).tolist() == [5400 * SECOND]
