@@ -70,6 +70,16 @@ class FaultyRun:
         states = [host.state for host in self.list_hosts()]
         return next(state for state in states if node in state.read_assignment().get_nodes())
 
+    def detach_launcher(self):
+        """Kill the launcher once all hosts run. Nodes on daemons then finish, but do not close."""
+
+        def count_supervisors():
+            return sum(host.get_status().has_supervisor for host in self.list_hosts())
+
+        wait_until(lambda: count_supervisors() == len(self.daemons), "all supervisors run")
+        self.launcher.kill()
+        assert not read_manifest(self.directory).is_stopping
+
     def has_ended(self):
         if self.launcher.process.poll() is not None:
             return True

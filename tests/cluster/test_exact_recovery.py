@@ -22,6 +22,7 @@ from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
     read_summary,
+    wait_for_phase,
     wait_for_status,
     wait_until,
 )
@@ -115,13 +116,6 @@ def test_resume_unpickles_no_checkpoint_of_another_user(testbed, ring, expected,
     check_result(run, expected)
     assert "from another user" in (run.directory / f"logs/{run.plan.nodes[0].name}.log").read_text()
     assert not count_restores(run.directory)
-
-
-def wait_for_phase(host, phase):
-    wait_until(
-        lambda: {node.phase for node in host.get_status().nodes} == {phase},
-        f"the nodes in {host.state.directory} have phase {phase}",
-    )
 
 
 def test_host_is_recomputed_after_a_closed_host_lost_its_coordinator(

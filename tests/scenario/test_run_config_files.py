@@ -1,9 +1,11 @@
+import json
 from pathlib import Path
 
 import pytest
 
-from lighttime.scenario.run_config_files import save_run_config
-from tests.support.scenarios import both_ways, make_run_config
+from lighttime.plan.errors import InputError
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 
 def test_partial_manifest_is_never_visible(tmp_path, monkeypatch):
@@ -12,6 +14,8 @@ def test_partial_manifest_is_never_visible(tmp_path, monkeypatch):
     write_bytes = Path.write_bytes
 
     def write_prefix(path, data):
+        if "replay.json" not in path.name:
+            return write_bytes(path, data)
         write_bytes(path, data[:10])
         raise OSError("interrupted write")
 
@@ -19,3 +23,30 @@ def test_partial_manifest_is_never_visible(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="interrupted write"):
         save_run_config(run_config, tmp_path)
     assert not (tmp_path / "replay.json").exists()
+
+
+def test_flipped_bit_in_any_file_is_refused(tmp_path):
+    flow = make_flow("a", "b", submissions=[(1, 100), (2, 200)])
+    save_run_config(make_run_config(both_ways("a", "b", 0, 10), [flow]), tmp_path)
+    paths = sorted(tmp_path.iterdir())
+    assert {"replay.json", "checksums.json", "packed.npy"} < {path.name for path in paths}
+    for path in paths:
+        content = path.read_bytes()
+        for offset in (18, len(content) // 2, len(content) - 4):  # 18 is at `format_version`
+            damaged = bytearray(content)
+            damaged[offset] ^= 1
+            path.write_bytes(damaged)
+            with pytest.raises(InputError, match="cannot load the run's input"):
+                load_run_config(tmp_path)
+        path.write_bytes(content)
+    assert len(load_run_config(tmp_path).plan.flows) == 1
+
+
+def test_only_the_input_of_an_earlier_release_may_lack_checksums(tmp_path):
+    save_run_config(make_run_config(both_ways("a", "b", 0, 10)), tmp_path)
+    (tmp_path / "checksums.json").unlink()
+    with pytest.raises(InputError, match=r"checksums\.json"):
+        load_run_config(tmp_path)
+    path = tmp_path / "replay.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 2}))
+    assert len(load_run_config(tmp_path).plan.nodes) == 2

@@ -55,6 +55,13 @@ def wait_for_status(run_directory, state, predicate=lambda status: True):
     return wait_until(match_status, f"the run is {state}")
 
 
+def wait_for_phase(host, phase):
+    wait_until(
+        lambda: {node.phase for node in host.get_status().nodes} == {phase},
+        f"the nodes in {host.state.directory} have phase {phase}",
+    )
+
+
 @contextlib.contextmanager
 def reserve_port():
     """Yield a loopback port that a server can bind, but that the kernel assigns to no socket."""

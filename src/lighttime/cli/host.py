@@ -15,6 +15,7 @@ from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.placement.layout import DEFAULT_PORT
 from lighttime.cluster.remote.daemon import HostDaemon
 from lighttime.cluster.remote.hosts_file import is_loopback, resolve_address
+from lighttime.emulator.checkpoint_period import read_period_variable
 from lighttime.plan.errors import InputError
 from lighttime.store.file_io import create_directory
 from lighttime.transport.cluster_key import KEY_COMMAND, ensure_user_key, parse_key, read_key
@@ -70,6 +71,7 @@ def host_command(
 ) -> None:
     """Serve this machine to runs and tuner trials on several hosts."""
     enable_stack_dumps()
+    read_period_variable()  # raises InputError for a value that supervisors would inherit
     try:
         numeric_address = resolve_address(address)
         key = _load_key(key_file, numeric_address)

@@ -21,6 +21,8 @@ from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
 
 _NO_RANGES: Final[list[int]] = []
+# Data bytes. A frame travels between processes in one message, whose size is limited.
+MAX_FRAME_SIZE: Final = 32_000_000
 
 
 class ChannelOutput:
@@ -205,7 +207,7 @@ class Channel(Radio):
             and (transmission.plain_charge or _continues_block(burst, transmission))
         ):
             return first + 1
-        cut = survivors.end
+        cut = min(survivors.end, first + MAX_FRAME_SIZE // transmission.data_format.segment_size)
         latency = survivors.delay + self._processing_delay
         for time in transmission.data_format.action_times:
             if time >= burst.start + latency:

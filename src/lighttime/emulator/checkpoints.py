@@ -5,7 +5,6 @@ therefore verifies each checkpoint against the files that have survived. Without
 replays the whole frame log.
 """
 
-import contextlib
 import hashlib
 import logging
 import os
@@ -17,10 +16,11 @@ from typing import Final, NamedTuple
 
 import zstandard
 
+from lighttime.emulator.capture.recorder import list_captured_links
+from lighttime.emulator.checkpoint_period import PERIOD_VARIABLE, read_period_variable
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.ledger_prefix import OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
-from lighttime.emulator.recomputation import list_captured_links
 from lighttime.emulator.state_pickle import (
     PluginStateError,
     SharedObjects,
@@ -41,7 +41,6 @@ from lighttime.transport.cluster_key import ensure_user_key, read_key
 # and a restarted host replays one range of plan time, whose cost tables its nodes share.
 BASE_PERIOD_SECONDS: Final = 30.0
 NODES_PER_CORE_AND_PERIOD: Final = 24
-PERIOD_VARIABLE: Final = "LIGHTTIME_CHECKPOINT_SECONDS"
 _MAX_TIME_SHARE: Final = 0.03
 _NEGLIGIBLE_SECONDS: Final = 0.2  # so that a short period of a test applies as given
 _TAG_SIZE: Final = 32
@@ -68,7 +67,7 @@ class _Checkpoint(NamedTuple):
 def compute_period(local_node_count: int) -> float:
     node_limit = NODES_PER_CORE_AND_PERIOD * len(os.sched_getaffinity(0))
     default_period = BASE_PERIOD_SECONDS * -(-local_node_count // node_limit)
-    return float(os.environ.get(PERIOD_VARIABLE, default_period))
+    return read_period_variable() or default_period
 
 
 def list_checkpoint_paths(frame_directory: Path, node: int) -> list[Path]:
@@ -98,6 +97,9 @@ def prepare_checkpoints(run_config: RunConfig) -> SharedObjects | None:
     """Return `NodeContext.shared_objects`. Call it in the parent of the node processes."""
     if run_config.speed is not None:
         return None
+    if read_period_variable() == 0:
+        _logger.warning("writing no checkpoints: %s is 0", PERIOD_VARIABLE)
+        return None
     try:
         _get_tag_key()
     except (InputError, OSError, RuntimeError) as error:  # the user has no usable home directory
@@ -109,7 +111,8 @@ def prepare_checkpoints(run_config: RunConfig) -> SharedObjects | None:
 class Checkpoints:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._shared = None if list_captured_links(context) else context.shared_objects
+        is_captured = bool(list_captured_links(context.run_config, context.node))
+        self._shared = None if is_captured else context.shared_objects
         self._paths = list_checkpoint_paths(context.frame_directory, context.node)
         remote_count = context.routes.count(context.table.coordinator)
         self._period = compute_period(len(context.routes) - remote_count)
@@ -135,11 +138,13 @@ class Checkpoints:
             self._shared = None
             return
         latest_path, previous_path = self._paths
-        with contextlib.suppress(OSError):  # the disk is full
+        try:
             if latest_path.exists():
                 previous_path.unlink(missing_ok=True)
                 latest_path.rename(previous_path)
             latest_path.write_bytes(_compute_tag(data) + data)
+        except OSError as error:  # a restart rejects the partial file, and uses the previous one
+            _logger.warning("cannot write %s: %s", latest_path, error)
         release_free_memory()
         self._schedule_checkpoint(time.thread_time() - start_time)
 

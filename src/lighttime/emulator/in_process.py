@@ -26,6 +26,7 @@ class Simulation:
         self._run_config = run_config
         self.now = 0
         self.event_count = 0
+        self._frame_count = 0
         self._syncs_frames = stores is not None
         self.stores = stores or [MemoryStore() for _ in run_config.plan.nodes]
         self.nodes = [
@@ -92,7 +93,8 @@ class Simulation:
                 committer.write_commit(node.now, True)
             for peer, frame, data in node.outbox:
                 assert not isinstance(data, list), "only node processes send file ranges"
-                self.nodes[peer].receive_frame(node.index, frame, data)
+                self._frame_count += 1
+                self.nodes[peer].receive_frame(node.index, frame, data, self._frame_count)
                 self.schedule_node(peer, frame.time)
             node.outbox = []
         if committer.is_write_due():

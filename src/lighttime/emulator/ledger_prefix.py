@@ -15,7 +15,7 @@ class OutdatedStoreError(Exception):
 
 
 class LedgerMismatchError(Exception):
-    """The stored rows are not a prefix of the recomputed ones, so the store must be discarded."""
+    """The stored rows are not a prefix of the recomputed ones, so the run cannot continue."""
 
 
 def _split_host_rows(rows: bytes) -> tuple[bytes, bytes]:

@@ -27,7 +27,7 @@ from lighttime.protocol.timers import CallbackTimer, Scheduler, Timer
 from lighttime.scenario.run_config import PlanRevision, RunConfig
 from lighttime.store.interface import PayloadRange, Recovery, Store
 
-FRAME_COUNT_BITS: Final = 40
+SEQUENCE_BITS: Final = 40
 # A frame that waits to be sent: (peer, frame, real payload bytes).
 OutboundFrame = tuple[int, Frame, memoryview | list[PayloadRange] | None]
 
@@ -66,7 +66,6 @@ class EmulatedNode(ChannelOutput):
         self._speed: float = run_config.speed or 0.0
         self._processing_delay: int = run_config.settings.processing_delay
         self._inbox = Scheduler(0)  # of `InboundFrame`
-        self._frame_count = 0
         self._journal = Journal(state.values)
         self._ledger = LedgerWriter()
         self.was_closed = "closed" in state.values
@@ -128,7 +127,6 @@ class EmulatedNode(ChannelOutput):
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
         successor = EmulatedNode(self._run_config, self.index, store)
         successor._inbox = self._inbox
-        successor._frame_count = self._frame_count
         successor.burst_observer = self.burst_observer
         successor.splits_batches = self.splits_batches
         successor.payloads.inherit_spools(self.payloads)
@@ -147,7 +145,10 @@ class EmulatedNode(ChannelOutput):
     def record_failure(self, peer: int, cause: int) -> None:
         self._ledger.record_failure(self.now, peer, cause)
 
-    def receive_frame(self, peer: int, frame: Frame, data: memoryview | None) -> None:
+    def receive_frame(
+        self, peer: int, frame: Frame, data: memoryview | None, sequence: int
+    ) -> None:
+        """`sequence` grows with the order in which `peer` has emitted its frames."""
         time: int = frame.time
         link: int = frame.link
         if time < self.now:
@@ -157,8 +158,7 @@ class EmulatedNode(ChannelOutput):
             )
         if frame.pieces is not None:
             self.payloads.spool_frame(peer, frame.batch.session, frame.pieces, data)
-        self._frame_count += 1
-        order = link << FRAME_COUNT_BITS | self._frame_count
+        order = link << SEQUENCE_BITS | sequence
         self._inbox.insert_timer(InboundFrame(peer, link, frame), time, order)
 
     def set_earliest_send_time(self, peer: int, time: int) -> None:

@@ -189,6 +189,17 @@ def _can_use_movers(context: NodeContext) -> bool:
     )
 
 
+def _close_unpaced(context: NodeContext, loop: UnpacedLoop) -> None:
+    try:
+        loop.close()
+    except LedgerMismatchError as error:
+        if loop.is_complete():
+            raise
+        # An earlier process ran more events than this one, though none on which a neighbor relies.
+        discard_store(context)
+        raise OutdatedStoreError("the node was stopped before the end of its ledger") from error
+
+
 def _run_unpaced(
     context: NodeContext, sync: Synchronizer, status: StatusWriter, checkpoints: Checkpoints
 ) -> bool:
@@ -209,7 +220,7 @@ def _run_unpaced(
     _run_incarnations(context, sync, loop)
     _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:
-        loop.close()
+        _close_unpaced(context, loop)
         return True
     committer = sync.node.committer
     committer.free_released_space(NEVER)
@@ -258,9 +269,7 @@ def run_node(context: NodeContext) -> None:
         _logger.warning("restarting from the frame log: %s", error)
         checkpoints.delete_files()
         return
-    except Exception as error:
+    except Exception:
         checkpoints.delete_files()  # a restored state may be the cause
-        if isinstance(error, LedgerMismatchError):
-            discard_store(context)
         raise
     context.status[STATUS_PHASE] = PHASE_CLOSED

@@ -5,7 +5,7 @@ import shutil
 from time import monotonic_ns
 from typing import Final
 
-from lighttime.emulator.capture.recorder import get_capture_name
+from lighttime.emulator.capture.recorder import delete_captures, list_captured_links
 from lighttime.emulator.context import STATUS_PROGRESS_TIME, NodeContext
 from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
@@ -66,16 +66,8 @@ def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
     prefix = LedgerPrefix()
     prefix.read_stored_rows(read_ledger_chunks(context.store_directory))
     node.committer.replace_stored_records(prefix)
-    for link in list_captured_links(context):
-        name = get_capture_name(context.run_config.plan, link)
-        (context.capture_directory / name).unlink(missing_ok=True)
+    delete_captures(context.run_config, context.node, context.capture_directory)
     return node
-
-
-def list_captured_links(context: NodeContext) -> list[int]:
-    capture = context.run_config.capture
-    links = context.run_config.plan.get_outbound_links(context.node)
-    return [] if capture is None else sorted(set(links).intersection(capture.links))
 
 
 def open_successor(context: NodeContext, sync: Synchronizer) -> None:
@@ -107,7 +99,7 @@ def replay_frame_log(context: NodeContext, sync: Synchronizer, start: LogPositio
     if log is None or not log.end_time:
         return
     _protect_stored_payloads(context, sync.node, log)
-    sync.node.payloads.is_recomputing = not list_captured_links(context)
+    sync.node.payloads.is_recomputing = not list_captured_links(context.run_config, context.node)
     for chunk in log.read_chunks(start):
         for descriptor in decode_chunk(chunk.data):
             sync.inbox.accept_message(MessageHeader(descriptor), descriptor)

@@ -88,10 +88,13 @@ class UnpacedLoop:
             else:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
 
+    def is_complete(self) -> bool:
+        """Return whether the node has run all events of this loop."""
+        return self._get_completed_time() > self._end_time
+
     def close(self) -> None:
         node = self._sync.node
-        is_complete = self._get_completed_time() > self._end_time
-        node.close(self._end_time if is_complete else node.now)
+        node.close(self._end_time if self.is_complete() else node.now)
         if node.committer.ledger_prefix is not None:
             node.committer.ledger_prefix.check_complete()
         self._status.write_status(self._end_time)
@@ -178,7 +181,7 @@ class UnpacedLoop:
         if self._sync.node.has_crashed:
             # Recovery frees the extents of all released copies.
             return self._commits.have_neighbors_synced()
-        if not self._has_finished and self._get_completed_time() > self._end_time:
+        if not self._has_finished and self.is_complete():
             self._has_finished = True
             self._write_log()
             self._status.phase = PHASE_FINISHED

@@ -1,5 +1,6 @@
-"""A `RunConfig` on disk: `replay.json` and one memory-mapped `.npy` file per array."""
+"""A `RunConfig` on disk: `replay.json`, a memory-mapped `.npy` file per array, and checksums."""
 
+import hashlib
 from functools import cache
 from pathlib import Path
 from typing import Any, Final
@@ -7,6 +8,7 @@ from typing import Any, Final
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_128
 
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file
@@ -22,8 +24,10 @@ from lighttime.scenario.run_config import (
     TcpclListener,
 )
 
-# Every field that version 1 lacks has a default, so one decoder reads both versions.
-FORMAT_VERSION: Final = 2
+# Every field that version 1 lacks has a default, so one decoder reads all versions.
+FORMAT_VERSION: Final = 3
+_FIRST_CHECKSUM_VERSION: Final = 3
+_CHECKSUMS_NAME: Final = "checksums.json"
 _MANIFEST_NAME: Final = "replay.json"
 _PACKED_NAME: Final = "packed"
 _TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
@@ -98,6 +102,11 @@ def _select_fields(source: object, struct_type: type[msgspec.Struct]) -> object:
     return _expand_defaults({name: getattr(source, name) for name in struct_type.__struct_fields__})
 
 
+def _compute_checksum(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, xxh3_128).hexdigest()
+
+
 def save_run_config(run_config: RunConfig, directory: Path) -> None:
     """Write `run_config` as regular files directly in `directory`. The manifest is written last."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -121,8 +130,12 @@ def save_run_config(run_config: RunConfig, directory: Path) -> None:
     encoded = msgspec.json.encode(manifest, enc_hook=packer.add_array)
     if packer.parts:
         arrays[_PACKED_NAME] = np.concatenate(packer.parts)
+    checksums = {_MANIFEST_NAME: xxh3_128(encoded).hexdigest()}
     for name, array in arrays.items():
-        np.save(directory / f"{name}.npy", array, allow_pickle=False)
+        path = directory / f"{name}.npy"
+        np.save(path, array, allow_pickle=False)
+        checksums[path.name] = _compute_checksum(path)
+    (directory / _CHECKSUMS_NAME).write_bytes(msgspec.json.encode(checksums))
     # Clients read the manifest as soon as it exists.
     with replace_file(directory / _MANIFEST_NAME, sync=False) as temporary_path:
         temporary_path.write_bytes(encoded)
@@ -137,9 +150,17 @@ def load_run_config(directory: Path) -> RunConfig:
 
 
 def _map_run_config(directory: Path) -> RunConfig:
+    def verify_file(name: str) -> Path:
+        if checksums is not None and checksums.get(name) != _compute_checksum(directory / name):
+            raise ValueError(
+                f"{name} does not match {_CHECKSUMS_NAME}; restore the directory from another "
+                "copy, such as that of the run directory or of another host"
+            )
+        return directory / name
+
     @cache
     def map_array(name: str) -> NDArray[Any]:
-        return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
+        return np.asarray(np.load(verify_file(f"{name}.npy"), mmap_mode="r"))
 
     def map_table(prefix: str) -> ContactTable:
         return ContactTable(**{name: map_array(f"{prefix}_{name}") for name in _TABLE_COLUMNS})
@@ -151,6 +172,11 @@ def _map_run_config(directory: Path) -> RunConfig:
     version = msgspec.json.decode(encoded, type=_Header).format_version
     if not 1 <= version <= FORMAT_VERSION:
         raise ValueError(f"format_version is {version}, expected 1 to {FORMAT_VERSION}")
+    checksums: dict[str, str] | None = None
+    checksums_path = directory / _CHECKSUMS_NAME
+    if version >= _FIRST_CHECKSUM_VERSION or checksums_path.exists():  # `version` may be damaged
+        checksums = msgspec.json.decode(checksums_path.read_bytes(), type=dict[str, str])
+    verify_file(_MANIFEST_NAME)
     manifest = msgspec.json.decode(encoded, type=_Manifest, dec_hook=map_packed_array)
     link_columns: dict[str, Any] = {name: map_array(name) for name in _LINK_COLUMNS}
     plan_fields = msgspec.structs.asdict(manifest.plan) | link_columns

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from lighttime.emulator.checkpoint_period import read_period_variable
+
 
 class SupervisorRequest(msgspec.Struct, frozen=True):
     directory: bytes
@@ -29,6 +31,7 @@ def spawn_module(module: str, *arguments: str | Path) -> subprocess.Popen[bytes]
 
 def spawn_supervisor() -> subprocess.Popen[bytes]:
     """Start a supervisor. It warms up, then reads a `SupervisorRequest` from its input."""
+    read_period_variable()  # raises InputError for a value that the supervisor would inherit
     return spawn_module("lighttime.cluster.local.supervisor")
 
 

@@ -46,6 +46,7 @@ from lighttime.emulator.context import (
     STATUS_STOP,
     STATUS_WIDTH,
 )
+from lighttime.emulator.ledger_prefix import LedgerMismatchError
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
@@ -262,6 +263,11 @@ class Supervisor:
         except LostFramesError as error:
             self._state.restart_path.touch()
             _logger.warning("restarting all nodes of the host: %s", error)
+        except LedgerMismatchError as error:
+            self._state.record_failure(
+                f"{child.description} cannot be recomputed: {error}; its neighbors have acted on "
+                "the stored history, so start a new run"
+            )
         except StoreError as error:
             if isinstance(error, FencedError | DiskFullError):
                 self._state.record_failure(f"{child.description}: {error}")

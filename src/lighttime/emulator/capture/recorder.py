@@ -26,6 +26,18 @@ def get_capture_name(plan: Plan, link: int) -> str:
     return ",".join(parts) + ".pcap"
 
 
+def list_captured_links(run_config: RunConfig, node: int) -> list[int]:
+    capture = run_config.capture
+    links = run_config.plan.get_outbound_links(node)
+    return [] if capture is None else sorted(set(links).intersection(capture.links))
+
+
+def delete_captures(run_config: RunConfig, node: int, directory: Path) -> None:
+    """Delete what an earlier computation of `node` has captured. Call it at plan time 0."""
+    for link in list_captured_links(run_config, node):
+        (directory / get_capture_name(run_config.plan, link)).unlink(missing_ok=True)
+
+
 def _clear_gaps(payload: bytes | memoryview, gaps: tuple[int, ...]) -> bytes:
     """Return `payload` with zeros in `gaps`, where the store has bytes of deleted bundles."""
     cleared = bytearray(payload)
@@ -50,7 +62,7 @@ class NodeCapture:
         self._directory = directory
         self._get_node = get_node
         self._index = get_node().index
-        self._links = set(self._plan.get_outbound_links(self._index)).intersection(capture.links)
+        self._links = set(list_captured_links(run_config, self._index))
         self._encoder = BundleEncoder(self._plan, self._index)
         self._files: dict[int, CaptureFile] = {}
 
@@ -105,7 +117,7 @@ def capture_node(
     get_node: Callable[[], EmulatedNode], run_config: RunConfig, directory: Path
 ) -> None:
     """Write the links of `replay.capture`, if any, that start at one node to `directory`."""
-    if run_config.capture is not None:
+    if run_config.capture is not None and list_captured_links(run_config, get_node().index):
         observer = NodeCapture(run_config, run_config.capture, directory, get_node)
         get_node().burst_observer = observer.record_burst
 
@@ -115,4 +127,5 @@ def capture_simulation(simulation: Simulation, run_config: RunConfig, directory:
         return simulation.nodes[index]
 
     for node in simulation.nodes:
+        delete_captures(run_config, node.index, directory)
         capture_node(partial(get_node, node.index), run_config, directory)

@@ -1,5 +1,7 @@
 """An append-only file of message descriptors, from which an unpaced run recomputes nodes."""
 
+import errno
+import logging
 import os
 import struct
 import time
@@ -16,7 +18,6 @@ from xxhash import xxh3_64_intdigest
 
 from lighttime.emulator.sync.frame_message import split_descriptors
 from lighttime.emulator.sync.table import SyncTable
-from lighttime.plan.file_system import sync_path
 from lighttime.store.file_io import open_or_create_file, start_writeback, sync_file, write_range
 from lighttime.store.interface import Buffer
 
@@ -24,6 +25,10 @@ _CHUNK_HEADER: Final = struct.Struct("<Iqq")  # the size of the data, and the ti
 _CHECKSUM: Final = struct.Struct("<Q")
 _COMPRESSION_LEVEL: Final = 1
 _SYNC_PERIOD_SECONDS: Final = 8.0
+# Raise it when a build computes other frames than an earlier build with the same version number.
+_FRAME_REVISION: Final = 1
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class LostFramesError(Exception):
@@ -47,7 +52,7 @@ class Chunk(NamedTuple):
 @cache
 def get_checksum_seed() -> int:
     """Another release may compute other frames, so its logs count as empty."""
-    return xxh3_64_intdigest(version("lighttime").encode())
+    return xxh3_64_intdigest(version("lighttime").encode(), _FRAME_REVISION)
 
 
 def decode_chunk(data: Buffer) -> list[memoryview]:
@@ -63,6 +68,7 @@ class FrameLog:
     def __init__(self, path: Path, required_time: int, label: str = "") -> None:
         if not path.parent.is_dir():
             raise LostFramesError(f"{path.parent} is missing")
+        self._path = path
         self._descriptor: int = open_or_create_file(path)
         self._size = os.fstat(self._descriptor).st_size
         self._start = LogPosition(0, xxh3_64_intdigest(label.encode(), get_checksum_seed()))
@@ -71,7 +77,7 @@ class FrameLog:
         self.buffered_size = 0
         self.end_time = 0
         self.position = self._start  # of the end
-        for chunk in self.read_chunks():
+        for chunk in self._read_valid_chunks(self._start):
             self.position = chunk.end
             self.end_time = chunk.end_time
         if self.end_time < required_time:
@@ -85,16 +91,39 @@ class FrameLog:
     def has_prefix(self, position: LogPosition) -> bool:
         if not position.size:
             return position == self._start
-        data = os.pread(self._descriptor, _CHECKSUM.size, position.size - _CHECKSUM.size)
+        data = self._read_range(position.size - _CHECKSUM.size, _CHECKSUM.size)
         return data == _CHECKSUM.pack(position.checksum)
 
     def read_chunks(self, start: LogPosition | None = None) -> Iterator[Chunk]:
-        offset, checksum = start or self._start
+        """Yield all chunks from `start` on. Raise LostFramesError at a damaged or missing one."""
+        position = start or self._start
+        for chunk in self._read_valid_chunks(position):
+            position = chunk.end
+            yield chunk
+        if position != self.position:
+            raise LostFramesError(
+                f"{self._path} is damaged at offset {position.size} of {self.position.size}"
+            )
+
+    def _read_range(self, offset: int, size: int) -> bytes:
+        """Return no bytes for an unreadable range, which therefore counts as damaged."""
+        try:
+            return os.pread(self._descriptor, size, offset)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            _logger.warning("cannot read %s at offset %d: %s", self._path, offset, error)
+            return b""
+
+    def _read_valid_chunks(self, start: LogPosition) -> Iterator[Chunk]:
+        offset, checksum = start
         while offset + _CHUNK_HEADER.size <= self._size:
-            header = os.pread(self._descriptor, _CHUNK_HEADER.size, offset)
+            header = self._read_range(offset, _CHUNK_HEADER.size)
+            if len(header) < _CHUNK_HEADER.size:
+                return
             data_size, end_time, latest_time = _CHUNK_HEADER.unpack(header)
             size = min(len(header) + data_size + _CHECKSUM.size, self._size - offset)
-            record = os.pread(self._descriptor, size, offset)
+            record = self._read_range(offset, size)
             checksum = xxh3_64_intdigest(record[: -_CHECKSUM.size], checksum)
             if _CHECKSUM.pack(checksum) != record[-_CHECKSUM.size :]:
                 return
@@ -133,20 +162,30 @@ def open_published_log(path: Path, table: SyncTable, receivers: list[int], label
     return log
 
 
+def sync_changed_files(directory: Path, synced_times: dict[Path, int]) -> None:
+    """Sync the files whose change time is not in `synced_times`, and update it.
+
+    A failed sync ends the process, as in a store.
+    """
+    change_times: dict[Path, int] = {}
+    # With all writes started, one commit of the file system's journal serves all files.
+    for path in directory.glob("*"):
+        with suppress(FileNotFoundError), path.open("rb", 0) as file:  # checkpoints are renamed
+            change_time = os.fstat(file.fileno()).st_ctime_ns
+            if synced_times.get(path) != change_time:
+                change_times[path] = change_time
+                start_writeback(file.fileno(), 0, 0)
+    for path in [*change_times, directory]:
+        with suppress(FileNotFoundError):
+            descriptor = os.open(path, os.O_RDONLY)
+            sync_file(descriptor)
+            os.close(descriptor)
+    synced_times.update(change_times)
+
+
 def sync_frame_directory(directory: Path) -> None:
     """Sync the changed frame logs and checkpoints periodically, until the process is killed."""
     synced_times: dict[Path, int] = {}
     while True:
         time.sleep(_SYNC_PERIOD_SECONDS)
-        changed_paths = []
-        # With all writes started, one commit of the file system's journal serves all files.
-        for path in directory.glob("*"):
-            with suppress(OSError), path.open("rb", 0) as file:  # a restart verifies what it reads
-                change_time = os.fstat(file.fileno()).st_ctime_ns
-                if synced_times.get(path) != change_time:
-                    synced_times[path] = change_time
-                    changed_paths.append(path)
-                    start_writeback(file.fileno(), 0, 0)
-        for path in [*changed_paths, directory]:
-            with suppress(OSError):
-                sync_path(path)
+        sync_changed_files(directory, synced_times)

@@ -3,7 +3,7 @@
 from heapq import heappop, heappush
 from typing import Final
 
-from lighttime.emulator.node import EmulatedNode
+from lighttime.emulator.node import SEQUENCE_BITS, EmulatedNode
 from lighttime.emulator.payloads import MIN_ZERO_COPY_SIZE
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
@@ -23,6 +23,8 @@ class Inbox:
         self.log = log
         self._is_paced = is_paced
         self._frame_counts: dict[int, int] = {}  # by sender
+        # Unnumbered frames arrive in the order of their emission, which follows all numbered ones.
+        self._unnumbered_sequence = 1 << (SEQUENCE_BITS - 1)
         # A heap of (earliest time, sequence number, descriptor, number of duplicate frames).
         self._encoded: list[tuple[int, int, bytes, int]] = []
         self._encoded_time = NEVER
@@ -79,6 +81,10 @@ class Inbox:
     ) -> None:
         offset = header.descriptor_size
         has_payloads = len(message) > offset
+        sequence = header.sequence
+        if sequence == UNNUMBERED:
+            sequence = self._unnumbered_sequence
+            self._unnumbered_sequence += header.frame_count
         for frame in header.decode_frames():
             payload: memoryview | None = None
             if frame.pieces is not None:
@@ -89,4 +95,5 @@ class Inbox:
             if duplicate_count > 0:
                 duplicate_count -= 1
             else:
-                self.node.receive_frame(header.sender, frame, payload)
+                self.node.receive_frame(header.sender, frame, payload, sequence)
+            sequence += 1

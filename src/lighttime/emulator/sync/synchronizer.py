@@ -3,6 +3,7 @@
 from time import monotonic_ns
 from typing import Final
 
+from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import FrameLog
@@ -37,6 +38,7 @@ class Synchronizer:
         self.outbox = Outbox(self.clock, self.loop, context.routes)
         self._receiver: LocalReceiver | None = None
         self._messages: dict[int, OutboundMessage] = {}  # by receiver
+        self._full_messages: list[OutboundMessage] = []  # each precedes one of `_messages`
         self._frame_counts: dict[int, int] = {}  # by receiver
         self._unposted_time = NEVER  # the earliest emission of the frames in `outbox.posts`
         self._spin_time = 0
@@ -80,7 +82,9 @@ class Synchronizer:
         size = 0
         for peer, frame, data in node.outbox:
             message = self._messages.get(peer)
-            if message is None:
+            if message is None or message.payload_size > MAX_FRAME_SIZE:
+                if message is not None:
+                    self._full_messages.append(message)
                 message = self._messages[peer] = OutboundMessage(peer, node.now)
             size += message.add_frame(frame, data)
         node.outbox = []
@@ -92,6 +96,8 @@ class Synchronizer:
     def take_messages(self) -> list[OutboundMessage]:
         messages = list(self._messages.values())
         self._messages.clear()
+        if self._full_messages:
+            messages, self._full_messages = self._full_messages + messages, []
         return messages
 
     def number_message(self, message: OutboundMessage) -> RetainedMessage:
