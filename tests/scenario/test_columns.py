@@ -25,6 +25,13 @@ def test_signed_number_may_have_thousands_separators(tmp_path, row):
     assert flow.get_time(0) == -18_000 * SECOND
 
 
+@pytest.mark.parametrize("cells", ["-1 h,", "-1,h"])
+def test_negative_time_may_have_a_unit(tmp_path, cells):
+    backlog = f"node,destination,size,time,time unit\nb,a,9,{cells}"
+    (flow,) = load_scenario_text(tmp_path, backlog=backlog).plan.flows
+    assert flow.get_time(0) == -3600 * SECOND
+
+
 def test_plus_sign_changes_no_number(tmp_path):
     text = "from;to;start;end;rate_bps;delay\na;b;+1.500;+2.700;2.000.000;1"
     assert list_intervals(load_plan_text(tmp_path, text)) == [(1500, 2700)]

@@ -13,6 +13,7 @@ from lighttime.plan.csv_text import FORMULA_START
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_header import QUANTITY_KINDS, Column, Header
 
+OPEN_MEANINGS: Final = ("end", "lifetime", "deadline", "acquisition_time")  # -1 states no value
 _TEXT_MEANINGS: Final = ("name", "flow", "link_type")  # whose values may start with "#"
 _MAX_OTHER_CELLS: Final = 100  # distinct values per column
 _MAX_EXCESS_COUNT: Final = 200  # cells per row beyond the last title
@@ -60,7 +61,7 @@ def _normalize_quotes(path: str, body: str, header: Header) -> str:
     return output.getvalue()
 
 
-def _select_cells(column: Column) -> pl.Expr:
+def _select_cells(meaning: str, column: Column) -> pl.Expr:
     """Return the cells of `column`, each bare number followed by the unit in its unit column."""
     cells = pl.col(str(column.position))
     if column.kind in ("label", "text"):
@@ -68,8 +69,10 @@ def _select_cells(column: Column) -> pl.Expr:
     if column.unit_position is None or column.kind not in QUANTITY_KINDS:
         return cells
     units = pl.col(str(column.unit_position))
-    is_bare = cells.str.contains(r"^[+-]?[\d.,' ]+([eE][+-]?\d+)?$") & (cells != "-1")
-    return pl.when(is_bare & (units != "")).then(cells + " " + units).otherwise(cells)
+    is_bare = cells.str.contains(r"^[+-]?[\d.,' ]+([eE][+-]?\d+)?$") & (units != "")
+    if meaning in OPEN_MEANINGS:
+        is_bare &= cells != "-1"
+    return pl.when(is_bare).then(cells + " " + units).otherwise(cells)
 
 
 def _classify_rows(text: str, header: Header) -> pl.Expr:
@@ -172,7 +175,7 @@ def read_cells(
 
     The `numeric` columns are floats if all their cells are plain numbers, and otherwise text.
     """
-    columns = {meaning: _select_cells(column) for meaning, column in header.columns.items()}
+    columns = {key: _select_cells(key, column) for key, column in header.columns.items()}
     for meaning, default in defaults.items():
         columns[meaning] = columns.get(meaning, pl.lit("")).replace("", default)
     labels = [meaning for meaning, column in header.columns.items() if column.kind == "label"]

@@ -21,7 +21,7 @@ from lighttime.plan.units import (
     parse_rate,
     parse_size,
 )
-from lighttime.scenario.formats.csv_cells import RowKind, read_cells
+from lighttime.scenario.formats.csv_cells import OPEN_MEANINGS, RowKind, read_cells
 from lighttime.scenario.formats.csv_header import Header, Kind, get_scale, parse_range
 from lighttime.scenario.formats.csv_numbers import GROUP_SPACE, NumberFormat
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
@@ -159,7 +159,7 @@ class CsvTable:
                 expected += ', because "Bps" and "BPS" may be bits or bytes'
         self.reject_cells(
             meaning,
-            (numbers != -1).fill_null(False),
+            numbers.ne(-1).fill_null(False) if meaning in OPEN_MEANINGS else numbers.is_not_null(),
             lambda cell: f"{cell!r} is a bare number, which is ambiguous; expected {expected}",
         )
 
@@ -175,7 +175,7 @@ class CsvTable:
         scale = (column.scale if column else None) or 1
         if not numbers.has_nulls():
             return numbers.to_numpy(), scale
-        amounts, units = cells.str.extract_groups(r"^\+?([0-9.]+) *([A-Za-z/]+)$").struct.unnest()
+        amounts, units = cells.str.extract_groups(r"^([-+]?[0-9.]+) *([A-Za-z/]+)$").struct.unnest()
         unit_scales = {unit: get_scale(kind, unit) for unit in units.unique().drop_nulls()}
         known_scales = {unit: float(value) for unit, value in unit_scales.items() if value}
         scales = units.replace_strict(known_scales, default=None, return_dtype=pl.Float64)
