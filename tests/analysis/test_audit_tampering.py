@@ -1,24 +1,27 @@
 """Every check of the audit fails on a correct run's ledger after one edit."""
 
+from dataclasses import replace
 from functools import cache
 from operator import methodcaller
 from random import Random
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from lighttime.analysis.audit.checks import CHECKS
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
 from lighttime.ledger import schema
 from lighttime.plan.constants import MILLISECOND, SECOND
-from tests.support import audit_cases
+from lighttime.protocol.bp.header import make_stream
+from tests.support import audit_cases, priority_cases
 from tests.support.audit_cases import EARTH, RELAY, ROVER, LedgerEditor, assert_violation
 
 
 @cache
 def run_case(name):
-    run_config = getattr(audit_cases, f"make_{name}_run_config")()
+    run_config = (vars(audit_cases) | vars(priority_cases))[f"make_{name}_run_config"]()
     ledgers = run_in_process(run_config)
     assert audit_ledgers(run_config, ledgers).violations == []
     return run_config, ledgers
@@ -114,6 +117,38 @@ def enlarge_unreserved_data(editor):
     editor.add_to_fields(RELAY, schema.RECEIVE, size=200_000)
 
 
+def forbid_transit(editor):
+    plan = editor.run_config.plan
+    nodes = [structs.replace(node, transit=False) for node in plan.nodes]
+    editor.run_config = replace(editor.run_config, plan=replace(plan, nodes=nodes))
+
+
+def hide_among_longer_waits(editor):
+    """Withhold the expedited bundle, beside nine reports that wait longer without any route."""
+    hold_expedited_bundle(-1)(editor)
+    reports = editor.rows[ROVER][:1].repeat(9, axis=0)
+    stream = make_stream(schema.REPORT_STREAM, ROVER, ROVER)
+    reports[:, audit_cases.get_column_index(schema.QUEUE, "stream")] = stream
+    reports[:, audit_cases.get_column_index(schema.QUEUE, "first")] = np.arange(9)
+    editor.rows[ROVER] = np.vstack([reports, editor.rows[ROVER]])
+
+
+def relabel_before_repair(editor):
+    """Turn the control segment that directly precedes the expedited repair into bulk."""
+    index = editor.get_values(ROVER, schema.TRANSMIT, "use").tolist().index(schema.USE_REPAIR)
+    editor.add_to_fields(ROVER, schema.TRANSMIT, index - 1, priority=-3)
+
+
+def backdate_client_bulk(editor):
+    """Make all submissions a client's, and create the expedited one after bulk has left."""
+    delays = editor.get_values(ROVER, schema.ACCEPT, "stream") * 500 * SECOND
+    editor.add_to_fields(ROVER, schema.ACCEPT, slice(None), created=delays)
+    stream = make_stream(schema.CLIENT_STREAM, ROVER, RELAY)
+    for kind in (schema.ACCEPT, schema.FORWARD):
+        streams = editor.get_values(ROVER, kind, "stream")
+        editor.add_to_fields(ROVER, kind, slice(None), stream=stream - streams)
+
+
 EDITS = [
     ("evidence.unreadable", "relay", add_to_fields(RELAY, schema.COMMIT, kind=100)),
     ("evidence.no_end", "relay", remove_records(RELAY, schema.END)),
@@ -165,6 +200,7 @@ EDITS = [
     ("custody.not_recovered", "crash", add_to_fields(RELAY, schema.RECOVER, count=1)),
     ("custody.not_recovered", "crash", add_to_fields(RELAY, schema.RECOVER, depth=-1)),
     ("custody.final_holdings", "relay", remove_records(RELAY, schema.RELEASE, 0)),
+    ("custody.transit", "relay", forbid_transit),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.RESERVE, size=120_000)),
     ("storage.over_budget", "full", add_to_fields(RELAY, schema.END, peak_storage=120_000)),
     ("storage.unreserved", "lost_checkpoint", enlarge_unreserved_data),
@@ -176,9 +212,13 @@ EDITS = [
     ("storage.accounting", "relay", remove_records(RELAY, schema.RESERVE, 0)),
     ("priority.bulk_first", "priority", extend_bulk_burst),
     ("priority.bulk_first", "priority", extend_bulk_burst_and_clear_masks),
+    ("priority.bulk_first", "policy", extend_bulk_burst_and_clear_masks),
     ("priority.bulk_first", "late_expedited", hold_expedited_bundle(RELAY)),
     ("priority.bulk_first", "return", requeue_at_bulk_start),
     ("priority.withheld", "late_expedited", hold_expedited_bundle(-1)),
+    ("priority.withheld", "late_expedited", hide_among_longer_waits),
+    ("priority.before_repair", "repair", relabel_before_repair),
+    ("priority.backdated", "parallel", backdate_client_bulk),
     ("priority.interleaved", "priority", relabel_expedited_burst),
     ("priority.overtaken", "refusal", store_declined_bulk),
     ("priority.unqueued", "priority", remove_records(ROVER, schema.QUEUE)),
@@ -197,6 +237,8 @@ EDITS = [
     ("link.delay", "relay", add_to_fields(EARTH, schema.RECEIVE, arrival=-10 * MILLISECOND - 1)),
     ("link.untransmitted", "relay", remove_records(ROVER, schema.TRANSMIT, 0)),
     ("link.untransmitted", "relay", duplicate_record(RELAY, schema.RECEIVE)),
+    ("link.unreceived", "relay", remove_records(RELAY, schema.RECEIVE, 0)),
+    ("link.unreceived", "crash", remove_records(RELAY, schema.RECEIVE, -1)),
 ]
 
 
@@ -224,7 +266,7 @@ def test_delay_error_of_one_percent_passes_and_keeps_the_digest():
     editor = LedgerEditor(*run_case("relay"))
     digest = editor.audit_ledgers().digest
     editor.add_to_fields(EARTH, schema.RECEIVE, arrival=10 * MILLISECOND)
-    editor.remove_records(RELAY, schema.RECEIVE, 0)
+    editor.add_to_fields(RELAY, schema.RECEIVE, wall_delay=1)
     summary = editor.audit_ledgers()
     assert summary.has_passed
     assert summary.digest == digest

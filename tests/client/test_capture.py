@@ -7,6 +7,7 @@ from random import Random
 
 import cbor2
 import pytest
+from msgspec import structs
 from pyd3tn.bundle7 import BlockType, Bundle, BundleProcFlag
 from scapy.contrib.ltp import LTP
 from scapy.utils import RawPcapReader
@@ -145,6 +146,19 @@ def test_pyd3tn_parses_bundles_signals_and_reports(capture_directory):
                 assert payload[start:end] in (bytes(end - start) if index % 2 else get_pad())
             kinds["fragment" if bundle.is_fragmented else "whole"] += 1
     assert set(kinds) == {"report", "signal", "fragment", "whole"}
+
+
+@pytest.mark.parametrize("numbers", [(23, 24, 3), (70_000, 2, 3)])
+def test_relay_with_another_number_width_sends_whole_bundles(tmp_path, numbers):
+    contacts = [*both_ways("rover", "relay", 0, 300), *both_ways("relay", "earth", 0, 300)]
+    run_config = make_run_config(contacts, [make_flow("rover", "earth", count=5, size=300)])
+    nodes = [
+        structs.replace(node, number=number)
+        for node, number in zip(run_config.plan.nodes, numbers, strict=True)
+    ]
+    capture_run(replace(run_config, plan=replace(run_config.plan, nodes=nodes)), tmp_path)
+    payloads = [Bundle.parse(data).payload_block.data for data in reassemble_bundles(tmp_path)]
+    assert [len(payload) for payload in payloads].count(300) == 10
 
 
 def test_report_about_a_fragment_has_its_offset_and_length(capture_directory):

@@ -93,7 +93,12 @@ class Expiry:
         # or was lost in a crash.
         created = get_creation_time(holding.header, bundle_range.first)
         is_repeat = expiry <= latest_expiry or created < self._start_time
-        return is_repeat or holding.source == self._context.node
+        flows = self._context.plan.flows
+        # The first custodian of a backlog is its flow's source, which the header does not name.
+        source: int = (
+            flows[holding.stream].source.node if holding.stream < len(flows) else holding.source
+        )
+        return is_repeat or source == self._context.node
 
     def _replace_with_report(self, ranges: list[BundleRange], reason: int) -> BundleRange:
         context = self._context

@@ -14,6 +14,12 @@ from lighttime.protocol.ltp.transmitter import Transmitter
 NEGLIGIBLE_WAIT_DIVISOR: Final = 256
 
 
+def _precedes(first: DataSender, second: DataSender) -> bool:
+    if first.priority != second.priority:
+        return first.priority > second.priority
+    return first.key < second.key and first.priority < EXPEDITED
+
+
 class LinkScheduler:
     """Gives `transmitter` the queued segments, or new blocks of the bundles that wait in `hop`."""
 
@@ -25,6 +31,9 @@ class LinkScheduler:
         transfers: TransferTable,
     ) -> None:
         self._transmitter = transmitter
+        self._parallel = [
+            other for other in transfers.span.transmitters if other is not transmitter
+        ]
         self._type_bit = transmitter.type_bit
         self._context = transfers.context
         self._queue = transfers.span.queue
@@ -32,6 +41,9 @@ class LinkScheduler:
         self._hop = hop
         self._aggregator = aggregator
         self._transfers = transfers
+
+    def get_service_key(self) -> tuple[int, int]:
+        return self._transmitter.get_speed_key()
 
     def serve(self) -> None:
         """Start the most urgent segments, or set the timer for when that becomes possible."""
@@ -69,6 +81,9 @@ class LinkScheduler:
             for priority in range(CONTROL + 1):
                 if queue.find_sender(priority, self._type_bit) is not None:
                     return now
+        for other in self._parallel:
+            if self._can_take_over(other):
+                return now
         if not self._hop.queues:
             return NEVER
         return max(now, self._aggregator.get_ready_time(self._transmitter))
@@ -103,6 +118,10 @@ class LinkScheduler:
                 and (other.key - now) // NEGLIGIBLE_WAIT_DIVISOR < transmitter.deadline - now
             ):
                 return True
+        for link in self._parallel:
+            other = link.sender
+            if other is not None and _precedes(other, sender) and self._can_take_over(link):
+                return True
         return False
 
     def _start_next(self) -> bool:
@@ -131,6 +150,17 @@ class LinkScheduler:
     def _open_sender(self, priority: int) -> DataSender | None:
         """Return the open or new session at `priority` that has the least key."""
         sender = self._queue.find_sender(priority, self._type_bit)
+        for link in self._parallel:
+            other = link.sender
+            if (
+                other is not None
+                and other.priority == priority
+                and (sender is None or other.key <= sender.key)
+                and other.key <= self._aggregator.get_queue_key(priority, self._transmitter)
+                and self._can_take_over(link)
+            ):
+                link.preempt()
+                sender = self._queue.find_sender(priority, self._type_bit)
         if (
             sender is not None
             and self._aggregator.get_queue_key(priority, self._transmitter) >= sender.key
@@ -139,8 +169,26 @@ class LinkScheduler:
         self._open_block(priority)
         return self._queue.find_sender(priority, self._type_bit)
 
+    def _can_take_over(self, link: Transmitter) -> bool:
+        """Return whether the session on the parallel `link` should continue on this one."""
+        sender = link.sender
+        return (
+            sender is not None
+            and sender.priority != CONTROL
+            and sender.link_mask & self._type_bit != 0
+            and link.is_slower_than(self._transmitter)
+        )
+
     def _has_expedited(self) -> bool:
-        """Return whether an expedited bundle that may use this link is waiting."""
+        """Return whether an expedited bundle that may use this link is waiting, or partly sent."""
+        for link in self._parallel:
+            sender = link.sender
+            if (
+                sender is not None
+                and sender.priority == EXPEDITED
+                and sender.link_mask & self._type_bit
+            ):
+                return True
         return (
             self._hop.has_expedited(self._type_bit)
             or self._transfers.back_pressure.has_refused_expedited(self._type_bit)
@@ -156,3 +204,9 @@ class LinkScheduler:
             decision = ranges[0].decision
             needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage
             self._transfers.start_transfer(ranges, self._aggregator.block_key, needs_storage)
+
+
+def serve_parallel_links(links: list[LinkScheduler]) -> None:
+    """Offer work to the fastest link first. Equal links keep their order."""
+    for link in sorted(links, key=LinkScheduler.get_service_key):
+        link.serve()

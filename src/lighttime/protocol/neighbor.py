@@ -20,7 +20,7 @@ from lighttime.protocol.custody.storage_status import (
 )
 from lighttime.protocol.custody.transfers import Transfer, TransferTable
 from lighttime.protocol.interruption import InterruptionMonitor
-from lighttime.protocol.link_scheduler import LinkScheduler
+from lighttime.protocol.link_scheduler import LinkScheduler, serve_parallel_links
 from lighttime.protocol.ltp.events import (
     BundlesReceived,
     Event,
@@ -84,10 +84,11 @@ class Neighbor:
         # A lone link sees the work that it causes itself, so that needs no second pass.
         queue = self.span.queue
         is_lone = queue.needs_service = len(self._links) == 1
-        for link in self._links:
-            link.serve()
         if is_lone:
+            self._links[0].serve()
             queue.needs_service = False
+        else:
+            serve_parallel_links(self._links)
 
     def handle_event(self, event: Event) -> None:
         if isinstance(event, ImportOpened):

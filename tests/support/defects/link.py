@@ -98,3 +98,12 @@ def use_all_scheduled_time(patcher):
         return call(build_run_config(Scenario("test", plan), payload_mode="virtual"))
 
     patcher.wrap_function(audit_cases, "run_in_process", replay_schedule)
+
+
+@register_defect(audit_cases.make_relay_run_config, "link.unreceived")
+def drop_frames_for_a_minute(patcher):
+    def emit_frame(call, channel, burst, *arguments):
+        if not 60 * SECOND <= burst.start < 120 * SECOND:
+            call(channel, burst, *arguments)
+
+    patcher.wrap_function(Channel, "_emit_frame", emit_frame)

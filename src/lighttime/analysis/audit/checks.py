@@ -34,6 +34,7 @@ CHECKS: Final = {
     "custody.unreported": "a copy was released as expired with no report in the same commit",
     "custody.not_recovered": "the copies after a restart differ from the committed ones",
     "custody.final_holdings": "the copies at the end of the run differ from the recomputed ones",
+    "custody.transit": "a node without transit took custody of another node's bundle",
     "storage.over_budget": "storage use exceeded the node's budget",
     "storage.unreserved": "received data without a reservation took a node over its budget",
     "storage.dropped": "a copy was released for a reason other than custody, delivery or expiry",
@@ -42,6 +43,8 @@ CHECKS: Final = {
     "priority.withheld": "bulk passed an expedited bundle that had a route but no recorded hop",
     "priority.interleaved": "a bulk segment interrupted an expedited block's first transmission",
     "priority.overtaken": "a node stored later bulk of a sender whose expedited bundle it declined",
+    "priority.before_repair": "a bulk segment preceded the repair of a declined expedited bundle",
+    "priority.backdated": "a client's bulk left before the creation of an earlier expedited bundle",
     "priority.unqueued": "an expedited bundle was forwarded without being queued for that hop",
     "priority.mislabeled": "a block was transmitted at a priority other than its bundles'",
     "link.wrong_node": "a node used a link of which it is not the endpoint",
@@ -53,4 +56,5 @@ CHECKS: Final = {
     "link.outside_contact": "received segments lie outside the actual contacts",
     "link.delay": "a delay differs from the actual contact's by more than 1%",
     "link.untransmitted": "received segments match no transmission",
+    "link.unreceived": "segments that a loss-free actual contact carried were never received",
 }

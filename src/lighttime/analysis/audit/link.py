@@ -24,6 +24,7 @@ from lighttime.analysis.tables import (
 from lighttime.ledger.schema import CANCEL, CANCELLED_NO_STORAGE, RECEIVE, TRANSMIT
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.model import ContactTable, IntArray, Schedule
+from lighttime.plan.plugins import LOSS_MODELS
 
 _BIT_NANOSECONDS: Final = 8 * SECOND
 _DELAY_TOLERANCE_DIVISOR: Final = 100
@@ -35,6 +36,7 @@ def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: Int
     first_rows = table.offsets.take(used_links)
     link_ranks, rows = expand_ranges(first_rows, table.offsets.take(used_links + 1) - first_rows)
     contacts = Table(start=table.start, end=table.end, rate=table.rate, delay=table.delay)[rows]
+    contacts.set_columns(is_lossy=(table.loss.take(rows) > 0).astype(np.int64))
     times = table.acquisition_time
     contacts.set_columns(acquisition_time=0 * rows if times is None else times.take(rows))
     is_window_start = np.ones(len(rows), bool)
@@ -145,6 +147,25 @@ def _find_unrecorded_links(shard: Shard) -> Table:
     return Table(link=links, time=np.minimum(ends, resume_times))
 
 
+def _find_due_times(shard: Shard, bursts: Table) -> IntArray:
+    """Return when the receiver must have processed each burst, or NEVER if it may be lost."""
+    run_config = shard.run_config
+    if run_config.settings.loss_model not in LOSS_MODELS.built_in_names:
+        return np.full(len(bursts), NEVER)
+    contact = find_contacts(run_config.actual, bursts.link, bursts.start, bursts.end)
+    is_carried = contact.is_found & (contact.start <= bursts.start) & (contact.is_lossy == 0)
+    latency = contact.delay + run_config.settings.processing_delay
+    due_times = bursts.end + latency
+    if run_config.crashes:
+        crashes = np.array(
+            [(crash.node, crash.time, crash.downtime) for crash in run_config.crashes]
+        )
+        receivers = run_config.plan.link_destination.take(bursts.link)
+        rows = search_rows([crashes[:, 0], crashes[:, 1]], [receivers, due_times])
+        is_carried &= (rows < 0) | (crashes[rows, 1] + crashes[rows, 2] < bursts.start + latency)
+    return np.where(is_carried, due_times, NEVER)
+
+
 def check_links(shard: Shard) -> Evidence:
     """Check each end of a link by itself, and return the records that both ends must agree on."""
     _check_transmissions(shard)
@@ -156,7 +177,11 @@ def check_links(shard: Shard) -> Evidence:
     shard.findings.tally.add_checked("link", len(bursts) + len(received))
     names = ("node", "link", "start", "end", "size")
     return {
-        "transmissions": bursts.select_columns(*names, "data_size", "use", "session"),
+        "transmissions": bursts.select_columns(
+            *(*names, "data_size", "use", "session"),
+            peer=shard.run_config.plan.link_destination.take(bursts.link),
+            due_time=_find_due_times(shard, bursts),
+        ),
         "receptions": received.select_columns(*names, "first_start", "redundant_size"),
         "cancellations": cancellations.select_columns("node", "peer", "session"),
         "unrecorded_links": _find_unrecorded_links(shard),
@@ -164,14 +189,30 @@ def check_links(shard: Shard) -> Evidence:
     }
 
 
+def _check_losses(evidence: Evidence, findings: Findings, lost: Table) -> None:
+    """Reject the incompletely received bursts `lost` that were due before either node ended.
+
+    An unscripted restart loses frames in flight, and records of receptions.
+    """
+    nodes, restarts = evidence["nodes"], evidence["restarts"]
+    is_excused = np.zeros(len(lost), bool)
+    for ends in (lost.node, lost.peer):
+        node = join_table(nodes, node=ends)
+        is_excused |= ~node.is_found | (node.end_time <= lost.due_time)
+        is_excused |= np.isin(ends, restarts.node[restarts.scripted == 0])
+    lost.set_columns(time=lost.start)
+    findings.require("link.unreceived", lost, is_excused)
+
+
 def match_receptions(evidence: Evidence, findings: Findings) -> IntArray:
-    """Check that each reception is part of a transmission; return each one's redundant bytes."""
+    """Check that receptions and transmissions agree; return each burst's redundant bytes."""
     bursts, received = evidence["transmissions"], evidence["receptions"]
     burst = join_table(bursts, link=received.link, start=received.start)
     is_part = burst.is_found & (received.first_start >= burst.start) & (received.end <= burst.end)
     # The extra group, at index -1, collects the receptions without a transmission.
-    sizes = sum_groups(burst.index, received.size, len(bursts) + 1).take(burst.index)
-    is_valid = is_part & (sizes <= burst.size)
+    sizes = sum_groups(burst.index, received.size, len(bursts) + 1)
+    _check_losses(evidence, findings, bursts[sizes[:-1] < bursts.size])
+    is_valid = is_part & (sizes.take(burst.index) <= burst.size)
     if not is_valid.all():
         # After an unscripted restart, a receiver may process the same segments again.
         restarts = evidence["restarts"]

@@ -6,6 +6,7 @@ import numpy as np
 
 from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
+from lighttime.analysis.audit.priority import is_free_of_bulk, list_bulk_bursts
 from lighttime.analysis.audit.ranges import History, Overlay
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.tables import (
@@ -24,6 +25,34 @@ _EVENT_COLUMNS: Final = (
 )
 
 
+def _mark_resends(shard: Shard, history: History) -> None:
+    """Set `is_resend` on the transfers that follow a refusal by their `peer`."""
+    is_open = history.is_open > 0
+    follows_transfer = np.append(False, is_open[:-1] & ~history.is_last[:-1])
+    is_refusal = (history.is_held > 0) & (follows_transfer | (history.position < 0))
+    is_event = is_refusal | is_open | (history.kind == schema.RELEASE)
+    latest = history[history.find_latest(is_event)]
+    is_resend = latest.is_found & is_refusal.take(latest.index) & (latest.peer == history.peer)
+    history.set_columns(is_resend=history.is_resend | is_resend)
+    if shard.is_continued:
+        last = history[history.find_latest(is_event, inclusive=True)[history.is_last]]
+        is_carried = last.is_found & is_refusal.take(last.index) & shard.is_continuing(last)
+        shard.carry_rows("expedited_refusals", last[is_carried])
+
+
+def _check_repairs(shard: Shard, resends: Table) -> None:
+    """Check that no bulk starts between the resend of a declined bundle and its repairs."""
+    bursts = shard.records[schema.TRANSMIT]
+    repairs = bursts[(bursts.use == schema.USE_REPAIR) & (bursts.priority == EXPEDITED)]
+    resend = join_table(
+        sort_table(resends, "end"), incarnation=repairs.incarnation, session=repairs.session
+    )
+    repairs.set_columns(time=resend.time, end=repairs.start)
+    waits = repairs[resend.is_found & (repairs.start <= resend.end)]
+    is_free = is_free_of_bulk(shard, list_bulk_bursts(shard), waits)
+    shard.findings.require("priority.before_repair", waits, is_free)
+
+
 def _list_unaccepted(shard: Shard) -> Table:
     """Return the expedited transfers that no acceptance ended, with the `end` of each."""
     bursts = shard.records[schema.TRANSMIT]
@@ -34,19 +63,24 @@ def _list_unaccepted(shard: Shard) -> Table:
     forwards = forwards[np.where(flow.is_found, flow.priority == EXPEDITED, burst.is_found)]
     is_open = np.ones(len(forwards), np.int64)
     forwards.set_columns(id_offset=forwards.custody_id - forwards.first, is_open=is_open)
-    names = (*_EVENT_COLUMNS, "session", "id_offset", "is_open")
-    tables = [shard.prepend_carried("expedited_transfers", forwards.select_columns(*names))]
+    forwards.set_columns(is_held=0 * is_open, is_resend=0 * is_open)
+    names = (*_EVENT_COLUMNS, "session", "id_offset", "is_open", "is_held", "is_resend")
+    carried = shard.prepend_carried("expedited_refusals", forwards.select_columns(*names))
+    tables = [shard.prepend_carried("expedited_transfers", carried)]
     streams = np.unique(tables[0].stream)
     for kind in (schema.QUEUE, schema.RELEASE):
         events = shard.records[kind][np.isin(shard.records[kind].stream, streams)]
         zeros = np.zeros(len(events), np.int64)
-        events.set_columns(session=zeros, id_offset=zeros, is_open=zeros)
+        events.set_columns(session=zeros, id_offset=zeros, is_open=zeros, is_resend=zeros)
+        # A refused bundle is in no class queue, so its `reason` has no other bits.
+        events.set_columns(is_held=zeros | (events.reason == schema.HELD_NEIGHBOR_FULL))
         if kind == schema.RELEASE:
             events.set_columns(
                 peer=np.where(events.reason == schema.RELEASED_CUSTODY, events.peer, -1)
             )
         tables.append(events)
     history = History(concatenate_tables(tables, names), ("incarnation", "stream", "offset"))
+    _mark_resends(shard, history)
     transfers = history[history.is_open > 0]
     is_last = history.is_last.take(transfers.index)
     following = history[np.where(is_last, transfers.index, transfers.index + 1)]
@@ -58,6 +92,7 @@ def _list_unaccepted(shard: Shard) -> Table:
         end=np.where(is_last, end_times, following.time),
         custody_id=transfers.first + transfers.id_offset,
     )
+    _check_repairs(shard, transfers[transfers.is_resend > 0])
     is_accepted = (following.kind == schema.RELEASE) & (following.peer == transfers.peer)
     return transfers[~is_accepted & ~is_carried].select_columns(
         "node", "peer", "time", "end", "count", "session", "custody_id"

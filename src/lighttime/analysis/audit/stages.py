@@ -14,7 +14,12 @@ from lighttime.analysis.audit.input_buffers import match_arrivals
 from lighttime.analysis.audit.link import check_links, match_receptions
 from lighttime.analysis.audit.outcomes import OutcomeAudit
 from lighttime.analysis.audit.overtaking import check_overtaking, collect_refusals
-from lighttime.analysis.audit.priority import check_client_labels, check_priority
+from lighttime.analysis.audit.policies import check_transit
+from lighttime.analysis.audit.priority import (
+    check_backdated_offers,
+    check_client_labels,
+    check_priority,
+)
 from lighttime.analysis.audit.sections import RowReader, Section, SectionReader
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.storage import check_storage
@@ -37,6 +42,7 @@ SECTION_GROWTH_FACTOR = 2
 def _check_shard(shard: Shard) -> Evidence:
     check_copies(shard)
     check_disposals(shard)
+    check_transit(shard)
     evidence = check_priority(shard) | check_storage(shard) | check_submissions(shard)
     evidence |= collect_transfers(shard) | collect_refusals(shard) | check_links(shard)
     evidence["restarts"] = shard.records[RESTART].select_columns("node", "time", "scripted")
@@ -100,6 +106,7 @@ def audit_bundles(flows: FlowTable, evidence: Evidence, findings: Findings) -> E
     deadlines = np.where(planned.is_found, planned.deadline, NEVER)
     check_unforwarded_claims(flows, evidence, findings)
     check_client_labels(evidence, findings)
+    check_backdated_offers(evidence, findings)
     receipts = mark_repeated_receipts(evidence["receipts"], flows)
     transfers = check_transfers(evidence | {"receipts": receipts}, findings)
     check_overtaking(transfers, evidence, findings)

@@ -47,6 +47,7 @@ class FlowTable(Table):
             name: [getattr(flow, name).node for flow in plan.flows]
             for name in ("source", "destination", "report_to")
         }
+        values["bundle_source"] = [flow.bundle_source.node for flow in plan.flows]
         values["count"] = [flow.count_submissions(flow.end) for flow in plan.flows]
         super().__init__(**{name: np.array(column, np.int64) for name, column in values.items()})
         self.submissions = SubmissionIndex(plan.flows)

@@ -9,14 +9,13 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.audit.shard import Shard
-from lighttime.analysis.tables import Table, join_table
+from lighttime.analysis.tables import Table, combine_columns, join_table
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, NEVER, SECOND
 from lighttime.plan.model import ContactTable, IntArray
 from lighttime.scenario.intervals import clip_to_windows, select_rows
 from lighttime.scenario.run_config import RunConfig
 
-_MAX_SEARCH_COUNT: Final = 8  # per shard; the longest waits are searched
 _HOP_MARGIN: Final = MINUTE
 _CAPACITY_FACTOR: Final = 2
 
@@ -75,15 +74,20 @@ def _list_next_hops(shard: Shard, node: int, destination: int) -> IntArray:
     return np.append(np.unique(queued.peer[is_selected]), destination)
 
 
-def _is_withheld(shard: Shard, waits: Table, row: int, bulk: Table) -> bool:
-    node, start, end = (int(column[row]) for column in (waits.node, waits.time, waits.end))
+def _is_withheld(shard: Shard, waits: Table, rows: IntArray, bulk: Table) -> bool:
+    """Return whether the span of `rows`, which share a node and a destination, has a route.
+
+    If it has none, then neither has any of those waits.
+    """
+    row, ends = int(rows[0]), waits.end.take(rows)
+    node, start, end = int(waits.node[row]), int(waits.time.take(rows).min()), int(ends.max())
     destination = int(shard.flows.find_endpoints(waits.stream[row : row + 1])[1][0])
     peers = shard.run_config.plan.link_destination.take(bulk.link)
     is_candidate = bulk.incarnation == waits.incarnation[row]
     is_candidate &= np.isin(peers, _list_next_hops(shard, node, destination))
     # Any expedited bundle of this node may have booked the route's contacts.
     charges = waits.count * (waits.length + BUNDLE_STORAGE_OVERHEAD)
-    is_competing = (waits.node == node) & (waits.time < end)
+    is_competing = (waits.node == node) & (waits.time < ends.min())
     is_competing &= (waits.kind == schema.QUEUE) | (waits.end > waits.time)
     volume = _CAPACITY_FACTOR * int(charges.sum(where=is_competing))
     revisions = shard.run_config.list_revisions(node)
@@ -104,6 +108,17 @@ def check_unrouted_waits(shard: Shard, waits: Table, bulk: Table) -> None:
     """Reject the `waits` without a `peer` in which the bundle could have replaced `bulk` data."""
     unrouted = waits[(waits.peer < 0) & (waits.end > waits.time + _HOP_MARGIN)]
     rows = unrouted.index[join_table(bulk, incarnation=unrouted.incarnation).is_found]
-    rows = rows[(waits.time - waits.end).take(rows).argsort(kind="stable")[:_MAX_SEARCH_COUNT]]
-    is_withheld = np.array([_is_withheld(shard, waits, row, bulk) for row in rows.tolist()], bool)
-    shard.findings.reject_records("priority.withheld", waits[rows[is_withheld]])
+    if not len(rows):
+        return
+    rows = rows[waits.end.take(rows).argsort(kind="stable")]
+    destinations = shard.flows.find_endpoints(waits.stream.take(rows))[1]
+    keys = combine_columns([waits.incarnation.take(rows), destinations])
+    groups = [rows[keys == key] for key in np.unique(keys).tolist()]
+    while groups:
+        group = groups.pop()
+        if not _is_withheld(shard, waits, group, bulk):
+            continue
+        if np.ptp(waits.time.take(group)) or np.ptp(waits.end.take(group)):
+            groups += np.array_split(group, 2)
+        else:
+            shard.findings.reject_records("priority.withheld", waits[group])

@@ -31,7 +31,8 @@ def _match_routes(run: RecordedRun, node: int, select_kind: RecordSource) -> tup
     of its queue until the next QUEUE, FORWARD or RELEASE record of its bundles, or a restart.
     """
     queued = select_kind(schema.QUEUE)
-    routes = sort_table(run.read_records(schema.ROUTE, node), "queue")
+    routes = run.read_records(schema.ROUTE, node)
+    routes = sort_table(routes[routes.reason != schema.QUEUED_ADDITIONAL_HOP], "queue")
     events = concatenate_tables(
         [queued, select_kind(schema.FORWARD), select_kind(schema.RELEASE)], _BUNDLE_COLUMNS
     )

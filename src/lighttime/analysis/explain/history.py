@@ -27,6 +27,7 @@ _ROUTING_REASONS: Final = {
     schema.QUEUED_RECOVERED: "routed after the restart",
     schema.QUEUED_OVERBOOKED: "displaced by higher-priority traffic; rerouted",
     schema.QUEUED_EXCHANGE: "exchanged to resolve a storage deadlock; routed",
+    schema.QUEUED_ADDITIONAL_HOP: "its class also waited for another next hop; routed",
     schema.HELD_NO_ROUTE: "held: routing finds no route within the lifetime",
     schema.HELD_NEIGHBOR_FULL: "held: the next hop's storage is full",
     schema.HELD_DEFERRED: "held: it has a route, which routing uses later",

@@ -150,7 +150,7 @@ class BackPressure:
     def has_expedited(self, type_bit: int) -> bool:
         """Return whether an expedited bundle that may use this link type waits for storage."""
         return self.has_refused_expedited(type_bit) or any(
-            queue.size > 0 and queue.peer == self._span.peer and queue.link_mask & type_bit
+            queue.link_mask & type_bit and queue.is_waiting_for(self._span.peer)
             for key, full in self._full.items()
             if full.is_blocked and is_expedited_class(key)
             for queue in full.queues

@@ -72,9 +72,8 @@ class Custodian:
         holding = self.holdings.get(packed_header)
         if holding is None:
             header = unpack_header(packed_header)
-            size = (
-                self.encoder.measure_bundle(header, NO_GAPS) if entry.gaps else entry.encoded_size
-            )
+            # The custody block names the transmitter, so `entry.encoded_size` is for its hop only.
+            size = self.encoder.measure_bundle(header, NO_GAPS)
             holding = self._create_holding(header, packed_header, size)
             self._register_holding(holding)
         return holding

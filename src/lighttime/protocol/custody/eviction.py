@@ -112,6 +112,12 @@ class EvictionPeer:
             return False
         return grant.depth > 0 or grant.precedence == get_precedence(holding, sequence)
 
+    def may_store(self, holding: Holding) -> bool:
+        """Return whether the peer permits transit, or is an endpoint of `holding`."""
+        peer = self.span.peer
+        is_transit: bool = self.span.context.plan.nodes[peer].transit
+        return is_transit or peer in (holding.source, holding.destination)
+
     def find_link_types(self) -> int:
         """Return the mask of the link types to the peer, or 0 after the last planned contact."""
         span = self.span
@@ -354,6 +360,7 @@ class Evictor(Timer):
             bundle_range
             for bundle_range in ranges
             if bundle_range.holding.link_mask & link_types
+            and peer.may_store(bundle_range.holding)
             and bundle_range.holding.priority >= min_priority
             and bundle_range.holding.charge <= peer.back_pressure.credit.capacity
             and (shortage.depth > 1 or _get_range_precedence(bundle_range) > shortage.precedence)

@@ -9,6 +9,7 @@ from lighttime.ledger.schema import (
     HELD_DEFERRED,
     HELD_NEIGHBOR_FULL,
     HELD_NO_ROUTE,
+    QUEUED_ADDITIONAL_HOP,
     QUEUED_CONTACT_ENDED,
     QUEUED_NEIGHBOR_FULL,
     QUEUED_NEIGHBOR_SILENT,
@@ -337,6 +338,8 @@ class ClassForwarder(Forwarder):
         if queue.spare_size < 0 or queue.plan_time <= now or now >= queue.extension_end:
             return False
         first, last = queue.planned[0], queue.planned[-1]
+        if queue.priority == EXPEDITED and last.hop is not first.hop and last.size <= 0:
+            return False  # bulk may have started on that hop since its assignment ended
         is_head = queue.get_head() is bundle_range
         allocation = (last if queue.is_complete else first).allocation
         route = allocation.route
@@ -417,6 +420,8 @@ class ClassForwarder(Forwarder):
         for assignment in assignments:
             if assignment.allocation.is_booked:
                 self._owners[assignment.allocation] = queue
+            if queue.priority == EXPEDITED and assignment.hop is not first.hop:
+                self._record_route(assignment, QUEUED_ADDITIONAL_HOP)
             self._check_fallbacks(assignment)
             for receiver in queue.avoided_nodes:
                 if assignment.hop.peer != queue.destination:

@@ -35,6 +35,10 @@ class ClassQueue(RangeQueue):
         for assignment in self.assignments:
             assignment.hop.remove_assignment(assignment)
 
+    def is_waiting_for(self, peer: int) -> bool:
+        """Return whether `peer` is the next hop in the ledger, or may take waiting bytes."""
+        return self.size > 0 and (peer == self.peer or self.measure_assigned(peer) > 0)
+
     def measure_assigned(self, peer: int) -> int:
         """Return the waiting bytes that `peer` may take."""
         size = 0
@@ -118,7 +122,7 @@ class HopQueue:
         self.is_changed = False
         self.moving_mask = 0  # the link types of its expedited ranges that are on the work list
         self._changed_hops = changed_hops
-        self._expedited: dict[ClassQueue, None] = {}  # of `queues`, those that name `peer`
+        self._expedited: dict[ClassQueue, None] = {}  # the expedited ones of `queues`
         self._order = 0
 
     def add_assignment(self, assignment: Assignment, size: int, flush_time: int) -> None:
@@ -134,7 +138,7 @@ class HopQueue:
             self._order += 1
             heap.insert_timer(assignment, key, self._order)
             self.queues[queue] = None
-            if queue.priority == EXPEDITED and queue.peer == self.peer:
+            if queue.priority == EXPEDITED:
                 self._expedited[queue] = None
         elif key < assignment.deadline:
             heap.insert_timer(assignment, key, assignment.order)
@@ -153,7 +157,7 @@ class HopQueue:
     def has_expedited(self, type_bit: int) -> bool:
         if self._expedited:
             for queue in self._expedited:
-                if queue.link_mask & type_bit:
+                if queue.link_mask & type_bit and queue.is_waiting_for(self.peer):
                     return True
         return self.moving_mask & type_bit != 0
 

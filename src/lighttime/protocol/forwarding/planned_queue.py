@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.ledger.schema import QUEUED_RETRY
+from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY
 from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.forwarder import record_queueing
@@ -259,8 +259,8 @@ class RouteAssignment(Assignment):
         queue, allocation = self._queue, self.allocation
         size = bundle_range.get_size()
         if self.hop.peer != queue.peer:
-            reason = self.encode_reason(QUEUED_RETRY)
-            record_queueing(bundle_range, self.hop.peer, self.arrival, reason)
+            reason = QUEUED_ADDITIONAL_HOP if queue.priority == EXPEDITED else QUEUED_RETRY
+            record_queueing(bundle_range, self.hop.peer, self.arrival, self.encode_reason(reason))
         bundle_range.move_to(None)
         self.size -= size
         if self.size <= 0 or (2 * self.size < bundle_range.encoded_size and queue.size > self.size):
@@ -279,6 +279,8 @@ class RouteAssignment(Assignment):
         queue = self._queue
         has_sent = self.allocation.sent_size > 0
         self.size = self.allocation.size = 0
+        if queue.priority == EXPEDITED:
+            self.hop.mark_changed()  # lower priorities may have waited for this assignment
         has_other = False
         for other in queue.planned:
             if other.size > 0:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.plan.constants import MINUTE
+from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, Transmission
 from lighttime.protocol.ltp.radio import Radio
@@ -40,6 +41,24 @@ class Transmitter(Timer):
         if self._burst is not None:
             self._finish_burst(self._burst)
         self._queue.request_service()
+
+    def get_speed_key(self) -> tuple[int, int]:
+        """Return a sort key of the current or next contact, which is least for the fastest."""
+        schedule = self.radio.schedule
+        schedule.seek(self._context.now)
+        return -schedule.rate, schedule.delay
+
+    def is_slower_than(self, other: Transmitter) -> bool:
+        """Return whether the rest of this burst's transmission would arrive sooner on `other`."""
+        burst, schedule, now = self._burst, other.radio.schedule, self._context.now
+        schedule.seek(now)
+        if burst is None or schedule.start >= burst.end_time or schedule.rate <= burst.rate:
+            return False
+        transmission = burst.transmission
+        index = burst.find_segment(max(now, schedule.start) - 1) + 1
+        size = transmission.size - transmission.get_size_before(min(index, transmission.count))
+        arrival = compute_airtime(size, schedule.rate) + schedule.delay
+        return size > 0 and arrival < compute_airtime(size, burst.rate) + self._burst_delay
 
     def preempt(self) -> None:
         """End the current burst with the segment that is being radiated."""

@@ -1,0 +1,55 @@
+"""Bulk waits for an expedited bundle on each next hop and link that may take the bundle."""
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from tests.support import priority_cases
+from tests.support.records import RecordedRun
+
+
+def list_passing_bursts(run, node, start):
+    """Return the bulk of `node` with a segment between `start` and its last expedited one."""
+    expedited = run.select_records(schema.TRANSMIT, node=node, priority=EXPEDITED)
+    end = max(burst.last_start for burst in expedited)
+    bulk = run.select_records(schema.TRANSMIT, node=node, priority=BULK)
+    assert bulk
+    return [burst for burst in bulk if burst.last_start > start * SECOND and burst.start < end]
+
+
+def assert_full_delivery(run):
+    summary = audit_ledgers(run.run_config, run.ledgers)
+    assert summary.violations == []
+    assert summary.bundles.delivered == summary.bundles.offered
+
+
+def test_second_next_hop_is_recorded_and_preempted_when_it_is_chosen():
+    run = RecordedRun(priority_cases.make_split_run_config())
+    (route,) = run.select_records(schema.ROUTE, node="earth", reason=schema.QUEUED_ADDITIONAL_HOP)
+    forward = run.select_records(schema.FORWARD, node="earth", stream=1, peer=route.peer)[0]
+    assert 101 * SECOND == route.time <= forward.time < 101.05 * SECOND
+    assert_full_delivery(run)
+
+
+def test_full_hop_gets_no_bulk_while_the_expedited_bundle_also_has_a_detour():
+    run = RecordedRun(priority_cases.make_detour_run_config())
+    assert run.select_records(schema.STORE, node="orbiter1", stream=1)[0].time > 1700 * SECOND
+    assert list_passing_bursts(run, "rover", 100) == []
+    assert_full_delivery(run)
+
+
+@pytest.mark.parametrize("slow_type", ["s-band", "z-band"])
+@pytest.mark.parametrize("fast_start", [0, 130])
+def test_expedited_bundle_takes_the_faster_parallel_link(slow_type, fast_start):
+    run = RecordedRun(priority_cases.make_parallel_run_config(slow_type, fast_start))
+    assert list_passing_bursts(run, "orbiter", 100) == []
+    assert run.select_records(schema.DELIVER, stream=1)[0].time < 380 * SECOND
+    assert_full_delivery(run)
+
+
+@pytest.mark.parametrize("priority", [BULK, NORMAL])
+def test_faster_link_continues_the_block_of_a_slower_one(priority):
+    assert_full_delivery(
+        RecordedRun(priority_cases.make_parallel_run_config("s-band", 130, priority))
+    )
