@@ -8,7 +8,7 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import DAY, SECOND
-from lighttime.plan.fragments import choose_fragment_size
+from lighttime.plan.fragments import choose_fragment_size, compute_charge, get_endpoint_capacity
 from lighttime.plan.model import Policy
 from lighttime.scenario.resolve import build_run_config
 from tests.support.records import RecordedRun
@@ -50,6 +50,20 @@ def test_short_passes_are_used_although_a_long_one_follows_the_expiry():
 def test_submission_larger_than_a_relay():
     flows = [make_flow("a", "c", size=3_000_000)]
     assert_full_delivery(make_scenario(make_chain("abc", 0, 900), flows, storage={"b": 700_000}))
+
+
+@pytest.mark.parametrize("endpoint", ["a", "c"])
+@pytest.mark.parametrize(
+    ("size", "relay_storage"), [(4_900_000, 800_000), (4_930_000, 800_000), (3_500_000, 10_000)]
+)
+def test_submission_that_nearly_fills_an_endpoint_has_fragments_that_the_relay_can_store(
+    endpoint, size, relay_storage
+):
+    storage = {endpoint: 5_000_000, "b": relay_storage}
+    plan = build_run_config(make_scenario(make_chain("abc", 0, 900), storage=storage)).plan
+    fragment_size = choose_fragment_size(plan, 1_000_000, 0, 2, size)
+    assert compute_charge(fragment_size, fragment_size) <= plan.nodes[1].bundle_capacity
+    assert compute_charge(size, fragment_size) <= get_endpoint_capacity(plan, 0, 2)
 
 
 @pytest.mark.parametrize(("destination", "expected"), [(1, 9000), (2, 1_000_000)])

@@ -1,5 +1,6 @@
 """Takes the submissions of clients into custody at their source."""
 
+from collections import deque
 from secrets import randbits
 from time import monotonic_ns, time_ns
 from typing import Final
@@ -22,7 +23,7 @@ from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, copy_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
-from lighttime.protocol.custody.holdings import RangeList
+from lighttime.protocol.custody.holdings import Holding, RangeList
 
 _SEQUENCE_JUMP_BITS: Final = 40
 
@@ -61,6 +62,9 @@ class ClientSubmissions:
         self._last_creation_time = -1
         self._uploads: dict[object, StagedSubmission] = {}  # by connection
         self._used_streams: set[int] = set()
+        # The expiries that wait for an admission time, which comes first, with their agent.
+        self._deferred_expiries: deque[tuple[int, Agent, Holding]] = deque()
+        node_loop.before_close = self._run_deferred_expiries
         # The store of a restarted process may be a backup that lacks the latest sequence numbers.
         # A node allocates less than one per microsecond, so a correct clock exceeds them all.
         self._min_sequence = time_ns() // 1000 if node_loop.node.context.incarnation else 0
@@ -282,11 +286,24 @@ class ClientSubmissions:
             bundle_range.move_to(deferred_ranges)
             # An expiry report is a transmission too.
             if bundle_range.holding.deadline < self._dispatch.admission_time:
-                agent.context.set_timer(bundle_range.holding, self._dispatch.admission_time)
+                self._defer_expiry(agent, bundle_range.holding)
         header = fragments[0]
         name = _get_key_name(offer.source_service, offer.key)
         agent.journal.set_value(name, (header.stream, sequence, header.origin, digest))
         return Accepted(header.stream, sequence, header.origin, False)
+
+    def _defer_expiry(self, agent: Agent, holding: Holding) -> None:
+        expiries = self._deferred_expiries
+        while expiries and expiries[0][0] < agent.context.now:
+            expiries.popleft()
+        expiries.append((self._dispatch.admission_time, agent, holding))
+        agent.context.set_timer(holding, self._dispatch.admission_time)
+
+    def _run_deferred_expiries(self) -> None:
+        """The node closes before their admission times, and sends no further frame."""
+        for _, agent, holding in self._deferred_expiries:
+            if agent is self._node_loop.node.agent and holding.ranges:
+                agent.expiry.expire_bundles(holding)
 
     def _build_fragments(self, offer: Offer, created: int) -> list[Header]:
         source = self._context.node

@@ -36,6 +36,7 @@ class NodeLoop:
         assert run_config.speed is not None
         self.loop = sync.loop
         self.after_events: Callable[[], None] | None = None
+        self.before_close: Callable[[], None] | None = None  # at the closing time
         self._context = context
         self._sync = sync
         self._status = status
@@ -100,7 +101,11 @@ class NodeLoop:
             for callback in self._uncommitted_callbacks:
                 callback()
         is_finished = self._status.phase == PHASE_FINISHED
-        self.node.close(self._plan_end if is_finished else self._find_client_time())
+        time = self._plan_end if is_finished else self._find_client_time()
+        if self.before_close is not None and self.node.has_started:
+            self.node.advance_clock(max(time, self.node.now))
+            self.before_close()
+        self.node.close(time)
         self._update_status()
 
     def begin_client_event(self) -> int:

@@ -1,6 +1,7 @@
 """How a source fragments a submission, and the storage that the fragments take."""
 
 import weakref
+from bisect import bisect_left
 from collections.abc import Callable
 from functools import cached_property
 from typing import Final
@@ -128,10 +129,25 @@ def choose_fragment_size(
         source, destination, min(size, max_bundle_size)
     )
     capacity = get_endpoint_capacity(plan, source, destination)
-    if route_limit < min(size, max_bundle_size) and _fits_extra_fragment(
-        size, route_limit, capacity
-    ):
-        max_bundle_size = route_limit
+    if route_limit >= min(size, max_bundle_size):
+        return _choose_storable_size(plan, max_bundle_size, size, capacity)
+    if _fits_extra_fragment(size, route_limit, capacity):
+        return _choose_storable_size(plan, route_limit, size, capacity)
+    # The endpoints lack space for the route's fragments. Come as close to them as they allow.
+    max_size = min(size, _choose_storable_size(plan, max_bundle_size, size, capacity))
+    has_extra_space = _fits_extra_fragment(size, max_size, capacity)
+
+    def is_storable(fragment_size: int) -> bool:
+        if has_extra_space:
+            return _fits_extra_fragment(size, fragment_size, capacity)
+        return compute_charge(size, fragment_size) <= capacity
+
+    sizes = range(route_limit, max_size)
+    fragment_size = min(max_size, route_limit + bisect_left(sizes, True, key=is_storable))
+    return fragment_size if fragment_size < size else max_bundle_size
+
+
+def _choose_storable_size(plan: Plan, max_bundle_size: int, size: int, capacity: int) -> int:
     bundle_size = fragment_size = min(size, max_bundle_size)
     # Half of the free space is for the extra bundle, and half for the fragments' overhead.
     reduced_size = min(bundle_size, (capacity - size) // 2 - BUNDLE_STORAGE_OVERHEAD)

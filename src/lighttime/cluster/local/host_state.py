@@ -128,6 +128,8 @@ class HostState:
 
     def read_failure(self) -> str:
         for directory in (self.control_directory, self.runtime_directory):
+            if directory == self.runtime_directory and self._is_runtime_directory_foreign():
+                break
             if failure := read_record(directory / self.failure_path.name, str):
                 return failure
         return ""
@@ -158,7 +160,8 @@ class HostState:
     def read_statuses(self, nodes: list[int]) -> list[NodeStatus]:
         """Read the status table or, if it is gone, its last snapshot."""
         with contextlib.suppress(FileNotFoundError):
-            return self.restore_progress(map(StatusTable(self.table_path).read_status, nodes))
+            if not self._is_runtime_directory_foreign():
+                return self.restore_progress(map(StatusTable(self.table_path).read_status, nodes))
         snapshot = self._read_snapshot()
         return [snapshot.get(node) or NodeStatus(node) for node in nodes]
 
@@ -207,6 +210,14 @@ class HostState:
         if attributes.st_uid != os.geteuid() or not stat.S_ISDIR(attributes.st_mode):
             raise PermissionError(f"{self.runtime_directory} is not a directory of this user")
         return True
+
+    def _is_runtime_directory_foreign(self) -> bool:
+        """Return whether it belongs to a user who is not this one or the run's."""
+        try:
+            user_ids = os.geteuid(), self.directory.stat().st_uid
+            return self.runtime_directory.lstat().st_uid not in user_ids
+        except FileNotFoundError:
+            return False
 
     def kill_processes(self) -> None:
         """Kill the nodes, the coordinator and the mirror server."""

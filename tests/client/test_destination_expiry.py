@@ -1,0 +1,96 @@
+"""A bundle expires at its destination only if no receiver is waiting for it."""
+
+import contextlib
+import os
+import signal
+import time
+
+from lighttime.client import Client, RunEndedError, Submission
+from lighttime.client.connection import NodeConnection
+from lighttime.client.endpoints import read_run_identity
+from lighttime.emulator.application import MAX_IDLE_CHECKS
+from lighttime.emulator.client_protocol import Entries, Receive
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.cluster import (
+    TIMEOUT_S,
+    Testbed,
+    find_local_hosts,
+    start_cluster,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.live_run import PLAN_END, start_live_run
+from tests.support.scenarios import both_ways, make_scenario
+
+IDLE_S = MAX_IDLE_CHECKS + 3
+SPEED = 1000
+
+
+def test_paused_receivers_keep_their_bundles_but_one_that_does_not_ask_does_not(live_run, client):
+    command = live_run.testbed.start_command("recv", "run", "--endpoint", "earth:1", "--out", "out")
+    client.submit("earth", "earth:1", b"", name="first")
+    wait_until(lambda: "first" in command.read_output(), "recv is waiting")
+    command.process.send_signal(signal.SIGSTOP)
+    # A process that is paused in `receive(timeout=...)` sends nothing after this request.
+    run_id = read_run_identity(live_run.directory).run_id
+    paused = NodeConnection(live_run.directory, run_id, 2, "earth", TIMEOUT_S)
+    paused.call(Receive("bundles", 2, 0, 1, 0, "if_empty"), Entries)
+    idle = client.open_receiver("earth:3")
+    assert idle.receive_many(timeout=1.2) == []
+    reports = client.open_report_receiver("earth")
+
+    def submit_bundle(service):
+        destination = f"earth:{service}"
+        return client.submit("earth", destination, b"", name="second", lifetime=SPEED).bundle_id
+
+    def has_bundle_expired():
+        submit_bundle(3)
+        return reports.receive_many(timeout=1.5)
+
+    wait_until(has_bundle_expired, "the idle receiver is inactive")
+    kept_ids = {submit_bundle(1), submit_bundle(2)}
+    last_id = submit_bundle(3)
+    while (report := reports.receive(TIMEOUT_S)).bundle_id != last_id:
+        assert report.bundle_id not in kept_ids
+    command.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: "second" in command.read_output(), "recv has saved the bundle")
+    (entry,) = paused.call(Receive("bundles", 2, 0, 1, 0), Entries)[0].bundles
+    paused.close()
+    assert entry.delivered <= entry.created + entry.lifetime
+
+
+def test_receiver_whose_reply_waits_for_a_paused_mirror_keeps_its_bundles(tmp_path):
+    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), end=PLAN_END)
+    write_files(tmp_path / "scenario", format_scenario(scenario))
+    with Testbed(tmp_path) as testbed:
+        start_cluster(testbed, "scenario", 2, SPEED)
+        wait_for_status(tmp_path / "run", "running")
+        pids = [host.state.mirror_lock.get_holder() for host in find_local_hosts(tmp_path)]
+        with Client(tmp_path / "run") as client:
+            submissions = [Submission("earth", b"", lifetime=(IDLE_S + 2) * SPEED)] * 4
+            client.submit_many("earth", submissions)
+            receiver = client.open_receiver("earth")
+            receiver.acknowledge(receiver.receive(TIMEOUT_S))  # the others have arrived with it
+            connection = receiver._connection
+            for pid in filter(None, pids):
+                os.killpg(pid, signal.SIGSTOP)
+            connection.send_request(Receive("bundles", 1, 0, 1, 0))
+            time.sleep(IDLE_S + 3)
+            for pid in filter(None, pids):
+                os.killpg(pid, signal.SIGCONT)
+            assert connection.receive_reply(Entries)[0].bundles
+            assert [receiver.receive(10).number for _ in range(3)] == [2, 3, 4]
+
+
+def test_bundles_that_expire_just_before_the_end_of_the_plan_are_reported(tmp_path):
+    """A node routes a submission 20 to 40 ms after accepting it: here, minutes of plan time."""
+    speed, end = 50_000, 200_000
+    scenario = make_scenario(both_ways("rover", "earth", 0, end, 1e8, 600), end=end)
+    with start_live_run(tmp_path, scenario, speed=speed) as run, Client(run.directory) as client:
+        receipts = []
+        with contextlib.suppress(RunEndedError):
+            while True:
+                receipts.append(client.submit("rover", "earth", b"", lifetime=1))
+        run.command.wait_for_exit()
+        reported_ids = {report.bundle_id for report in client.open_report_receiver("rover")}
+    assert {r.bundle_id for r in receipts if r.creation_time < end - 2} <= reported_ids

@@ -1,0 +1,128 @@
+"""Which peers a TCPCL listener admits, when it answers them, and which bundles they get."""
+
+import contextlib
+import os
+import resource
+import socket
+import sys
+import time
+from dataclasses import replace
+from unittest.mock import Mock
+
+import pytest
+
+from lighttime.client import Client, conversion
+from lighttime.emulator.application import MAX_IDLE_CHECKS
+from lighttime.emulator.client_protocol import get_client_socket_path
+from lighttime.emulator.tcpcl import service
+from lighttime.emulator.tcpcl.addressing import FIRST_EXTERNAL_SERVICE
+from lighttime.plan.model import Endpoint
+from lighttime.scenario.run_config import TcpclListener
+from lighttime.transport.event_loop import EventLoop
+from tests.client.test_tcpcl import make_bundle
+from tests.support.cluster import (
+    TIMEOUT_S,
+    find_local_hosts,
+    reserve_port,
+    wait_for_status,
+)
+from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
+from tests.support.scenarios import both_ways, make_run_config, make_scenario
+from tests.support.tcpcl_peer import Peer
+
+
+@pytest.fixture(scope="module")
+def ports():
+    with reserve_port() as first, reserve_port() as second:
+        yield {200: first, 201: second}
+
+
+@pytest.fixture(scope="module")
+def live_run(tmp_path_factory, ports):
+    options = [f"--tcpcl=earth:{port}:{number}" for number, port in ports.items()]
+    with start_live_run(tmp_path_factory.mktemp("tcpcl"), make_chain_scenario(), *options) as run:
+        wait_for_status(run.directory, "running")
+        yield run
+        assert run.stop()["bundles"]["lost"] == 0
+
+
+def test_two_listeners_of_a_node_have_separate_mailboxes(live_run, ports):
+    bundles = {number: make_bundle(f"ipn:{number}.1", b"payload") for number in (201, 200)}
+    with Peer(ports[200], "ipn:100.0") as sender:
+        assert [sender.send_bundle(bundle) for bundle in bundles.values()] == [None, None]
+    for number in (200, 201):
+        with Peer(ports[number], f"ipn:{number}.0") as peer:
+            assert peer.receive_bundle() == bundles[number]
+
+
+def test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer(
+    live_run, ports, monkeypatch
+):
+    mailboxes = dict.fromkeys(ports, Endpoint(2, FIRST_EXTERNAL_SERVICE))
+    monkeypatch.setattr(conversion, "map_external_nodes", lambda _: mailboxes)
+    with Client(live_run.directory) as client:
+        for number in (201, 200):
+            client.submit("earth", f"ipn:{number}.1", b"for %d" % number)
+    for number in (200, 201):
+        with Peer(ports[number], f"ipn:{number}.0") as peer:
+            assert b"for %d" % number in peer.receive_bundle()
+
+
+def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):
+    def submit_during_transfer(_):
+        time.sleep(MAX_IDLE_CHECKS + 2)
+        client.submit("earth", "ipn:200.1", b"second", lifetime=1000)
+        with client.open_report_receiver("earth") as reports:
+            assert reports.receive_many(timeout=2) == []
+
+    client.submit("earth", "ipn:200.1", b"first")
+    with Peer(ports[200], "ipn:200.0") as peer:
+        assert b"first" in peer.receive_bundle(save_bundle=submit_during_transfer)
+        assert b"second" in peer.receive_bundle()
+
+
+def test_connection_of_another_user_is_refused(monkeypatch, caplog):
+    monkeypatch.setattr(service, "find_tcp_peer_user", lambda _: os.geteuid() + 1)
+    port = Mock(is_starting=lambda: False, max_descriptor=sys.maxsize)
+    with reserve_port() as number, contextlib.closing(EventLoop()) as loop:
+        run_config = make_run_config(both_ways("rover", "earth", 0, 10))
+        run_config = replace(run_config, tcpcl_listeners=[TcpclListener(0, number, [200])])
+        tcpcl = service.TcpclService(loop, port, run_config, 0)
+        with tcpcl._listeners[0], socket.create_connection(("127.0.0.1", number)) as stream:
+            loop.poll(TIMEOUT_S)
+            assert not tcpcl.connections and stream.recv(1) == b""
+    assert "is neither the run's user nor root" in caplog.text
+
+
+def test_idle_node_answers_after_a_fast_forward(tmp_path):
+    scenario = make_scenario(both_ways("rover", "earth", PLAN_END // 2, PLAN_END), end=PLAN_END)
+    with reserve_port() as port:
+        options = ["--fast-forward", "1h", "--tcpcl", f"rover:{port}:100"]
+        with start_live_run(tmp_path, scenario, *options, speed=10) as run:
+            wait_for_status(run.directory, "running")
+            run.wait_for_nodes("rover")
+            with Peer(port, "ipn:100.0") as peer:
+                assert peer.send_bundle(make_bundle("ipn:2.1", b"payload")) is None
+
+
+@pytest.mark.parametrize("is_tcpcl", [False, True])
+def test_surplus_connections_leave_a_node_its_descriptors(tmp_path, is_tcpcl):
+    limit = 200
+    with reserve_port() as port, contextlib.ExitStack() as streams:
+        options = ["--tcpcl", f"rover:{port}:100"]
+        with start_live_run(tmp_path, make_chain_scenario(), *options) as run:
+            wait_for_status(run.directory, "running")
+            state = find_local_hosts(run.directory)[0].state
+            supervisor_pid = state.supervisor_lock.get_holder()
+            resource.prlimit(supervisor_pid, resource.RLIMIT_NOFILE, (limit, limit))
+            run.kill_node("rover")  # its successor inherits the limit
+            client = streams.enter_context(Client(run.directory))
+            client.submit("rover", "rover", b"")
+            address = str(get_client_socket_path(state.runtime_directory, 0))
+            for _ in range(limit):
+                stream = socket.socket(socket.AF_INET if is_tcpcl else socket.AF_UNIX)
+                streams.enter_context(stream).connect(("127.0.0.1", port) if is_tcpcl else address)
+            stream.settimeout(20)
+            assert stream.recv(1) == b""
+            client.submit("rover", "earth", b"to a new neighbor")
+            assert client.open_receiver("earth").receive(TIMEOUT_S).payload == b"to a new neighbor"
