@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 import traceback
@@ -15,12 +16,20 @@ from pathlib import Path
 from random import Random
 
 from lighttime.cluster.launch.launcher import Launcher
-from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE, list_checkpoint_paths
-from lighttime.emulator.context import PHASE_RUNNING
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
-from tests.support.cluster import Testbed, find_local_hosts, read_summary, wait_until
+from tests.support.cluster import (
+    TIMEOUT_S,
+    Testbed,
+    describe_timeout,
+    find_local_hosts,
+    read_summary,
+    wait_for_phase,
+    wait_until,
+)
 
 NODE_FAULTS = [
     "kill_process",
@@ -41,6 +50,8 @@ DISK_FAULTS = [
 ]
 CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
+# When the last fault occurs: as the nodes close, once some hosts have closed, or during a stop.
+STAGES = ["closing", "closed", "stop", "fast-forward"]
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
 CHECKPOINT_PERIODS_PER_NODE_S = [0.015, 0.03, 0.06, 1000]
@@ -78,7 +89,6 @@ class FaultyRun:
 
         wait_until(lambda: count_supervisors() == len(self.daemons), "all supervisors run")
         self.launcher.kill()
-        assert not read_manifest(self.directory).is_stopping
 
     def has_ended(self):
         if self.launcher.process.poll() is not None:
@@ -113,6 +123,40 @@ class FaultyRun:
         wait_until(self.has_ended, "the nodes are told to close")
         getattr(self, name)()
         return f"{name} while closing"
+
+    def close_hosts(self, host_count, has_finished):
+        """Close `host_count` hosts, as a launcher does that is killed before it reaches the others.
+
+        Unless `has_finished`, that is a stop. `kill_launcher` then starts the next launcher.
+        """
+        self.launcher.kill()
+        hosts = self.list_hosts()
+        for host in hosts if has_finished else []:
+            wait_for_phase(host, PHASE_FINISHED)
+        update_manifest(self.directory, is_stopping=True, has_finished=has_finished)
+        hosts = self.random.sample(hosts, host_count)
+        for host in hosts:
+            host.stop_nodes(has_finished=has_finished)
+        return hosts
+
+    def inject_fault_after_close(self, name, has_finished):
+        """Inject a fault after the nodes of some hosts have closed."""
+        wait_until(lambda: self.has_ended() or self.has_advanced(), "all nodes run")
+        self.launcher.kill()
+        if not read_manifest(self.directory).is_stopping:
+            host_count = self.random.randint(1, len(self.list_hosts()))
+            for host in self.close_hosts(host_count, has_finished):
+                wait_for_phase(host, PHASE_CLOSED)
+        getattr(self, name)()
+        self.kill_launcher()
+        return f"{name} after a close"
+
+    def inject_fault_before_stop(self, name):
+        """Stop the run while it recovers from a fault."""
+        self.inject_faults([name], MAX_FAULT_INTERVAL_S)
+        self.launcher.kill()
+        self.launcher = self.testbed.start_command("stop", "run")
+        return f"{name} before a stop"
 
     def sleep_randomly(self):
         time.sleep(self.random.uniform(0, MAX_FAULT_INTERVAL_S))
@@ -319,27 +363,48 @@ def check_result(run, expected):
     assert not differences, f"{run.directory}: the summary differs in {differences}"
 
 
+def check_stopped_result(run, expected):
+    """Wait for the end of `run`, whose audit must pass. If it has finished, compare its summary."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        run.launcher.process.wait(TIMEOUT_S)
+    assert run.launcher.process.returncode is not None, describe_timeout("the stopped run ends")
+    manifest = read_manifest(run.directory)
+    assert manifest.is_audited, run.launcher.read_output()
+    assert not read_summary(run.directory)["violations"], run.launcher.read_output()
+    if manifest.plan_time >= manifest.plan_end and manifest.layout.speed is None:
+        check_result(run, expected)
+
+
 def count_restores(run_directory):
     """Return how often a node has continued from a checkpoint."""
     logs = run_directory.glob("logs/*.log")
     return sum(path.read_text().count("continuing from the checkpoint") for path in logs)
 
 
-def run_trial(scenario_directory, expected, seed, fault_count, directory):
+def run_trial(scenario_directory, expected, seed, fault_count, stage, directory):
     """Return the injected faults and `count_restores`. The directory of a failed trial stays."""
     random = Random(seed)
-    host_count = random.choice([0, 0, 2, 3])
+    host_count = random.choice([2, 3] if stage == "closed" else [0, 0, 2, 3])
     payload_mode = random.choice(["real", "virtual"])
     names = 2 * NODE_FAULTS + SERVICE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS * bool(host_count)
     period = random.choice(CHECKPOINT_PERIODS_PER_NODE_S) * len(expected["nodes"])
     os.environ[PERIOD_VARIABLE] = str(period)
     directory.mkdir()
+    options = ["--payload", payload_mode]
+    if stage == "fast-forward":
+        options += ["--speed", 1, "--fast-forward", f"{expected['end_time_s'] - 1:.0f} s"]
     with Testbed(directory) as testbed:
-        run = FaultyRun(testbed, scenario_directory, host_count, random, "--payload", payload_mode)
+        run = FaultyRun(testbed, scenario_directory, host_count, random, *options)
         injected = run.inject_faults(random.choices(names, k=fault_count), MAX_FAULT_INTERVAL_S)
         names = CLOSING_FAULTS + CLUSTER_FAULTS * bool(host_count)
-        injected.append(run.inject_closing_fault(random.choice(names)))
-        check_result(run, expected | {"payload_mode": payload_mode})
+        name, expected = random.choice(names), expected | {"payload_mode": payload_mode}
+        if stage == "closing":
+            injected.append(run.inject_closing_fault(name))
+        elif stage == "closed" or (host_count and random.random() < 0.5):
+            injected.append(run.inject_fault_after_close(name, has_finished=stage == "closed"))
+        else:
+            injected.append(run.inject_fault_before_stop(name))
+        (check_result if stage in ("closing", "closed") else check_stopped_result)(run, expected)
     restore_count = count_restores(run.directory)
     shutil.rmtree(directory)
     return injected, restore_count
@@ -353,6 +418,7 @@ def main():
     parser.add_argument("--faults", type=int, default=6, help="maximum number of faults per run")
     parser.add_argument("--seed", type=int, default=0, help="seed of the first run's faults")
     parser.add_argument("--jobs", type=int, default=1, help="number of concurrent runs")
+    parser.add_argument("--stage", choices=STAGES, default=STAGES[0], help="of the last fault")
     options = parser.parse_args()
     output_directory = options.out.absolute()
     output_directory.mkdir(parents=True)
@@ -368,6 +434,7 @@ def main():
                 *cases[seed % len(cases)],
                 seed,
                 options.faults,
+                options.stage,
                 output_directory / str(seed),
             )
             for seed in range(options.seed, options.seed + options.runs)
@@ -380,7 +447,7 @@ def main():
                 injected, restore_count = future.result()
                 fault_counts.update(injected)
                 faults = ", ".join(injected)
-                print(f"seed {seed}: equal after {faults}; {restore_count} restores", flush=True)
+                print(f"seed {seed}: passed after {faults}; {restore_count} restores", flush=True)
     print(f"{failure_count} of {options.runs} runs failed; faults: {dict(fault_counts)}")
     return int(failure_count > 0)
 

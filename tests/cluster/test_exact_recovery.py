@@ -30,6 +30,7 @@ from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import (
     FaultyRun,
     check_result,
+    check_stopped_result,
     compute_expected_result,
     count_restores,
 )
@@ -196,6 +197,27 @@ def test_stop_during_recovery_gives_consistent_ledgers(testbed, ring):
     run = FaultyRun(testbed, ring, 0, Random(1))
     assert run.inject_faults(["cut_power"])
     assert "Audit passed" in testbed.run_command("stop", "run", expected_status=1)
+
+
+def test_host_is_recomputed_after_all_nodes_have_closed(
+    testbed, scenario_directory, expected_digest
+):
+    run = FaultyRun(testbed, scenario_directory, 2, Random(1), "--payload", "virtual")
+    run.detach_launcher()
+    for host in run.close_hosts(2, has_finished=True):
+        wait_for_phase(host, PHASE_CLOSED)
+    run.replace_disk()
+    run.launcher.wait_for_exit()
+    assert read_summary(run.directory)["digest"] == expected_digest
+
+
+def test_host_is_recomputed_after_all_nodes_were_stopped(testbed, ring, expected):
+    run = FaultyRun(testbed, ring, 2, Random(1))
+    wait_until(run.has_advanced, "the nodes run")
+    for host in run.close_hosts(2, has_finished=False):
+        wait_for_phase(host, PHASE_CLOSED)
+    run.replace_disk()
+    check_stopped_result(run, expected)
 
 
 def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):

@@ -1,6 +1,10 @@
 import subprocess
 import sys
+import threading
 
+import pytest
+
+from lighttime.emulator import node_process
 from tests.support.cluster import TIMEOUT_S
 
 # The destructor of a thread-specific value runs after `Thread.join` has returned, as OpenSSL's
@@ -27,3 +31,15 @@ def test_successor_is_forked_after_the_destructors_of_joined_threads(monkeypatch
         [sys.executable, "-c", SCRIPT], capture_output=True, text=True, timeout=TIMEOUT_S
     )
     assert result.stdout == "[1]\n", result.stderr
+
+
+def test_no_successor_is_forked_beside_a_thread_that_does_not_exit(monkeypatch):
+    monkeypatch.setattr(node_process, "_MAX_THREAD_POLL_COUNT", 3)
+    monkeypatch.setattr("os.fork", lambda: pytest.fail("the node forked"))
+    may_exit = threading.Event()
+    threading.Thread(target=may_exit.wait).start()
+    try:
+        with pytest.raises(RuntimeError, match="have not exited"):
+            node_process._continue_in_successor(None)
+    finally:
+        may_exit.set()

@@ -8,6 +8,7 @@ from dataclasses import replace
 
 import pytest
 
+from lighttime.emulator.checkpoints import Checkpoints
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix, OutdatedStoreError
@@ -15,6 +16,7 @@ from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
 from lighttime.emulator.sync.table import HAS_INPUT
+from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
 from lighttime.protocol.ltp.messages import Batch
@@ -218,3 +220,14 @@ def test_connection_closes_only_after_its_messages_are_logged_and_reopens_on_dem
         sender.send_numbered_messages()
         report_times(host, 21, 22, 22)
         assert log.buffered_size == 2 * message_size
+
+
+def test_crashed_node_does_not_wait_for_the_sync_of_a_neighbor_that_has_closed():
+    with start_line() as host:
+        crashed, closed = (DeferredCommits(host.contexts[n], host.syncs[n]) for n in (0, 1))
+        host.syncs[0].node.now = 50 * SECOND
+        closed.attach_node()
+        assert not crashed.have_neighbors_synced()
+        context, sync = host.contexts[1], host.syncs[1]
+        UnpacedLoop(context, sync, StatusWriter(context, sync), Checkpoints(context)).close()
+        assert crashed.have_neighbors_synced()

@@ -83,6 +83,12 @@ class DeferredCommits:
             committer.release_protected_payloads(min(confirmed_time, own_time))
         return not self._unsynced
 
+    def publish_close(self) -> None:
+        """Note that the node has closed its store, and so has synced all its events."""
+        self._unsynced.clear()
+        self._unwritten_time = NEVER
+        self._publish_unsynced_time()
+
     def request_neighbor_syncs(self) -> None:
         for neighbor in self._neighbors.tolist():
             self._sync.clock.wake_process(self._routes[neighbor], SYNC_REQUEST)

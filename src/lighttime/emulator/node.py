@@ -59,6 +59,7 @@ class EmulatedNode(ChannelOutput):
         self.outbox: list[OutboundFrame] = []
         self.has_crashed = False
         self.has_started = False
+        self._is_successor = False  # it has the frames that were in flight at a scripted crash
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
         self.burst_observer: Callable[[int, Burst], None] | None = None
@@ -126,6 +127,7 @@ class EmulatedNode(ChannelOutput):
     def create_successor(self, store: Store) -> "EmulatedNode":
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
         successor = EmulatedNode(self._run_config, self.index, store)
+        successor._is_successor = True
         successor._inbox = self._inbox
         successor.burst_observer = self.burst_observer
         successor.splits_batches = self.splits_batches
@@ -210,6 +212,8 @@ class EmulatedNode(ChannelOutput):
         """End the ledger at `time` and close the store. No later frame is sent."""
         if not self.was_closed or self.has_started:
             if not self.has_started:
+                # A node that is down recovers early, only to list the copies that it holds.
+                self._start_time = self.context.now = min(self._start_time, max(time, self.now))
                 self._start()
             self.advance_clock(max(time, self.now))
             self._traffic.record_decisions(True)
@@ -276,17 +280,17 @@ class EmulatedNode(ChannelOutput):
         journal = self._journal
         self.has_started = self.has_run = True
         self.now = self._start_time
-        is_scripted = "down_until" in journal.values
+        was_down = "down_until" in journal.values
         for name in ("down_until", "closed", UNWRITTEN_PAYLOADS):
             if name in journal.values:
                 journal.set_value(name, ())
         if journal.increment_counter("incarnation"):
-            self._ledger.record_restart(self.now, self.context.incarnation, is_scripted)
+            self._ledger.record_restart(self.now, self.context.incarnation, self._is_successor)
         journal.request_sync()
         if self._backlog is not None:
             self.agent.recover_bundles(self._backlog, self.payloads.index.restore_location)
             self._backlog = None
-        if is_scripted:
+        if was_down:
             self._traffic.refuse_downtime(self.now)
             while self._inbox.get_next_deadline() <= self.now:
                 self._process_frame(False)

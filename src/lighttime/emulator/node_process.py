@@ -107,7 +107,7 @@ def _serve_applications(context: NodeContext, node_loop: NodeLoop) -> TcpclServi
 
 
 def _wait_for_thread_exit() -> None:
-    """Wait until the kernel lists only the calling thread.
+    """Wait until the kernel lists only the calling thread, or raise, so that the node restarts.
 
     `Thread.join` can return before the thread has run its native destructors. OpenSSL's holds a
     global lock, which a fork would leave locked in the child (journal/fork-deadlock.md).
@@ -116,7 +116,7 @@ def _wait_for_thread_exit() -> None:
         if len(thread_ids := os.listdir("/proc/self/task")) == 1:
             return
         time.sleep(_THREAD_POLL_SECONDS)
-    _logger.warning("forking with threads %s; the successor inherits their locks", thread_ids)
+    raise RuntimeError(f"cannot fork a successor, because threads {thread_ids} have not exited")
 
 
 def _continue_in_successor(context: NodeContext) -> None:

@@ -7,6 +7,7 @@ from lighttime.emulator.checkpoints import Checkpoints
 from lighttime.emulator.context import (
     PHASE_FINISHED,
     PHASE_RUNNING,
+    STATUS_STOP,
     STATUS_WALL_ORIGIN,
     NodeContext,
 )
@@ -97,6 +98,7 @@ class UnpacedLoop:
         node.close(self._end_time if self.is_complete() else node.now)
         if node.committer.ledger_prefix is not None:
             node.committer.ledger_prefix.check_complete()
+        self._commits.publish_close()
         self._status.write_status(self._end_time)
 
     def _run_events(self) -> int:
@@ -145,7 +147,8 @@ class UnpacedLoop:
             node.payloads.finish_moving()  # while the senders still run
             self._write_log()
         reached_times = self._table.reached_times
-        reached_times[node.index] = max(int(reached_times[node.index]), node.now + 1)
+        emitted_time = int(self._table.emitted_times[node.index])
+        reached_times[node.index] = max(int(reached_times[node.index]), node.now + 1, emitted_time)
 
     def _get_completed_time(self) -> int:
         """Return the time before which the node has run all its events."""
@@ -190,4 +193,7 @@ class UnpacedLoop:
                 self._status.phase = PHASE_RUNNING
             self._commits.write_commit(True)
             self._run_periodic_tasks(monotonic_ns())
-        return self._has_finished and self._status.row[STATUS_WALL_ORIGIN] != 0
+        row = self._status.row
+        # A paced neighbor closes without the coordinator, which then cannot halt this node.
+        is_stopped = row[STATUS_STOP] and self._table.start_times.max() >= self._pacing_time
+        return self._has_finished and bool(row[STATUS_WALL_ORIGIN] or is_stopped)

@@ -12,6 +12,7 @@ from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.scheduler import (
     BUSY_COUNT,
     OPEN_GENERATION,
+    PASS_COUNT,
     UNREPORTED_COUNT,
     create_schedule,
     run_scheduler,
@@ -25,14 +26,13 @@ from lighttime.emulator.sync.table import (
     IS_CLOSING,
     SLOWEST_NODE,
 )
-from lighttime.plan.constants import MILLISECOND, SECOND
+from lighttime.plan.constants import MILLISECOND
 from lighttime.transport.event_loop import EventLoop
 
 # All in wall nanoseconds.
 _STATUS_PERIOD: Final = 20 * MILLISECOND
 _SPIN_TIME: Final = 200_000
 _NETWORK_POLL_PERIOD: Final = 100_000
-_SETTLING_TIME: Final = SECOND // 2
 
 
 class Coordinator:
@@ -46,15 +46,18 @@ class Coordinator:
         is_local = np.array(context.node_hosts) == context.host
         self._schedule = create_schedule(table, np.flatnonzero(is_local).tolist())
         self._graph = build_contact_graph(context.run_config, is_local)
-        self._exchange = (
-            None if is_local.all() else HostExchange(context, self._schedule, loop, self._sleeper)
-        )
+        self._exchange: HostExchange | None = None
+        if not is_local.all():
+            self._exchange = HostExchange(
+                context, self._schedule, loop, self._sleeper, self._has_caught_up
+            )
         # Nodes resend their lost frames once per generation, so the socket must exist by now.
         table.header[GENERATION] += 1
         is_paced = context.run_config.speed is not None
         self._slots = SlotControl(table, len(self._schedule.nodes), is_paced)
         self._spin_time = choose_spin_time(len(context.node_hosts), _SPIN_TIME)
-        self._activity_time = 0
+        self._opening_pass_count = 0  # `PASS_COUNT` when the open generation was opened
+        self._passed_time = 0  # the highest `bounds` that all nodes have had in that generation
 
     def schedule_nodes(self) -> NoReturn:
         status_time = 0
@@ -81,9 +84,11 @@ class Coordinator:
         return bool(self._schedule.counters[OPEN_GENERATION] == self._table.header[GENERATION])
 
     def _open_generation(self) -> None:
-        header = self._table.header
-        if header[GENERATION] != header[HALTED_GENERATION] and not header[IS_CLOSING]:
-            self._schedule.counters[OPEN_GENERATION] = header[GENERATION]
+        if not self._is_open() and not self._table.has_halted():
+            counters = self._schedule.counters
+            counters[OPEN_GENERATION] = self._table.header[GENERATION]
+            self._opening_pass_count = int(counters[PASS_COUNT])
+            self._passed_time = 0
 
     def _serve_hosts(self, exchange: HostExchange) -> None:
         counters = self._schedule.counters
@@ -113,17 +118,15 @@ class Coordinator:
             header[IS_CLOSING] = 1
             for node in self._schedule.nodes.tolist():
                 self._sleeper.wake_process(node, HAS_INPUT)
-        elif self._is_open() and self._has_caught_up():
+        elif self._has_caught_up() and (not self._exchange or self._exchange.have_hosts_caught_up()):
             header[HALTED_GENERATION] = header[GENERATION] + 1
             header[GENERATION] += 1
 
     def _has_caught_up(self) -> bool:
         """Return whether recomputed nodes have emitted every frame that another has processed."""
-        nodes = self._schedule.nodes
-        if self._graph.bounds[nodes].min() >= self._table.reached_times.max():
-            return True
-        now = time.monotonic_ns()
-        is_settled = self._exchange is None or self._exchange.is_settled()
-        if self._schedule.counters[BUSY_COUNT] or not is_settled or not self._activity_time:
-            self._activity_time = now
-        return now > self._activity_time + _SETTLING_TIME  # the other hosts have halted
+        schedule = self._schedule
+        if not self._is_open() or schedule.counters[PASS_COUNT] == self._opening_pass_count:
+            return False  # `bounds` are those of an earlier generation
+        # A bound falls again when its node reads a passive frame.
+        self._passed_time = max(self._passed_time, int(self._graph.bounds[schedule.nodes].min()))
+        return self._passed_time >= int(self._table.reached_times.max())

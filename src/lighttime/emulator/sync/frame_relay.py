@@ -1,5 +1,7 @@
 """The coordinator's path for frames: batches those for each other host, and unpacks theirs."""
 
+from collections import deque
+
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
 from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
@@ -8,7 +10,11 @@ from lighttime.transport.framing import HEADER, HEADER_SIZE
 
 
 class HostLink:
-    """The frames for one other host. `log` has all numbered ones, so that it can be recomputed."""
+    """The frames for one other host. `log` has all numbered ones, so that it can be recomputed.
+
+    Unnumbered messages stay in memory until that host acknowledges them, so that a new connection
+    between the same two coordinators can resend them.
+    """
 
     def __init__(self, log: FrameLog | None) -> None:
         self.log = log
@@ -16,6 +22,42 @@ class HostLink:
         self.logged_time = 0  # the host's nodes have logged all earlier frames
         self.batch: list[bytes] = []  # sizes and messages
         self.batch_size = 0
+        self.incarnation = b""  # of the host's coordinator; the counts below start with it
+        self.received_count = 0  # of unnumbered messages from that host
+        self.confirmed_count = 0  # `received_count` in the last acknowledgement to that host
+        self.unacknowledged_size = 0
+        self._unacknowledged: deque[bytes] = deque()
+        self._acknowledged_count = 0
+
+    def add_to_batch(self, message: bytes) -> None:
+        self.batch.append(HEADER.pack(len(message)))
+        self.batch.append(message)
+        self.batch_size += len(message)
+
+    def retain_message(self, message: bytes) -> None:
+        self._unacknowledged.append(message)
+        self.unacknowledged_size += len(message)
+
+    def acknowledge_messages(self, count: int) -> None:
+        """Drop the retained messages among the first `count` unnumbered ones."""
+        while self._acknowledged_count < count:
+            self.unacknowledged_size -= len(self._unacknowledged.popleft())
+            self._acknowledged_count += 1
+
+    def resume_messages(self, incarnation: bytes, acknowledged_count: int) -> None:
+        """Batch the unnumbered messages that the coordinator of a new connection lacks.
+
+        Another `incarnation` gets none: its nodes have restarted, and may have processed them.
+        """
+        if incarnation == self.incarnation:
+            self.acknowledge_messages(acknowledged_count)
+            for message in self._unacknowledged:
+                self.add_to_batch(message)
+        else:
+            self.incarnation = incarnation
+            self._unacknowledged.clear()
+            self.unacknowledged_size = self._acknowledged_count = 0
+            self.received_count = self.confirmed_count = 0
 
     def take_batch(self, max_size: int) -> bytes:
         """Remove and return the first messages, until they reach `max_size` bytes."""
@@ -48,14 +90,14 @@ class FrameRelay:
         header = MessageHeader(message)
         link = self._links[self._node_hosts[header.receiver]]
         data = message.tobytes()
-        if header.sequence != UNNUMBERED and link.log is not None:
+        if header.sequence == UNNUMBERED:
+            link.retain_message(data)
+        elif link.log is not None:
             link.log.append_descriptor(data[: header.descriptor_size], header.latest_time)
             if header.latest_time < link.logged_time:
                 return
         if link.is_ready:
-            link.batch.append(HEADER.pack(len(data)))
-            link.batch.append(data)
-            link.batch_size += len(data)
+            link.add_to_batch(data)
 
     def deliver_batch(self, batch: memoryview) -> None:
         offset = 0
@@ -72,6 +114,8 @@ class FrameRelay:
         is_numbered = header.sequence != UNNUMBERED
         if is_numbered and header.latest_time < logged_time:
             return
+        if not is_numbered:
+            self._links[self._node_hosts[header.sender]].received_count += 1
         data = message.tobytes()
         self._outbox.send_message(receiver, header.active_time, (data,))
         if is_numbered:

@@ -4,7 +4,9 @@ A message is the size of a control record, that record (a round, for example) an
 messages. The batch precedes the record in effect, and either may be empty.
 """
 
+import os
 import time
+from collections.abc import Callable
 from functools import partial
 from typing import Final
 
@@ -40,6 +42,7 @@ _BUSY_ROUND_PERIOD: Final = MILLISECOND // 4
 # It also waits for them to reach the target time of the last round, but no longer than this.
 _MAX_ROUND_DELAY: Final = 20 * MILLISECOND
 _LOG_PERIOD: Final = 250 * MILLISECOND
+_ACKNOWLEDGEMENT_PERIOD: Final = 20 * MILLISECOND
 # A recomputed host retains all frames of the run so far, and scans them for 1/50 of its time.
 _TRIM_PERIOD_FACTOR: Final = 50
 
@@ -52,15 +55,21 @@ class Hello(msgspec.Struct, array_like=True, tag=1):
     logged_times: bytes  # of the sender's nodes
     start_times: bytes  # of the sender's nodes
     promised_times: bytes  # of the recipient's nodes
-    is_closing: bool  # the sender's nodes need no more frames
     connection_count: int  # of the earlier connections between the two hosts
+    incarnation: bytes  # identifies the sender's process
+    peer_incarnation: bytes  # the recipient's, as the sender last saw it
+    received_count: int  # of the unnumbered messages from `peer_incarnation`
 
 
 class LoggedFrames(msgspec.Struct, array_like=True, tag=2):
     chunk: bytes
 
 
-Record = Round | Hello | LoggedFrames
+class Acknowledgement(msgspec.Struct, array_like=True, tag=3):
+    received_count: int  # as in `Hello`
+
+
+Record = Round | Hello | LoggedFrames | Acknowledgement
 _decode_record: Final = msgspec.msgpack.Decoder(Record).decode
 _NO_RECORD: Final = HEADER.pack(0)
 
@@ -71,13 +80,27 @@ def _encode_record(record: Record) -> bytes:
 
 
 class HostExchange(MeshHandler):
+    """`has_caught_up` returns whether the nodes have repeated all events that others rely on."""
+
     def __init__(
-        self, context: CoordinatorContext, schedule: Schedule, loop: EventLoop, sleeper: Sleeper
+        self,
+        context: CoordinatorContext,
+        schedule: Schedule,
+        loop: EventLoop,
+        sleeper: Sleeper,
+        has_caught_up: Callable[[], bool],
     ) -> None:
         table = self._table = context.table
         self._context = context
         self._schedule = schedule
         self._loop = loop
+        self._has_caught_up = has_caught_up
+        self._incarnation = os.urandom(16)
+        run_config = context.run_config
+        # Numbered frames are emitted before this plan time.
+        self._numbered_end_time: int = (
+            run_config.plan.end + 1 if run_config.speed is None else run_config.fast_forward
+        )
         node_hosts = np.array(context.node_hosts)
         hosts = sorted(set(context.node_hosts) - {context.host})
         self._host_nodes = {host: np.flatnonzero(node_hosts == host) for host in hosts}
@@ -99,7 +122,7 @@ class HostExchange(MeshHandler):
         # Closed nodes neither report nor resend the frames that the previous coordinator has lost.
         self._has_started_after_halt = bool(table.header[IS_CLOSING])
         self._generation = 0
-        self._round_time = self._log_time = self._trim_time = 0
+        self._round_time = self._log_time = self._trim_time = self._acknowledgement_time = 0
 
     def deliver_input(self) -> bool:
         """Pass received frames and bounds to the scheduler. Return whether it may grant times."""
@@ -127,15 +150,22 @@ class HostExchange(MeshHandler):
         The scheduler has all posts of the frames that were emitted before `bounds`.
         """
         mesh = self._mesh
-        self._watch_loop(self._node_loop, mesh is None or mesh.unsent_size < _MAX_UNSENT_SIZE)
+        unacknowledged_size = sum(link.unacknowledged_size for link in self._links.values())
+        has_space = mesh is None or max(mesh.unsent_size, unacknowledged_size) < _MAX_UNSENT_SIZE
+        self._watch_loop(self._node_loop, has_space)
         if mesh is None:
             # An earlier report omits the frames that the previous coordinator has lost.
             generation = self._schedule.generations[self._schedule.nodes].min()
             if generation > self._previous_generation or self._has_started_after_halt:
                 self._mesh = self._context.open_mesh(self._network_loop, self)
             return False
+        if self._rounds.behind_hosts and self._table.header[IS_CLOSING]:
+            self._check_logs(int(bounds[self._schedule.nodes].min()))
         now = time.monotonic_ns()
-        if now >= self._log_time and mesh.unsent_size < _MAX_UNSENT_SIZE:
+        if now >= self._acknowledgement_time:
+            self._acknowledgement_time = now + _ACKNOWLEDGEMENT_PERIOD
+            self._send_acknowledgements()
+        if now >= self._log_time and has_space:
             self._log_time = now + _LOG_PERIOD
             self._write_logs(int(bounds[self._schedule.nodes].min()))
         record = b""
@@ -156,10 +186,9 @@ class HostExchange(MeshHandler):
                 mesh.send(host, record or _NO_RECORD, link.take_batch(_MAX_UNSENT_SIZE))
         return bool(record)
 
-    def is_settled(self) -> bool:
-        """Return whether all hosts are connected, and none has new times to send."""
-        is_connected = all(link.is_ready for link in self._links.values())
-        return is_connected and self._rounds.can_start_round() and not self._rounds.is_awaited()
+    def have_hosts_caught_up(self) -> bool:
+        """Return whether no host is known to need further events of this host's nodes."""
+        return self._rounds.have_hosts_caught_up()
 
     def on_connect(self, peer: int) -> None:
         table, nodes = self._table, self._schedule.nodes
@@ -170,8 +199,10 @@ class HostExchange(MeshHandler):
             logged_times=table.logged_times[nodes].tobytes(),
             start_times=table.start_times[nodes].tobytes(),
             promised_times=promised_times[self._host_nodes[peer]].tobytes(),
-            is_closing=bool(table.header[IS_CLOSING]),
             connection_count=int(table.connection_counts[self._host_nodes[peer][0]]),
+            incarnation=self._incarnation,
+            peer_incarnation=self._links[peer].incarnation,
+            received_count=self._links[peer].received_count,
         )
         self._send_record(peer, hello)
 
@@ -193,6 +224,8 @@ class HostExchange(MeshHandler):
         elif isinstance(record, LoggedFrames):
             for descriptor in decode_chunk(record.chunk):
                 self._relay.deliver_message(descriptor)
+        elif isinstance(record, Acknowledgement):
+            self._links[peer].acknowledge_messages(record.received_count)
         else:
             self._answer_hello(peer, record)
 
@@ -205,9 +238,6 @@ class HostExchange(MeshHandler):
         return bool(has_resent) and not self._outbox.posts
 
     def _answer_hello(self, host: int, hello: Hello) -> None:
-        is_unpaced = self._context.run_config.speed is None
-        if is_unpaced and self._has_started_after_halt and not hello.is_closing:
-            raise LostFramesError(f"host {host} needs the frames of nodes that have closed")
         table, nodes, link = self._table, self._schedule.nodes, self._links[host]
         counts = table.connection_counts[self._host_nodes[host]]
         table.connection_counts[self._host_nodes[host]] = counts.clip(hello.connection_count) + 1
@@ -224,9 +254,34 @@ class HostExchange(MeshHandler):
             for chunk in link.log.read_chunks():
                 if chunk.latest_time >= max(1, link.logged_time):
                     self._send_record(host, LoggedFrames(chunk.data))
-        self._send_record(host, Round(self._rounds.sent.number))
+        is_known = hello.peer_incarnation == self._incarnation
+        link.resume_messages(hello.incarnation, hello.received_count if is_known else 0)
+        assert self._mesh is not None
+        while link.batch:
+            self._mesh.send(host, _NO_RECORD, link.take_batch(_MAX_UNSENT_SIZE))
+        sent = self._rounds.sent
+        self._send_record(host, Round(sent.number, is_behind=sent.is_behind))
         link.is_ready = True
         self._unseen_hosts.discard(host)
+
+    def _are_logs_complete(self) -> bool:
+        """Return whether the logs have all numbered frames that the nodes can ever emit."""
+        logs = [link.log for link in self._links.values() if link.log is not None]
+        return all(log.end_time >= self._numbered_end_time for log in logs)
+
+    def _check_logs(self, end_time: int) -> None:
+        """Restart the closed nodes, unless the logs can stand in for them."""
+        if not self._are_logs_complete():
+            self._write_logs(end_time)
+            if not self._are_logs_complete():
+                host = min(self._rounds.behind_hosts)
+                raise LostFramesError(f"host {host} needs the events of nodes that have closed")
+
+    def _send_acknowledgements(self) -> None:
+        for host, link in self._links.items():
+            if link.is_ready and link.received_count > link.confirmed_count:
+                link.confirmed_count = link.received_count
+                self._send_record(host, Acknowledgement(link.received_count))
 
     def _send_record(self, host: int, record: Record) -> None:
         assert self._mesh is not None
@@ -236,7 +291,18 @@ class HostExchange(MeshHandler):
         table, nodes = self._table, self._schedule.nodes
         self._receiver.receive_messages()
         replay_time = table.get_replay_time(nodes)
-        message = self._rounds.start_round(int(table.unsynced_times[nodes].min()), replay_time)
+        # Behind a new connection may be closed nodes, whose times only a restart can recover.
+        is_behind = not table.has_halted() and (
+            self._rounds.is_next_round_blank() or not self._has_caught_up()
+        )
+        # Closed nodes acknowledge no frame, so the times of repeated ones would bound them forever.
+        is_final = table.header[IS_CLOSING] and self._are_logs_complete()
+        message = self._rounds.start_round(
+            int(table.unsynced_times[nodes].min()),
+            replay_time,
+            is_behind,
+            self._numbered_end_time if is_final else 0,
+        )
         if message is None:
             return b""
         if message.event_times and self._context.run_config.speed is not None:

@@ -104,6 +104,11 @@ class SyncTable:
         self.remote_replay_times = arrays[10]  # of a remote node: its host's `get_replay_time`
         self.has_logged_time = arrays[11]  # 1 once the node's frame log has been opened
 
+    def has_halted(self) -> bool:
+        """Return whether the unpaced nodes of this host run no further event."""
+        header = self.header
+        return bool(header[IS_CLOSING] or header[GENERATION] == header[HALTED_GENERATION])
+
     def get_replay_time(self, nodes: IntArray) -> int:
         """Return a time before which the frame logs of local `nodes` reproduce all their output."""
         logged_times = self.logged_times[nodes]

@@ -1,0 +1,115 @@
+"""What a recomputation reads is verified, and what it writes is not repeated."""
+
+import os
+from dataclasses import replace
+from random import Random
+
+import msgspec
+import pytest
+
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.manifest import update_manifest
+from lighttime.emulator.capture.selection import select_capture
+from lighttime.emulator.checkpoint_period import PERIOD_VARIABLE, read_period_variable
+from lighttime.emulator.context import PHASE_FINISHED
+from lighttime.plan.constants import DAY
+from lighttime.scenario.loader import load_scenario
+from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config_files import load_run_config, save_run_config
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.cluster import read_summary, wait_for_phase, wait_until
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+from verification.exact_recovery import FaultyRun, compute_expected_result
+
+
+def finish_without_closing(testbed, scenario_directory, host_count, *options):
+    """Return a run on daemons whose nodes have finished, and whose launcher is dead."""
+    run = FaultyRun(testbed, scenario_directory, host_count, Random(1), *options)
+    run.detach_launcher()
+    for host in run.list_hosts():
+        wait_for_phase(host, PHASE_FINISHED)
+    return run
+
+
+def test_recomputed_ledger_that_differs_from_the_stored_one_fails_the_run(
+    testbed, scenario_directory
+):
+    run = finish_without_closing(testbed, scenario_directory, 1, "--payload", "virtual")
+    (host,) = run.list_hosts()
+    run.daemons[0].cut_power()
+    input_directory = host.state.input_directory
+    run_config = load_run_config(input_directory.rename(testbed.directory / "input"))
+    flows = [msgspec.structs.replace(flow, lifetime=DAY) for flow in run_config.plan.flows]
+    plan = replace(run_config.plan, flows=flows)
+    save_run_config(replace(run_config, plan=plan), input_directory)
+    run.restart_daemon(0)
+    for _ in range(2):  # the first failure must keep its evidence
+        output = testbed.run_command("resume", "run", expected_status=1)
+        assert "cannot be recomputed: the stored ledger" in output
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damaged_log_for_a_replaced_host_is_recomputed(
+    testbed, scenario_directory, expected_digest, is_truncated
+):
+    run = finish_without_closing(testbed, scenario_directory, 2, "--payload", "virtual")
+    index = run.erase_host()
+    (path,) = run.daemons[1 - index].directory.glob("runs/*/frames/host-*")
+    if is_truncated:
+        os.truncate(path, 0)
+    else:
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 24)[0] ^ 1]), 24)
+    run.restart_daemon(index)
+    testbed.run_command("resume", "run")
+    assert read_summary(run.directory)["digest"] == expected_digest
+
+
+def test_resumed_in_process_run_writes_each_packet_once(tmp_path, scenario_directory):
+    run_config = build_run_config(load_scenario(scenario_directory), payload_mode="virtual")
+    Launcher(tmp_path).start_run(select_capture(run_config, ["station"]), in_process=True)
+    expected = {path: path.read_bytes() for path in tmp_path.glob("pcap/*")}
+    update_manifest(tmp_path, closed_nodes=[], is_audited=False)  # as after a kill
+    Launcher(tmp_path).resume_run()
+    assert len(expected) == 4
+    assert {path: path.stat().st_size for path in expected} == {
+        path: len(content) for path, content in expected.items()
+    }
+
+
+def test_nodes_without_a_captured_link_write_checkpoints(testbed, scenario_directory, monkeypatch):
+    monkeypatch.setenv(PERIOD_VARIABLE, "20 ms")
+    run = finish_without_closing(testbed, scenario_directory, 1, "--pcap", "rover->relay")
+    for node in (1, 2, 3):
+        wait_until(run.list_checkpoints(node)[0].exists, f"node {node} has a checkpoint")
+    assert not run.list_checkpoints(0)[0].exists()
+
+
+@pytest.mark.parametrize(("text", "expected"), [("", None), ("0", 0), ("30s", 30), ("0.5", 0.5)])
+def test_checkpoint_period_is_a_duration(monkeypatch, text, expected):
+    monkeypatch.setenv(PERIOD_VARIABLE, text)
+    assert read_period_variable() == expected
+
+
+def test_checkpoint_period_of_0_runs_and_an_invalid_one_is_refused(
+    testbed, scenario_directory, monkeypatch
+):
+    monkeypatch.setenv(PERIOD_VARIABLE, "0")
+    testbed.run_command("run", scenario_directory, "--out", "run", "--duration", "1 h")
+    monkeypatch.setenv(PERIOD_VARIABLE, "often")
+    output = testbed.run_command("run", scenario_directory, "--out", "other", expected_status=2)
+    assert f"{PERIOD_VARIABLE}: 'often' is not a duration" in output
+
+
+def test_block_above_the_message_size_limit_crosses_a_socket(testbed):
+    scenario = make_scenario(
+        both_ways("a", "b", 0, 100, 1e10),
+        [make_flow("a", "b", size=270_000_000)],
+        crashes=[("a", 90, 1)],  # so that messages carry the payload bytes
+        settings=["max_bundle_size=1 GB"],
+    )
+    directory = testbed.directory / "scenario"
+    write_files(directory, format_scenario(scenario))
+    expected = compute_expected_result(directory, testbed.directory / "expected")
+    testbed.run_command("run", directory, "--out", "run", "--require-delivery")
+    assert read_summary(testbed.directory / "run")["digest"] == expected["digest"]

@@ -1,0 +1,171 @@
+"""The coordinator of node a on host 0. The test plays node a, and host 1 with node b."""
+
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from lighttime.emulator.context import STATUS_WIDTH, CoordinatorContext
+from lighttime.emulator.frame import Frame
+from lighttime.emulator.sync import host_exchange
+from lighttime.emulator.sync.coordinator import Coordinator
+from lighttime.emulator.sync.frame_log import LostFramesError
+from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader, OutboundMessage
+from lighttime.emulator.sync.host_exchange import Acknowledgement, Hello
+from lighttime.emulator.sync.node_clock import NodeClock
+from lighttime.emulator.sync.rounds import Round
+from lighttime.emulator.sync.table import IS_CLOSING, SyncTable
+from lighttime.plan.constants import BULK, NEVER, SECOND
+from lighttime.protocol.ltp.messages import Batch
+from lighttime.transport.event_loop import EventLoop
+from lighttime.transport.framing import HEADER, HEADER_SIZE
+from tests.support.scenarios import both_ways, make_run_config
+
+END_S = 1000
+
+
+def encode_times(*times):
+    return np.array(times, np.int64).tobytes()
+
+
+def encode_message(sender, sequence, *times_s):
+    message = OutboundMessage(1 - sender, 0)
+    for time_s in times_s:
+        batch = Batch(1, BULK, 0, [0, 1], None)
+        message.add_frame(Frame(time_s * SECOND, sender, 0, 0, 0, 0, 1, batch), None)
+    return message.encode_descriptor(sender, sequence)
+
+
+class Hosts:
+    def __init__(self, directory, speed):
+        run_config = replace(make_run_config(both_ways("a", "b", 0, END_S), end=END_S), speed=speed)
+        self.table = SyncTable(directory, 2)
+        self.records, self.frame_times_s = [], []  # that host 0 has sent
+        mesh = Mock(unsent_size=0, send=self._decode_message)
+        status = memoryview(bytearray(8 * STATUS_WIDTH)).cast("q")
+        self.coordinator = Coordinator(
+            CoordinatorContext(
+                run_config, 0, [0, 1], self.table, directory, status, lambda *_: mesh
+            )
+        )
+        self.exchange = self.coordinator._exchange
+        self._clock = NodeClock(self.table, 0, EventLoop())
+        self.report_time(0)
+        self.connect_host(b"first")
+
+    def _decode_message(self, _peer, record, batch=b""):
+        if len(record) > HEADER_SIZE:
+            self.records.append(host_exchange._decode_record(record[HEADER_SIZE:]))
+        while batch:
+            end = HEADER_SIZE + HEADER.unpack_from(batch)[0]
+            header = MessageHeader(memoryview(batch[HEADER_SIZE:end]))
+            self.frame_times_s.append(header.earliest_time // SECOND)
+            batch = batch[end:]
+
+    def serve_hosts(self):
+        self.coordinator._sleeper.wake_process(self.table.coordinator, 1)  # it must not sleep
+        self.coordinator._serve_hosts(self.exchange)
+
+    def report_time(self, time):
+        self._clock.wait_for_wake(0, 0)
+        self._clock.take_generation()
+        self._clock.take_grant()
+        assert self._clock.write_report(time, NEVER, [])
+        self.serve_hosts()
+
+    def receive_record(self, record, message=b""):
+        batch = HEADER.pack(len(message)) + message if message else b""
+        self.exchange.on_message(1, memoryview(host_exchange._encode_record(record) + batch))
+
+    def connect_host(self, incarnation, received_count=0):
+        self.exchange.on_disconnect(1)
+        self.exchange.on_connect(1)
+        own_incarnation, zero = self.records[-1].incarnation, encode_times(0)
+        self.receive_record(
+            Hello(0, 0, zero, zero, zero, 0, incarnation, own_incarnation, received_count)
+        )
+
+    def exchange_rounds(self, time, is_behind=False):
+        """Let host 1 report `time` in five rounds, and return host 0's last round."""
+        for _ in range(5):
+            number = self.exchange._rounds.sent.number + 1
+            self.receive_record(Round(number, event_times=encode_times(time), is_behind=is_behind))
+            self.serve_hosts()
+        return self.exchange._rounds.sent
+
+    def request_close(self, time):
+        """Return whether the coordinator lets node a close."""
+        for _ in range(2):
+            self.coordinator._stop_nodes()
+            self.report_time(time)
+        return bool(self.table.header[IS_CLOSING])
+
+
+@pytest.fixture
+def directory():
+    with tempfile.TemporaryDirectory() as name:
+        yield Path(name)
+
+
+def test_repeated_frame_does_not_bound_a_node_that_closed_at_the_end(directory):
+    hosts = Hosts(directory, None)
+    hosts.report_time(NEVER)
+    hosts.exchange_rounds(NEVER)
+    hosts.table.logged_times[0] = (END_S + 1) * SECOND
+    assert hosts.request_close(NEVER)
+    hosts.connect_host(b"recomputed")
+    hosts.receive_record(Round(0), encode_message(1, 0, 900, END_S + 100))
+    event_times = hosts.exchange_rounds(0, is_behind=True).event_times
+    assert np.frombuffer(event_times, np.int64)[0] > END_S * SECOND
+
+
+def test_stop_waits_for_a_host_that_is_behind_and_later_restarts_the_nodes_for_it(directory):
+    hosts, time = Hosts(directory, None), 500 * SECOND
+    hosts.report_time(time)
+    hosts.exchange_rounds(time, is_behind=True)
+    assert not hosts.request_close(time)
+    hosts.exchange_rounds(time)
+    assert hosts.request_close(time)
+    hosts.connect_host(b"recomputed")
+    with pytest.raises(LostFramesError, match="host 1 needs the events of nodes that have closed"):
+        hosts.exchange_rounds(0, is_behind=True)
+
+
+def test_host_is_behind_until_its_nodes_have_passed_the_reached_time(directory):
+    hosts = Hosts(directory, None)
+    hosts.table.reached_times[1] = 500 * SECOND
+    for time_s, is_behind in [(499, True), (500, False)]:
+        hosts.report_time(time_s * SECOND)
+        assert hosts.exchange_rounds(NEVER).is_behind == is_behind
+        assert hosts.request_close(time_s * SECOND) != is_behind
+
+
+def test_new_connection_resends_the_paced_frames_that_the_same_coordinator_lacks(directory):
+    hosts = Hosts(directory, 1.0)
+
+    def send_frames(*times_s):
+        for time_s in times_s:
+            message = memoryview(encode_message(0, UNNUMBERED, time_s))
+            hosts.exchange._relay.add_outbound_message(None, message)
+
+    send_frames(1, 2, 3)
+    hosts.receive_record(Acknowledgement(1))
+    hosts.exchange.on_disconnect(1)
+    send_frames(4)
+    hosts.connect_host(b"first", received_count=2)
+    assert hosts.frame_times_s == [3, 4]
+    hosts.connect_host(b"restarted")
+    assert hosts.frame_times_s == [3, 4]
+
+
+def test_paced_frames_are_acknowledged_and_counted_in_the_next_hello(directory):
+    hosts = Hosts(directory, 1.0)
+    hosts.receive_record(Round(0), encode_message(1, UNNUMBERED, 5))
+    hosts.exchange._acknowledgement_time = 0
+    hosts.serve_hosts()
+    assert Acknowledgement(1) in hosts.records
+    hosts.exchange.on_connect(1)
+    assert (hosts.records[-1].peer_incarnation, hosts.records[-1].received_count) == (b"first", 1)
