@@ -4,6 +4,7 @@ import threading
 import pytest
 
 from lighttime.cli import main
+from lighttime.cluster.launch import interrupts
 from lighttime.cluster.launch.interrupts import defer_interrupts, request_stop_on_signal
 
 
@@ -30,6 +31,14 @@ def test_repeated_sigterm_does_not_abort_a_stop():
             signal.raise_signal(number)
             handled_count += 1
     assert handled_count == 2
+
+
+def test_later_sigterm_aborts_a_stop(monkeypatch):
+    monkeypatch.setattr(interrupts, "REPEAT_INTERVAL_S", 0)
+    with request_stop_on_signal(threading.Event()):
+        signal.raise_signal(signal.SIGTERM)
+        with pytest.raises(KeyboardInterrupt):
+            signal.raise_signal(signal.SIGTERM)
 
 
 def test_interrupt_during_imports_exits_without_a_traceback(monkeypatch):

@@ -50,3 +50,30 @@ def test_dump_is_forced_only_in_an_unresponsive_process(
         finally:
             process.kill()
     assert sent_signals == expected_signals
+
+
+THREADED_SCRIPT = """
+import threading, time
+from lighttime.cluster.local.stack_dumps import enable_stack_dumps
+
+def block_second_thread():
+    print(flush=True)
+    time.sleep(1000)
+
+enable_stack_dumps()
+threading.Thread(target=block_second_thread).start()
+time.sleep(1000)
+"""
+
+
+def test_forced_dump_reads_only_the_frames_of_the_interrupted_thread():
+    command = [sys.executable, "-c", THREADED_SCRIPT]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            stack_dumps._force_dumps(process.pid)
+            lines = iter(process.stderr.readline, b"")
+            assert next(lines).startswith(b"Stack")  # a dump of all threads starts with "Thread"
+            assert any(b"block_second_thread" in line for line in lines)
+        finally:
+            process.kill()

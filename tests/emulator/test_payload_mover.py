@@ -11,7 +11,7 @@ from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
 from lighttime.emulator.pattern import generate_payloads
 from lighttime.emulator.payload_mover import PayloadMover
-from lighttime.ledger.schema import LOST_DAMAGED
+from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import Testbed
@@ -53,6 +53,25 @@ def test_receiver_gets_and_verifies_the_bytes_of_the_senders_file():
         regenerations, loss_cause, content = executor.submit(transfer_bundles).result()
     assert (regenerations, loss_cause) == ([(SIZE, 0, LOST_DAMAGED)], NO_LOSS)
     assert content == b"".join(generate_payloads(HEADER, 1, 2))
+
+
+def send_without_a_socket():
+    """Return the loss causes of frames sent before the receiver's start, and after it."""
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as file:
+        sender = PayloadMover(file.fileno(), Path(directory), 0)
+        frames = [(PayloadPieces(SIZE, [0, SIZE], False), InboundBytes(0)) for _ in range(2)]
+        sender.send_frame(1, frames[0][0], [(0, SIZE)])
+        receiver = PayloadMover(file.fileno(), Path(directory), 1)
+        Path(directory, "payloads-1.sock").unlink()
+        sender.send_frame(1, frames[1][0], [(0, SIZE)])
+        for pieces, inbound in frames:
+            receiver.receive_frame(pieces, 0, inbound)
+        return [inbound.loss_cause for _, inbound in frames]
+
+
+def test_restart_explains_no_connection_failure_after_the_receiver_listens():
+    with ProcessPoolExecutor(1, get_context("fork")) as executor:
+        assert executor.submit(send_without_a_socket).result() == [LOST_AT_RECEIVER, LOST_UNSENT]
 
 
 def verify_green_bundles():

@@ -3,6 +3,7 @@ import polars as pl
 import pytest
 
 from lighttime.ledger import schema
+from lighttime.ledger.checksum import CHECKSUM_KEY, CHECKSUM_PLACEHOLDER, write_checksum
 from lighttime.ledger.columns import LedgerError, convert_rows
 from lighttime.ledger.export import BATCH_ROW_COUNT, VERSION_KEY, export_ledgers, get_ledger_path
 from lighttime.ledger.reader import open_ledger, read_columns
@@ -55,8 +56,8 @@ def test_partial_record_leaves_no_file(tmp_path):
 def test_unknown_version_and_empty_directory_are_input_errors(tmp_path):
     with pytest.raises(InputError, match="no ledger files"):
         open_ledger(tmp_path)
-    pl.DataFrame({"row": [0]}).write_parquet(
-        get_ledger_path(tmp_path, 0), metadata={VERSION_KEY: "99"}
-    )
+    metadata = {VERSION_KEY: "99", CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
+    pl.DataFrame({"row": [0]}).write_parquet(get_ledger_path(tmp_path, 0), metadata=metadata)
+    write_checksum(get_ledger_path(tmp_path, 0))
     with pytest.raises(InputError, match="format version is 99"):
         open_ledger(tmp_path)

@@ -8,9 +8,10 @@ import pytest
 
 from lighttime.ledger import schema
 from lighttime.plan import plugins
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
+from lighttime.protocol.routing.interface import Decision
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -46,6 +47,22 @@ def test_only_the_fewest_hops_router_waits_for_the_direct_contact(algorithm, exp
     )
     assert run.sum_field(schema.FORWARD) == expected_hops
     assert run.sum_field(schema.DELIVER) == 1
+
+
+@pytest.mark.parametrize(("count", "valid_until"), [(0, NEVER), (1, 0)])
+def test_decision_that_would_be_routed_for_ever_is_an_error(monkeypatch, count, valid_until):
+    call_indexes = iter(range(100))  # ends the loop if nothing else does
+    monkeypatch.setattr(
+        plugins.ROUTERS.load_factory("fewest-hops"),
+        "route",
+        lambda *_: Decision(-1, count, valid_until, next(call_indexes), []),
+    )
+    settings = ["routing.algorithm=fewest-hops"]
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 99), [make_flow("a", "b")], settings=settings
+    )
+    with pytest.raises(ValueError, match=rf"Router\.route returned a Decision with count {count}"):
+        RecordedRun(run_config)
 
 
 def test_backoff_policy_doubles_the_checkpoint_timeout():

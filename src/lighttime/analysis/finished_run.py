@@ -33,7 +33,8 @@ class FinishedRun(RecordedRun):
 
     @cached_property
     def ledger(self) -> Ledger:
-        ledger = open_ledger(self.directory / "ledger")
+        lacks_evidence = any(item.promise == "evidence" for item in self.summary.violations)
+        ledger = open_ledger(self.directory / "ledger", skips_unreadable=lacks_evidence)
         if self.summary.has_passed and ledger.nodes != list(range(len(self.plan.nodes))):
             raise InputError(
                 f"{self.directory}: the ledger has {len(ledger.nodes)} files for "

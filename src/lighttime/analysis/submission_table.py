@@ -173,7 +173,8 @@ def read_submissions(run: FinishedRun) -> pl.DataFrame:
 def _has_last_columns(path: Path, titles: list[str]) -> bool:
     scan = pl.scan_csv if path.suffix.lower() == ".csv" else pl.scan_parquet
     try:
-        return scan(path, glob=False).collect_schema().names()[-len(titles) :] == titles
+        with path.open("rb") as file:  # Polars would expand "~" in a path, and needs UTF-8
+            return scan(file).collect_schema().names()[-len(titles) :] == titles
     except (OSError, pl.exceptions.PolarsError):
         return False
 

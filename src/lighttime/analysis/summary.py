@@ -5,9 +5,10 @@ from typing import Final, Literal
 
 import msgspec
 
+from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file, sync_path
-from lighttime.plan.units import describe_size, format_count
+from lighttime.plan.units import describe_duration, describe_size, format_count
 
 SUMMARY_FILE_NAME: Final = "summary.json"
 Promise = Literal["delivery", "custody", "storage", "priority", "link"]
@@ -144,6 +145,7 @@ class WallDelayError(msgspec.Struct):
     absolute_s: Distribution | None  # all links, in wall seconds
     deep_space_relative: Distribution | None  # links with at least 1 minute of delay; 0.01 is 1%
     short_delay_relative: Distribution | None = None  # other links, relative to 1 minute
+    relative: Distribution | None = None  # all links with a delay, relative to that delay
 
 
 class Summary(msgspec.Struct, kw_only=True):
@@ -157,6 +159,7 @@ class Summary(msgspec.Struct, kw_only=True):
     plan_time_s: float
     end_time_s: float
     is_stopped: bool = False  # before the plan's end
+    unoffered_bundles: int | None = None  # if `is_stopped`: the flows' submissions after the stop
     wall_time_s: float = 0.0
     record_count: int
     bundles: Outcomes
@@ -182,7 +185,9 @@ class Summary(msgspec.Struct, kw_only=True):
 
     @property
     def is_fully_delivered(self) -> bool:
-        return self.bundles.delivered == self.bundles.offered
+        """Whether all submissions arrived, including those that a stop has prevented."""
+        is_fully_offered = not self.is_stopped or self.unoffered_bundles == 0
+        return is_fully_offered and self.bundles.delivered == self.bundles.offered
 
     def get_exit_status(self, require_delivery: bool = False) -> int:
         return choose_exit_status(self.has_passed, require_delivery and not self.is_fully_delivered)
@@ -194,9 +199,31 @@ def choose_exit_status(has_passed: bool, lacks_required_delivery: bool) -> int:
     return EXIT_UNDELIVERED if lacks_required_delivery else 0
 
 
+def _describe_wall_delay_error(error: WallDelayError) -> str:
+    """State the measured error if it exceeds `MAX_DELAY_ERROR` of any link's delay."""
+    worst = error.relative or error.deep_space_relative
+    scaled = (error.deep_space_relative, error.short_delay_relative)
+    is_lagging = any(item and item.max > MAX_DELAY_ERROR for item in scaled)
+    if not error.absolute_s or not (is_lagging or (worst and worst.max > MAX_DELAY_ERROR)):
+        return ""
+    text = f"{error.absolute_s.max * 1000:,.1f} ms"
+    if worst and worst.max > MAX_DELAY_ERROR:
+        share = f"{worst.max:,.1%} of the link delay, which exceeds {MAX_DELAY_ERROR:.0%}"
+        text = f"{share}, and by up to {text}"
+    text = f"On the wall clock, delays were off by up to {text}"
+    return f"{text}; lower --speed or the load." if is_lagging else f"{text}."
+
+
+def _describe_stop(summary: Summary) -> str:
+    text = f"The run was stopped at {describe_duration(summary.plan_time_s * SECOND)}"
+    if count := summary.unoffered_bundles:
+        return f"{text}; NOT offered: {format_count(count, 'planned bundle')}."
+    return f"{text}, before the end of its plan."
+
+
 def list_caveats(summary: Summary) -> list[str]:
     """Return sentences on what qualifies a run's result, including the influence of its hosts."""
-    caveats = []
+    caveats = [_describe_stop(summary)] if summary.is_stopped else []
     if late_count := sum(flow.late for flow in summary.flows):
         caveats.append(f"{format_count(late_count, 'bundle')} arrived after the deadline.")
     if any(
@@ -212,17 +239,8 @@ def list_caveats(summary: Summary) -> list[str]:
             f"{link.spurious_bytes / link.sent_bytes:.0%} of what {link.source}->"
             f"{link.destination} sent had already arrived; see `lighttime report`."
         )
-    if error := summary.wall_delay_error:
-        for distribution, unit in (
-            (error.deep_space_relative, "the link delay"),
-            (error.short_delay_relative, "a plan minute"),
-        ):
-            if distribution and distribution.max > MAX_DELAY_ERROR:
-                caveats.append(
-                    f"On the wall clock, delays were off by up to {distribution.max:.1%} of "
-                    f"{unit}, which exceeds {MAX_DELAY_ERROR:.0%}; lower --speed or the load."
-                )
-                break
+    if summary.wall_delay_error and (text := _describe_wall_delay_error(summary.wall_delay_error)):
+        caveats.append(text)
     if restart_count := sum(not restart.scripted for restart in summary.restarts):
         restarts = format_count(restart_count, "unscripted restart")
         caveats.append(f"{restarts} may have changed the result.")
@@ -252,12 +270,14 @@ def _format_result(summary: Summary) -> str:
         return f"{verdict} No traffic was offered."
     if any(item.check in _PAYLOAD_CHECKS for item in summary.violations):
         verdict += " Payload bytes were wrong or missing."
-        if summary.is_fully_delivered:
+        if bundles.delivered == bundles.offered:
             return verdict
     if summary.is_fully_delivered:
         return (
             f"{verdict} Every {'bundle' if summary.green_missing_bytes else 'byte'} was delivered."
         )
+    if bundles.delivered == bundles.offered:
+        return f"{verdict} Delivered until the stop: {format_count(bundles.offered, 'bundle')}."
     return (
         f"{verdict} NOT delivered: {describe_size(sizes.offered - sizes.delivered)} of "
         f"{describe_size(sizes.offered)} ({bundles.offered - bundles.delivered:,} of "

@@ -115,7 +115,7 @@ def audit_command(
     try:
         previous = read_summary(run_directory)
         summary.wall_time_s = previous.wall_time_s
-        if previous.is_stopped:
+        if previous.is_stopped:  # the nodes' last events may precede the stop
             summary.is_stopped, summary.plan_time_s = True, previous.plan_time_s
     except InputError:
         previous = None

@@ -1,5 +1,7 @@
 """`lighttime init`."""
 
+import contextlib
+import os
 import shlex
 from pathlib import Path
 from typing import Annotated
@@ -7,6 +9,7 @@ from typing import Annotated
 import typer
 
 from lighttime.cli.options import DelayOption, FormatOption, RateOption
+from lighttime.plan.errors import InputError
 
 
 def init_command(
@@ -27,6 +30,10 @@ def init_command(
 
     options = parse_plan_options(plan_format, rate, delay)
     path = output if output.suffix.lower() == ".toml" else output / SCENARIO_FILE_NAME
+    with contextlib.suppress(FileNotFoundError):
+        path.stat()  # raises OSError for a loop of symbolic links
+    if "\\" in os.path.relpath(os.path.realpath(plan), os.path.realpath(path.parent)):
+        raise InputError(f"{plan}: a scenario reads a backslash in a path as `/`; rename the file")
     text, warnings = format_initial_scenario(plan, path.parent, options)
     for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)

@@ -1,5 +1,6 @@
 """The progress display, closing report and exit status that `run`, `resume` and `stop` share."""
 
+import os
 import shlex
 from collections.abc import Callable
 from typing import Final
@@ -12,7 +13,9 @@ from lighttime.cluster.launch.progress import show_progress
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.manifest import MANIFEST_NAME, RunError, read_manifest
 from lighttime.plan.constants import MILLISECOND
+from lighttime.plan.file_system import describe_error
 from lighttime.plan.units import describe_duration
+from lighttime.store.errors import DiskFullError
 
 EXIT_INCOMPLETE: Final = 1
 
@@ -26,9 +29,12 @@ def launch_and_report(
     try:
         with show_progress(launcher):
             operation(launcher)
-    except (RunError, OSError, KeyboardInterrupt) as error:
-        typer.echo(f"error: {str(error) or 'interrupted'}", err=True)
-        if (run_directory / MANIFEST_NAME).exists():
+    except (RunError, DiskFullError, OSError, KeyboardInterrupt) as error:
+        has_run = os.path.exists(run_directory / MANIFEST_NAME)
+        if isinstance(error, OSError) and not has_run:
+            raise
+        typer.echo(f"error: {describe_error(error) or 'interrupted'}", err=True)
+        if has_run:
             command = shlex.join(["lighttime", "resume", str(run_directory)])
             typer.echo(f"The run is incomplete; `{command}` completes it.", err=True)
         raise typer.Exit(EXIT_INCOMPLETE) from error

@@ -1,17 +1,20 @@
 """The `lighttime` command. Only the module of the invoked subcommand is imported."""
 
+import contextlib
 import importlib
 import io
 import os
 import sys
 from collections.abc import Sequence
-from typing import Final
+from typing import Final, NoReturn
 
 from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import describe_error
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 
 EXIT_BAD_INPUT: Final = 2
 EXIT_INTERRUPTED: Final = 130
+EXIT_BROKEN_PIPE: Final = 141  # as for SIGPIPE
 
 # Subcommand NAME is the function `NAME_command` in the module `lighttime.cli.NAME`.
 COMMANDS: Final = {
@@ -58,7 +61,30 @@ def run_subcommand(name: str, arguments: Sequence[str]) -> None:
         context_settings={"help_option_names": ["-h", "--help"]},
     )
     application.command(name)(getattr(module, f"{name}_command"))
-    application(args=list(arguments), prog_name=f"lighttime {name}")
+    try:
+        application(args=list(arguments), prog_name=f"lighttime {name}")
+    except SystemExit as error:
+        if isinstance(error.__context__, BrokenPipeError) and error.code == 1:
+            sys.exit(EXIT_BROKEN_PIPE)  # Typer's status would mean a broken promise
+        if sys.stdout is not None:
+            sys.stdout.flush()
+        raise
+
+
+def _report_system_error(error: OSError) -> NoReturn:
+    message = describe_error(error)
+    try:
+        if sys.stdout is not None:
+            sys.stdout.flush()  # fails again if `error` is from an earlier write
+    except OSError as output_error:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # for the flush at exit
+        if isinstance(output_error, BrokenPipeError):
+            sys.exit(EXIT_BROKEN_PIPE)
+        if error.filename is None:
+            message = f"standard output: {output_error.strerror}"
+    with contextlib.suppress(OSError):
+        print(f"error: {message}", file=sys.stderr)
+    sys.exit(EXIT_BAD_INPUT)
 
 
 def main(arguments: Sequence[str] | None = None) -> None:
@@ -89,3 +115,5 @@ def main(arguments: Sequence[str] | None = None) -> None:
             for problem in error.problems:
                 print(f"error: {problem}", file=sys.stderr)
             sys.exit(EXIT_BAD_INPUT)
+        except OSError as error:
+            _report_system_error(error)

@@ -139,8 +139,6 @@ def recv_command(
                     received_count, corrupt_count = receive_files(receiver, output, max_count)
     except ClientError as error:
         sys.exit(f"error: {error}")
-    except OSError as error:
-        raise InputError(f"{output_directory or run_directory}: {error.strerror}") from error
     if received_count < (count or 0):
         sys.exit(
             f"error: the run ended after {received_count} of --count {count}; "

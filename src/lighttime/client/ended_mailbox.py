@@ -10,7 +10,7 @@ from lighttime.client.errors import EndpointBusyError
 from lighttime.client.held_bundles import HeldBundles, HeldCopy, load_held_bundles
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
-from lighttime.plan.file_system import sync_path
+from lighttime.plan.file_system import attribute_errors, sync_path
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.mailbox import Mailbox
 from lighttime.protocol.ranges import find_present
@@ -85,8 +85,9 @@ class EndedNode(MailboxReader):
     def acknowledge_entries(self, kind: MailboxKind, service: int, number: int) -> None:
         mailbox = self.get_mailbox(kind, service)
         if number > mailbox.get_acknowledged_number():
-            os.pwrite(self._claimed_fd, b"%19d\n" % number, 0)
-            os.fsync(self._claimed_fd)
+            with attribute_errors(self._directory):
+                os.pwrite(self._claimed_fd, b"%19d\n" % number, 0)
+                os.fsync(self._claimed_fd)
             mailbox.acknowledge(number)
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:

@@ -23,7 +23,7 @@ from typing import Final
 from lighttime.client.conversion import MAX_NAME_SIZE
 from lighttime.client.errors import CorruptPayloadError, EndpointBusyError
 from lighttime.client.model import Bundle
-from lighttime.plan.file_system import replace_file
+from lighttime.plan.file_system import attribute_errors, replace_file
 from lighttime.store.file_io import create_directory, start_writeback
 
 STAGING_PREFIX: Final = ".lighttime-"
@@ -185,8 +185,9 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         results: dict[int, SaveResult] = {}
         for bundle in bundles:
             try:
-                if not self._stage_bundle(bundle, read_chunks, len(bundles) < MIN_SYNCFS_COUNT):
-                    results[bundle.number] = None
+                with attribute_errors(self.path):
+                    if not self._stage_bundle(bundle, read_chunks, len(bundles) < MIN_SYNCFS_COUNT):
+                        results[bundle.number] = None
             except CorruptPayloadError as error:
                 results[bundle.number] = error
         return results
@@ -194,15 +195,16 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
     def _link_bundles(
         self, bundles: list[Bundle], results: dict[int, SaveResult]
     ) -> list[SaveResult]:
-        if len(bundles) >= MIN_SYNCFS_COUNT:
-            self._sync_file_system()
-        os.fsync(self._fd)  # a listed name must not vanish in a power loss
-        staged_names = {self._get_staging_name(b) for b in bundles if b.number not in results}
-        self._write_list(staged_names | self._saved_names)
-        names = [
-            results[b.number] if b.number in results else self._link_bundle(b) for b in bundles
-        ]
-        os.fsync(self._fd)
+        with attribute_errors(self.path):
+            if len(bundles) >= MIN_SYNCFS_COUNT:
+                self._sync_file_system()
+            os.fsync(self._fd)  # a listed name must not vanish in a power loss
+            staged_names = {self._get_staging_name(b) for b in bundles if b.number not in results}
+            self._write_list(staged_names | self._saved_names)
+            names = [
+                results[b.number] if b.number in results else self._link_bundle(b) for b in bundles
+            ]
+            os.fsync(self._fd)
         return names
 
     def _sync_file_system(self) -> None:
@@ -221,7 +223,7 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         name = self._get_staging_name(bundle)
         if name in self._saved_names:
             return False
-        fd = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=self._fd)
+        fd = os.open(f"{self.path}/{name}", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
         try:
             offset = 0
             for chunk in read_chunks(bundle):

@@ -9,6 +9,7 @@ import ctypes
 import logging
 import queue
 import threading
+import time
 from collections import deque
 from concurrent.futures import Future
 from pathlib import Path
@@ -22,7 +23,7 @@ from lighttime.emulator.frame import PayloadPieces
 from lighttime.emulator.generated_payloads import NO_LOSS, InboundBytes
 from lighttime.emulator.pattern import PAD_SIZE, get_pad, locate_payloads
 from lighttime.emulator.payload_streams import InboundStream, OutboundStream, StreamListener
-from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_IN_TRANSIT
+from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_DAMAGED, LOST_IN_TRANSIT, LOST_UNSENT
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.ranges import find_missing, measure_ranges
 from lighttime.store.file_io import write_range
@@ -31,6 +32,8 @@ from lighttime.store.interface import PayloadRange
 # More nodes keep all cores busy without the threads.
 MAX_NODE_COUNT: Final = 32
 _RECEIVE_SIZE: Final = 1 << 20
+# The stream identifier after a failed connection. The offset is then its `time.monotonic_ns()`.
+_NO_STREAM: Final = -1
 _MAX_BATCH_COUNT: Final = 256
 # Events run ahead of the thread by at most this many intervals of that many bytes.
 _MAX_LEAD_COUNT: Final = 16
@@ -131,10 +134,12 @@ class PayloadMover:
         """Complete `pieces`. The extents must stay allocated while the returned ranges exist."""
         stream = self._outbound.get(peer)
         if stream is None or stream.is_broken:
+            connection_time = time.monotonic_ns()
             try:
                 stream = self._outbound[peer] = OutboundStream(self._directory, peer)
             except (FileNotFoundError, ConnectionError):
                 pieces.loss_cause = LOST_AT_RECEIVER
+                pieces.stream = (_NO_STREAM, connection_time)
                 return []
         if self._batch.operations:
             self._submit_batch()
@@ -154,6 +159,10 @@ class PayloadMover:
             inbound.mark_lost(pieces.loss_cause)
             return
         identifier, offset = pieces.stream
+        if identifier == _NO_STREAM:  # a restart explains that only until this process listened
+            is_explained = offset <= self._listener.start_time
+            inbound.mark_lost(LOST_AT_RECEIVER if is_explained else LOST_UNSENT)
+            return
         stream = self._listener.find_stream(identifier)
         if stream is None or offset < stream.offset:
             inbound.mark_lost(LOST_AT_RECEIVER)

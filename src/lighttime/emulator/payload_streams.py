@@ -8,6 +8,7 @@ import os
 import queue
 import socket
 import threading
+import time
 from collections import deque
 from pathlib import Path
 from typing import Final
@@ -86,6 +87,7 @@ class StreamListener:
     def __init__(self, directory: Path, node: int) -> None:
         self._listener = create_listener(_get_socket_path(directory, node))
         self._listener.setblocking(False)
+        self.start_time = time.monotonic_ns()  # a later connection fails only through a defect
         self._streams: dict[int, InboundStream] = {}
 
     def find_stream(self, identifier: int) -> InboundStream | None:

@@ -7,7 +7,7 @@ import numpy as np
 import polars as pl
 
 from lighttime.ledger.columns import COLUMN_NAMES, LedgerError, sort_by_kind, view_rows
-from lighttime.ledger.row_reader import open_file, read_rows
+from lighttime.ledger.row_reader import open_file, read_rows, verify_file
 from lighttime.ledger.schema import BASIS_SHIFT, FIELDS, QUEUE, QUEUE_INDEX_SHIFT, ROUTE
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
@@ -54,18 +54,25 @@ class Ledger:
         return self.scan_records(kind, nodes).collect()
 
 
-def open_ledger(ledger_directory: Path) -> Ledger:
-    """Open the files in a run's `ledger` directory, without reading their records."""
+def _scan_file(path: Path) -> pl.LazyFrame:
+    verify_file(path)
+    with open_file(path):
+        path = path.absolute()
+        # Polars opens only paths that are UTF-8.
+        source = path if str(path).isprintable() else path.read_bytes()
+        return pl.scan_parquet(source, glob=False, hive_partitioning=False)
+
+
+def open_ledger(ledger_directory: Path, *, skips_unreadable: bool = False) -> Ledger:
+    """Verify and open the files in a run's `ledger` directory, without decoding their records."""
     frames = {}
-    try:
-        for path in ledger_directory.glob("[0-9]" * 5 + ".parquet"):
-            with open_file(path):
-                frames[int(path.stem)] = pl.scan_parquet(
-                    path.absolute(), glob=False, hive_partitioning=False
-                )
-    except LedgerError as error:
-        raise InputError(str(error)) from error
-    if not frames:
+    for path in ledger_directory.glob("[0-9]" * 5 + ".parquet"):
+        try:
+            frames[int(path.stem)] = _scan_file(path)
+        except LedgerError as error:
+            if not skips_unreadable:
+                raise InputError(str(error)) from error
+    if not frames and not skips_unreadable:
         raise InputError(f"{ledger_directory}: no ledger files; a run writes them when it ends")
     return Ledger(frames)
 

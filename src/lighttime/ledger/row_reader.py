@@ -34,7 +34,7 @@ def open_file(path: Path) -> Iterator[Any]:
         raise LedgerError(f"cannot read {path}: {error}") from error
 
 
-def _verify_file(path: Path) -> None:
+def verify_file(path: Path) -> None:
     try:
         if not has_valid_checksum(path):
             raise LedgerError(f"{path}: the file's checksum is missing or wrong")
@@ -45,7 +45,7 @@ def _verify_file(path: Path) -> None:
 def read_rows(ledger_directory: Path, node: int) -> Iterator[IntArray]:
     """Verify the file of `node`, and yield its records in the form of `columns.view_rows`."""
     path = get_ledger_path(ledger_directory, node)
-    _verify_file(path)
+    verify_file(path)
     with open_file(path) as file:
         if not file.metadata.num_rows:
             return

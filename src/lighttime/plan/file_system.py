@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
@@ -22,6 +22,24 @@ def sync_tree(directory: Path) -> None:
 
 
 @contextmanager
+def attribute_errors(path: Path) -> Iterator[None]:
+    """Give `path` to the block's OSErrors that name no file, such as those of a write."""
+    try:
+        yield
+    except OSError as error:
+        if error.strerror and error.filename is None:
+            error.filename = os.fspath(path)
+        raise
+
+
+def describe_error(error: BaseException) -> str:
+    """Return one line; for an OSError, its path and its reason."""
+    if not isinstance(error, OSError) or not error.strerror:
+        return str(error)
+    return error.strerror if error.filename is None else f"{error.filename}: {error.strerror}"
+
+
+@contextmanager
 def replace_file(
     path: Path, *, sync: bool = True, temporary_path: Path | None = None
 ) -> Iterator[Path]:
@@ -33,7 +51,7 @@ def replace_file(
     temporary_path = temporary_path or path.with_name(f".{path.name}.{os.urandom(4).hex()}")
     try:
         # fsync reports the writeback errors that occur while its descriptor is open.
-        with temporary_path.open("wb") as file:
+        with attribute_errors(path), temporary_path.open("wb") as file:
             yield temporary_path
             if sync:
                 os.fsync(file.fileno())
@@ -50,6 +68,8 @@ def stage_output(path: Path, content: bytes) -> Iterator[None]:
     `path` is a user's choice: a symbolic link and the file's mode are kept, and a device or pipe
     is written directly.
     """
+    with suppress(FileNotFoundError):
+        path.stat()  # raises OSError for a loop of symbolic links
     if path.exists() and not path.is_file():
         path.write_bytes(content)
         yield

@@ -63,7 +63,10 @@ def read_toml(path: Path) -> Document:
 
 def format_toml_value(value: object) -> str:
     """Format a string, number, boolean or list. JSON differs only in leaving DEL unescaped."""
-    return msgspec.json.encode(value).decode().replace("\x7f", "\\u007f")
+    try:
+        return msgspec.json.encode(value).decode().replace("\x7f", "\\u007f")
+    except UnicodeEncodeError as error:
+        raise InputError(f"{value!r} is not UTF-8, so a TOML file cannot hold it") from error
 
 
 def format_comment(text: str) -> list[str]:

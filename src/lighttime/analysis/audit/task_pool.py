@@ -48,12 +48,10 @@ class Worker:
         if not reply:
             raise ChildProcessError(f"an audit worker exited with status {process.wait()}")
         if failure := msgspec.json.decode(reply, type=TaskFailure | None):
-            error = (StoreError if failure.is_store_error else OSError)(
-                os.fsdecode(failure.message)
-            )
-            if isinstance(error, OSError):
-                error.errno = failure.error_number
-            raise error
+            message = os.fsdecode(failure.message)
+            if failure.is_store_error:
+                raise StoreError(message)
+            raise OSError(failure.error_number, message, failure.path and os.fsdecode(failure.path))
 
     def kill(self) -> None:
         if self._process is not None:

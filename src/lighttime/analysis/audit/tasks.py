@@ -81,9 +81,12 @@ Steps = Generator[int, None, None]  # yields the number of records that the next
 
 
 class TaskFailure(msgspec.Struct):
-    message: bytes  # from `os.fsencode`, because it may have a path
+    """The texts are `os.fsencode` values."""
+
+    message: bytes
     is_store_error: bool
     error_number: int | None = None  # of an OSError
+    path: bytes | None = None
 
 
 class StageOutput(NamedTuple):
@@ -256,11 +259,12 @@ def main() -> None:
         failure = None
         try:
             runner.run_task(msgspec.json.decode(line, type=Task))
-        except (StoreError, OSError) as error:
+        except StoreError as error:
+            failure = TaskFailure(os.fsencode(str(error)), True)
+        except OSError as error:
+            path = error.filename and os.fsencode(str(error.filename))
             failure = TaskFailure(
-                os.fsencode(str(error)),
-                isinstance(error, StoreError),
-                getattr(error, "errno", None),
+                os.fsencode(error.strerror or str(error)), False, error.errno, path
             )
         sys.stdout.buffer.write(msgspec.json.encode(failure) + b"\n")
         sys.stdout.buffer.flush()

@@ -54,7 +54,7 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
     links, airtime = summarize_links(run_config, tables["airtime"], end_times)
     restarts = sort_table(tables["restarts"], "time", "node")
-    return Summary(
+    summary = Summary(
         scenario=run_config.name,
         seed=run_config.seed,
         digest=xxh3_128_hexdigest(
@@ -85,3 +85,10 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
         links=links,
         nodes=_summarize_nodes(plan, result, tables),
     )
+    has_evidence = all(violation.promise != "evidence" for violation in summary.violations)
+    if has_evidence and end_times.min() < plan.end:
+        summary.is_stopped, summary.plan_time_s = True, int(end_times.min()) / SECOND
+        planned_count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+        offered_count = int(outcomes.count[outcomes.stream < len(plan.flows)].sum())
+        summary.unoffered_bundles = planned_count - offered_count
+    return summary

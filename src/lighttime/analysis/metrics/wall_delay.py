@@ -14,7 +14,9 @@ MIN_DEEP_SPACE_DELAY: Final = MINUTE
 _ABSOLUTE_SERIES: Final = 0
 _DEEP_SPACE_SERIES: Final = 1
 _SHORT_SERIES: Final = 2
+_RELATIVE_SERIES: Final = 3
 _RELATIVE_UNIT: Final = 10**9
+_MAX_RELATIVE_ERROR: Final = 10**9  # fits an int64 in `_RELATIVE_UNIT`
 
 
 def measure_wall_delay_errors(received: Table, run_config: RunConfig) -> Table:
@@ -28,8 +30,15 @@ def measure_wall_delay_errors(received: Table, run_config: RunConfig) -> Table:
     absolute = np.abs(received.wall_delay - delay / speed)
     relative = absolute * speed / delay.clip(MIN_DEEP_SPACE_DELAY) * _RELATIVE_UNIT
     relative_series = np.where(delay >= MIN_DEEP_SPACE_DELAY, _DEEP_SPACE_SERIES, _SHORT_SERIES)
-    series = np.append(np.full(len(absolute), _ABSOLUTE_SERIES), relative_series)
-    values = np.concatenate([absolute, relative]).astype(np.int64)
+    ratios = (absolute[delay > 0] * speed / delay[delay > 0]).clip(max=_MAX_RELATIVE_ERROR)
+    series = np.concatenate(
+        [
+            np.full(len(absolute), _ABSOLUTE_SERIES),
+            relative_series,
+            np.full(len(ratios), _RELATIVE_SERIES),
+        ]
+    )
+    values = np.concatenate([absolute, relative, ratios * _RELATIVE_UNIT]).astype(np.int64)
     return build_histogram(series, values, np.ones(len(values), np.int64))
 
 
@@ -42,4 +51,5 @@ def summarize_wall_delay_errors(histogram: Table, speed: float | None) -> WallDe
         absolute.get(_ABSOLUTE_SERIES),
         relative.get(_DEEP_SPACE_SERIES),
         relative.get(_SHORT_SERIES),
+        relative.get(_RELATIVE_SERIES),
     )

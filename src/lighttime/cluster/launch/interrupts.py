@@ -1,9 +1,14 @@
 """The handling of SIGINT and SIGTERM in a launcher."""
 
 import contextlib
+import math
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
+from typing import Final
+
+REPEAT_INTERVAL_S: Final = 5.0
 
 
 @contextlib.contextmanager
@@ -20,16 +25,17 @@ def request_stop_on_signal(
 ) -> contextlib.AbstractContextManager[None]:
     """SIGINT and SIGTERM request a stop; once one is requested, they raise KeyboardInterrupt.
 
-    Only the first SIGTERM counts, because timeout(1) sends one to the process and one to its group.
+    SIGTERMs within `REPEAT_INTERVAL_S` count once, because timeout(1) sends one to the process and
+    one to its group.
     """
-    has_received_sigterm = False
+    sigterm_time = -math.inf
 
     def handle_signal(number: int, _: object) -> None:
-        nonlocal has_received_sigterm
+        nonlocal sigterm_time
         if number == signal.SIGTERM:
-            if has_received_sigterm:
+            if time.monotonic() - sigterm_time < REPEAT_INTERVAL_S:
                 return
-            has_received_sigterm = True
+            sigterm_time = time.monotonic()
         if stop_requested.is_set():
             raise KeyboardInterrupt
         stop_requested.set()

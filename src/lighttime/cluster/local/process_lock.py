@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import struct
 import time
@@ -12,6 +13,9 @@ from typing import Final
 
 _FLOCK: Final = struct.Struct("hhqqi4x")  # struct flock: type, whence, start, length, pid
 _POLL_INTERVAL_S: Final = 0.005
+_SUPERVISOR_MODULE_NAME: Final = (
+    b"lighttime.cluster.local.supervisor"  # its forks keep its arguments
+)
 
 
 class ProcessLock:
@@ -66,6 +70,30 @@ class ProcessLock:
 def kill_holders(locks: list[ProcessLock]) -> None:
     """Kill the holders of `locks` and wait until they have exited."""
     while locks := [lock for lock in locks if lock.signal_holder(signal.SIGKILL)]:
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def _list_processes() -> list[Path]:
+    return [Path("/proc", name) for name in os.listdir("/proc") if name.isdigit()]
+
+
+def kill_unlinked_holders(directory: Path) -> None:
+    """Kill the process groups that hold a `*.process` lock which was deleted from `directory`."""
+    pattern = re.compile(rf"{re.escape(str(directory.resolve()))}/.*\.process \(deleted\)")
+
+    def is_holder(process: Path) -> bool:
+        with contextlib.suppress(OSError):  # it has exited, or belongs to another user
+            if _SUPERVISOR_MODULE_NAME in (process / "cmdline").read_bytes():
+                for path in (process / "fd").iterdir():
+                    with contextlib.suppress(FileNotFoundError):
+                        if pattern.fullmatch(os.readlink(path)):
+                            return b"lock:" in (process / "fdinfo" / path.name).read_bytes()
+        return False
+
+    while holders := list(filter(is_holder, _list_processes())):
+        for process in holders:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(os.getpgid(int(process.name)), signal.SIGKILL)
         time.sleep(_POLL_INTERVAL_S)
 
 

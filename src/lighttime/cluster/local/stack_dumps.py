@@ -15,18 +15,21 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import ProcessLock, get_process_state, is_process_paused
 
 DUMP_SIGNAL: Final = signal.SIGUSR2
-# Dumps without the interpreter lock, which can crash a process whose threads are running.
+# Dumps, without the interpreter lock, only the thread that it interrupts. The frames of the other
+# threads may be changing, and reading them can crash the process.
 FORCED_DUMP_SIGNAL: Final = signal.SIGRTMIN
 _STANDARD_ERROR_FD: Final = 2
 _DUMP_TIMEOUT_S: Final = 2.0
 _POLL_INTERVAL_S: Final = 0.05
+_THREAD_INTERVAL_S: Final = 0.02
+_MAX_STATE_CHECK_COUNT: Final = 50
 
 
 def enable_stack_dumps() -> None:
     """Make this process and its forks write all threads' stacks to stderr on `DUMP_SIGNAL`."""
     if threading.current_thread() is threading.main_thread():
         signal.signal(DUMP_SIGNAL, lambda *_: faulthandler.dump_traceback(_STANDARD_ERROR_FD))
-    faulthandler.register(FORCED_DUMP_SIGNAL, _STANDARD_ERROR_FD)
+    faulthandler.register(FORCED_DUMP_SIGNAL, _STANDARD_ERROR_FD, all_threads=False)
 
 
 def _list_process_groups() -> dict[int | None, list[int]]:
@@ -49,6 +52,22 @@ def _read_dump(log: BinaryIO) -> bytes:
     return dump
 
 
+def _force_dumps(pid: int) -> str:
+    """Signal each blocked thread of `pid`, and return a line about all its threads."""
+    thread_ids = sorted(int(path.name) for path in Path(f"/proc/{pid}/task").iterdir())
+    running_count = 0
+    for thread_id in thread_ids:
+        for _ in range(_MAX_STATE_CHECK_COUNT):
+            time.sleep(_THREAD_INTERVAL_S)
+            if get_process_state(thread_id) != "R":  # a running one may be changing its frames
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(thread_id, FORCED_DUMP_SIGNAL)  # Linux prefers the thread with this id
+                break
+        else:
+            running_count += 1
+    return f"No answer. Threads: {len(thread_ids)}; running, and so not shown: {running_count}\n"
+
+
 def _request_dump(pid: int, log_path: Path) -> str:
     """Signal `pid`, and return what it appends to `log_path`."""
     if is_process_paused(pid):
@@ -58,11 +77,10 @@ def _request_dump(pid: int, log_path: Path) -> str:
             log.seek(0, os.SEEK_END)
             os.kill(pid, DUMP_SIGNAL)
             if not (dump := _read_dump(log)):
-                os.kill(pid, FORCED_DUMP_SIGNAL)
-                dump = _read_dump(log)
+                dump = _force_dumps(pid).encode() + _read_dump(log)
     except OSError as error:
         return f"no stack: {error}\n"
-    return dump.decode(errors="replace") or f"no stack: process state {get_process_state(pid)}\n"
+    return dump.decode(errors="replace")
 
 
 def collect_stacks(state: HostState) -> str:

@@ -1,6 +1,7 @@
 """The hosts file of `run --hosts`, `resume --hosts` and `tune --hosts`."""
 
 import ipaddress
+import os
 import socket
 from dataclasses import dataclass
 from pathlib import Path
@@ -81,6 +82,6 @@ def read_hosts_file(path: Path) -> HostsFile:
         document.report_problem(("hosts",), "expected at least one [[hosts]] table")
     raise_problems(document.problems)
     key_name = top_level.key_file
-    key_file = path.parent / Path(key_name).expanduser() if key_name else ensure_user_key()
+    key_file = path.parent / os.path.expanduser(key_name) if key_name else ensure_user_key()
     read_key(key_file)
     return HostsFile(list(hosts.values()), key_file.absolute(), top_level.mirror)

@@ -1,5 +1,6 @@
 """A pcap file of LTP segments, each inside a UDP datagram (RFC 7122)."""
 
+import os
 import struct
 from collections.abc import Iterable
 from ipaddress import IPv4Address
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.plan.constants import SECOND
+from lighttime.store.file_io import create_entry, write_range
 
 LTP_PORT: Final = 1113
 # The node with index `i` has this address plus `i`, in the range reserved by RFC 2544.
@@ -23,6 +25,7 @@ _IP_HEADER: Final = struct.Struct(">BxH2xHBBH8s")
 _UDP_HEADER: Final = struct.Struct(">HHH2x")
 _DO_NOT_FRAGMENT: Final = 0x4000
 _PROTOCOL_UDP: Final = 17
+_MAX_BUFFER_SIZE: Final = 1 << 20
 
 
 def _measure_complete_records(path: Path) -> int:
@@ -46,19 +49,30 @@ class CaptureFile:
         self._addresses = b"".join(
             (FIRST_NODE_ADDRESS + node).packed for node in (source, destination)
         )
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("ab") as file:
-            if not file.truncate(_measure_complete_records(path)):
-                file.write(_FILE_HEADER)
+        create_entry(path.parent, lambda path: path.mkdir(parents=True, exist_ok=True))
+        create_entry(path, Path.touch)
+        size = _measure_complete_records(path)
+        os.truncate(path, size)
+        if not size:
+            self._append_bytes(_FILE_HEADER)
 
     def append_segments(self, segments: Iterable[tuple[int, bytes]]) -> None:
         """Write pairs of Unix time in nanoseconds and encoded segment."""
-        with self._path.open("ab") as file:
-            for time, segment in segments:
-                packet = self._encapsulate_segment(segment)
-                seconds, nanoseconds = divmod(time, SECOND)
-                size = len(packet)
-                file.write(_RECORD_HEADER.pack(seconds % 2**32, nanoseconds, size, size) + packet)
+        records = bytearray()
+        for time, segment in segments:
+            packet = self._encapsulate_segment(segment)
+            seconds, nanoseconds = divmod(time, SECOND)
+            size = len(packet)
+            records += _RECORD_HEADER.pack(seconds % 2**32, nanoseconds, size, size) + packet
+            if len(records) >= _MAX_BUFFER_SIZE:
+                self._append_bytes(records)
+                records = bytearray()
+        self._append_bytes(records)
+
+    def _append_bytes(self, data: bytes | bytearray) -> None:
+        """On a full disk, wait for free space."""
+        with self._path.open("r+b", buffering=0) as file:
+            write_range(file.fileno(), file.seek(0, os.SEEK_END), data)
 
     def _encapsulate_segment(self, segment: bytes) -> bytes:
         udp_size = _UDP_HEADER.size + len(segment)

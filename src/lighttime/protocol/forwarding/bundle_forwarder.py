@@ -209,6 +209,12 @@ class BundleForwarder(Forwarder):
         while remainder is not None:
             bundle_range = remainder
             decision = self.router.route(self.context.now, _build_request(bundle_range))
+            if decision.count < 1 or decision.valid_until <= self.context.now:
+                raise ValueError(
+                    f"{type(self.router).__name__}.route returned a Decision with count "
+                    f"{decision.count} and valid_until {decision.valid_until}; expected a count of "
+                    f"at least 1 and a time after {self.context.now}"
+                )
             remainder = (
                 bundle_range.split(decision.count) if decision.count < bundle_range.count else None
             )

@@ -162,8 +162,8 @@ def _build_page(name: str, result: SweepResult) -> Page:
 
 def write_outputs(directory: Path, name: str, result: SweepResult) -> None:
     archive_outputs(directory, OUTPUT_NAMES)
-    with replace_file(directory / FRAME_NAME) as path:
-        result.frame.write_parquet(path)
+    with replace_file(directory / FRAME_NAME) as path, path.open("wb") as file:
+        result.frame.write_parquet(file)  # Polars would expand "~" in a path, and needs UTF-8
     files = {
         TABLE_NAME: format_sweep(result) + "\n",
         PAGE_NAME: render_page(_build_page(name, result)),
