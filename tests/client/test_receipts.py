@@ -119,6 +119,18 @@ def test_send_refuses_a_file_that_is_rewritten_while_it_is_read(
     assert (status, output) == (2, "") and "changed while it was read" in errors
 
 
+def test_write_in_progress_is_detected_although_the_modification_time_stays(tmp_path):
+    (path,) = write_inputs(tmp_path, {"file": bytes(2 * CHUNK_SIZE)})
+    modification_time = time.time_ns() + TIMEOUT_S * 10**9
+    os.utime(path, ns=(0, modification_time))
+    chunks = upload.read_chunks(path, 2 * CHUNK_SIZE)
+    next(chunks)
+    path.write_bytes(b"\x01" * 2 * CHUNK_SIZE)
+    os.utime(path, ns=(0, modification_time))
+    with pytest.raises(upload.UnreadableFileError, match="changed while it was read"):
+        next(chunks)
+
+
 def test_stream_yields_all_results_before_the_error_of_its_input(client, endpoint):
     def generate_submissions():
         yield from [Submission(endpoint, b"")] * 600

@@ -81,6 +81,24 @@ def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):
         assert b"second" in peer.receive_bundle()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tcpcl-last-hop.md")
+def test_bundle_whose_acknowledgement_is_lost_reaches_its_peer_once(client, ports):
+    received = []
+
+    def save_then_fail(data):
+        received.append(data)
+        raise ConnectionAbortedError
+
+    client.submit("earth", "ipn:201.1", b"first")
+    with pytest.raises(ConnectionAbortedError), Peer(ports[201], "ipn:201.0") as peer:
+        peer.receive_bundle(save_bundle=save_then_fail)
+    client.submit("earth", "ipn:201.1", b"last")
+    with Peer(ports[201], "ipn:201.0") as peer:
+        while b"last" not in received[-1]:
+            received.append(peer.receive_bundle())
+    assert len(received) == 2
+
+
 def test_connection_of_another_user_is_refused(monkeypatch, caplog):
     monkeypatch.setattr(service, "find_tcp_peer_user", lambda _: os.geteuid() + 1)
     port = Mock(is_starting=lambda: False, max_descriptor=sys.maxsize)

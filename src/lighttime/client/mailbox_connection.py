@@ -70,6 +70,7 @@ class MailboxConnection(NodeConnection):
         return node
 
     def _has_run_ended(self) -> bool:
-        has_ended = read_endpoints(self._run_directory).has_ended
-        self._read_epoch()  # raises if those were the endpoints of another run
-        return has_ended
+        try:
+            return read_endpoints(self._run_directory).has_ended
+        finally:
+            self._read_epoch()  # raises if another run has taken the directory

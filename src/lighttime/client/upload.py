@@ -2,9 +2,12 @@
 
 import os
 import stat
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
+
+from xxhash import xxh3_64
 
 from lighttime.client.connection import NodeConnection
 from lighttime.emulator.client_protocol import (
@@ -23,6 +26,8 @@ from lighttime.plan.units import describe_size
 MAX_PIPELINE_CHUNKS: Final = 4
 # The size of a pipe, a device or a file in /proc is unknown until it is read into memory.
 MAX_PIPE_SIZE: Final = 250_000_000
+# A write sets the modification time when it begins, so a file this new is read twice.
+MAX_WRITE_SECONDS: Final = 10.0
 
 
 class UnreadableFileError(InputError):
@@ -41,6 +46,13 @@ def measure_file(path: Path) -> int:
 
 def _get_version(status: os.stat_result) -> tuple[int, int]:
     return status.st_size, status.st_mtime_ns
+
+
+def _hash_file(fd: int, size: int) -> int:
+    digest = xxh3_64()
+    for offset in range(0, size, CHUNK_SIZE):
+        digest.update(os.pread(fd, CHUNK_SIZE, offset))
+    return digest.intdigest()
 
 
 def read_file(path: Path) -> bytes:
@@ -76,11 +88,17 @@ def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memor
     try:
         with payload.open("rb") as file:
             modification_time = os.fstat(file.fileno()).st_mtime_ns
+            is_new = time.time() - modification_time / 1e9 < MAX_WRITE_SECONDS
+            digest = xxh3_64()
             for offset in offsets:
                 chunk = file.read(CHUNK_SIZE)
-                is_complete = len(chunk) == min(CHUNK_SIZE, size - offset)
+                is_intact = len(chunk) == min(CHUNK_SIZE, size - offset)
+                if is_new:
+                    digest.update(chunk)
+                    if offset == offsets[-1]:
+                        is_intact &= _hash_file(file.fileno(), size) == digest.intdigest()
                 version = _get_version(os.fstat(file.fileno()))
-                if not is_complete or version != (size, modification_time):
+                if not is_intact or version != (size, modification_time):
                     raise UnreadableFileError(f"{payload} changed while it was read")
                 yield chunk
     except OSError as error:

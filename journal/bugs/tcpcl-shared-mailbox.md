@@ -1,0 +1,14 @@
+# Two listeners of a node gave bundles to the wrong peer
+
+- **Cases:** `clients-tcpcl-two-listeners-misdeliver`.
+- **Found by:** an independent test of 8896c97, clients part.
+- **Symptom:** `ipn:200` received and acknowledged a bundle for `ipn:201`.
+- **Cause:** Mailboxes were numbered per listener, so the n-th peers of a node's listeners shared
+  one.
+- **Fix:** They are numbered per node. A store of an earlier release may still have a shared
+  mailbox, so a node with several listeners checks each bundle's destination before the transfer,
+  and moves it to its own peer's mailbox.
+- **Failed attempts:** None.
+- **Cost:** Such a node decodes each outbound bundle.
+- **Test:** `test_two_listeners_of_a_node_have_separate_mailboxes`,
+  `test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer`.
