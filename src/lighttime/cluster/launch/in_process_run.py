@@ -11,11 +11,13 @@ from lighttime.cluster.launch.interrupts import defer_interrupts
 from lighttime.cluster.launch.monitor import StatusCallback
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState, NodeStatus
+from lighttime.cluster.local.results import retry_on_full_disk
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger.export import export_ledgers
+from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.file_io import create_directory
 
@@ -60,6 +62,8 @@ def simulate_run(run_directory: Path, stop_requested: Event, on_status: StatusCa
     with defer_interrupts():
         ledgers = {node: [rows] for node, rows in enumerate(simulation.close())}
     create_directory(state.ledger_directory)
-    export_ledgers(ledgers, state.ledger_directory)
+    retry_on_full_disk(run_directory, lambda: export_ledgers(ledgers, state.ledger_directory))
+    if state.capture_directory.exists():
+        sync_tree(state.capture_directory)
     closed_nodes = _read_statuses(simulation, PHASE_CLOSED)
     update_manifest(run_directory, closed_nodes=closed_nodes, plan_time=simulation.now)

@@ -162,7 +162,9 @@ class Launcher:
                 f"{self.run_directory}: the run was started without a hosts file, so its nodes "
                 "have no mirrors and cannot move"
             )
-        if manifest.is_audited:  # nothing is written, so the directory may be read-only
+        if manifest.is_audited:  # the directory may be read-only
+            state = HostState(self.run_directory, manifest.layout.run_id)
+            shutil.rmtree(state.frame_directory, ignore_errors=True)
             return
         self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
         with contextlib.ExitStack() as resources:

@@ -6,6 +6,7 @@ from typing import Final, Literal
 
 import msgspec
 
+from lighttime.analysis.summary import read_summary
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.local.host_state import HostState, NodeStatus
@@ -20,6 +21,7 @@ from lighttime.emulator.context import (
     WAITING_FOR_STORE,
 )
 from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_duration, describe_size
 
 STALL_TIMEOUT_S: Final = 5.0
@@ -260,6 +262,15 @@ def get_run_status(run_directory: Path) -> RunStatus:
             if read_manifest(run_directory) != manifest:  # by a launcher of this directory
                 return get_run_status(run_directory)
             manifest = msgspec.structs.replace(manifest, failure=failure)
-    return build_run_status(
+    status = build_run_status(
         run_directory, manifest, statuses, has_launcher=has_launcher, is_inspected=not is_deploying
     )
+    if manifest.is_audited:  # a node that was restarted after it had closed reports no deliveries
+        with contextlib.suppress(InputError):
+            summary = read_summary(run_directory)
+            return msgspec.structs.replace(
+                status,
+                delivered_bundles=summary.bundles.delivered,
+                delivered_bytes=summary.bytes.delivered,
+            )
+    return status

@@ -15,7 +15,7 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.local.process_lock import ProcessLock, kill_holders
+from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill_unlinked_holders
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
 from lighttime.plan.errors import InputError
@@ -223,6 +223,12 @@ class HostState:
         """Kill the nodes, the coordinator and the mirror server."""
         if self.has_runtime_directory():
             kill_holders([ProcessLock(path) for path in self.runtime_directory.glob("*.process")])
+        if not self.table_path.exists():  # a cleanup of /dev/shm may have deleted their locks
+            kill_unlinked_holders(self.runtime_directory)
+
+    def needs_restart(self) -> bool:
+        """Return whether all processes must start again, with new shared memory."""
+        return self.restart_path.exists() or not self.table_path.exists()
 
     def remove_runtime_directory(self) -> None:
         self.kill_processes()

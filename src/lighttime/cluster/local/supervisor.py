@@ -97,7 +97,8 @@ class Supervisor:
         self._node_indexes = assignment.get_nodes()
         self._children_by_pid: dict[int, Child] = {}
         node_count = len(self._layout.node_names)
-        if not (state.has_runtime_directory() and self._has_live_processes()):
+        has_table = state.has_runtime_directory() and state.table_path.exists()
+        if not (has_table and self._has_live_processes()):
             state.remove_runtime_directory()
             state.create_runtime_directory(node_count + 2)  # with mirror server and coordinator
         self._table = StatusTable(state.table_path)
@@ -147,7 +148,7 @@ class Supervisor:
                 if self._is_stop_due():
                     self._stop_nodes()
                 self._reap_children()
-                if state.restart_path.exists():
+                if state.needs_restart():
                     return False
                 absent = [c for c in self._children if not c.is_forked and not c.has_closed]
                 self._fork_children(list(filter(self._prepare_restart, absent)))
@@ -192,7 +193,8 @@ class Supervisor:
         return not self._state.finished_path.exists() or self._have_nodes_reached(PHASE_FINISHED)
 
     def _write_snapshot(self) -> None:
-        self._state.write_snapshot(self._state.read_statuses(self._node_indexes))
+        statuses = map(self._table.read_status, self._node_indexes)  # its file may be deleted
+        self._state.write_snapshot(self._state.restore_progress(statuses))
 
     def _stop_nodes(self) -> None:
         self._coordinator.row[STATUS_STOP] = 1
@@ -309,7 +311,9 @@ def supervise_host(request: SupervisorRequest) -> None:
         raise_soft_limits()
         _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         is_over = Supervisor(state, assignment, request.key).supervise_children()
-        while not is_over and state.restart_path.exists():
+        while not is_over and state.needs_restart():
+            if not state.table_path.exists():
+                _logger.warning("restarting all processes: %s was deleted", state.table_path)
             state.remove_runtime_directory()
             is_over = Supervisor(state, assignment, request.key).supervise_children()
     except Exception as error:

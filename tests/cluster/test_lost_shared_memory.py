@@ -1,0 +1,36 @@
+"""A run survives the deletion of its directory in /dev/shm, as at a logout under systemd."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.cluster.local.process_lock import is_process_alive
+from tests.support.cluster import (
+    TIMEOUT_S,
+    find_local_hosts,
+    get_node_pids,
+    wait_for_status,
+    wait_until,
+)
+from tests.support.live_run import LiveRun, make_chain_scenario
+
+
+@pytest.mark.parametrize("supervisor_signal", [signal.SIGCONT, signal.SIGKILL])
+def test_processes_are_replaced_and_the_run_can_stop(testbed, supervisor_signal):
+    run = LiveRun(testbed, make_chain_scenario(), 1000, ())
+    status = wait_for_status(run.directory, "running")
+    (host,) = find_local_hosts(testbed.directory)
+    pids = [*get_node_pids(status).values(), host.state.coordinator_lock.get_holder()]
+    with Client(run.directory) as client:
+        client.submit("rover", "earth", b"payload")
+        supervisor_pid = host.state.supervisor_lock.get_holder()
+        os.kill(supervisor_pid, signal.SIGSTOP)
+        shutil.rmtree(host.state.runtime_directory)
+        os.kill(supervisor_pid, supervisor_signal)
+        wait_until(lambda: not any(map(is_process_alive, pids)), "the first processes have ended")
+        with client.open_receiver("earth") as receiver:
+            assert receiver.receive(TIMEOUT_S).payload == b"payload"
+    assert run.stop()["bundles"]["lost"] == 0
