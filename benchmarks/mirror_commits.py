@@ -11,9 +11,10 @@ import threading
 import time
 from pathlib import Path
 
-from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.store.disk import DiskStore
+from lighttime.store.identity import ReplicaIdentity
 from lighttime.transport.gateway import forward_socket, read_route
 from lighttime.transport.sockets import create_listener
 
@@ -58,15 +59,16 @@ def time_recovery(name: str, store: DiskStore) -> None:
 
 
 def run_benchmark(directory: Path) -> None:
-    arguments = (directory, directory / "mirrors", KEY, 0)
+    arguments = (directory, directory / "mirrors", KEY, 0, "mirror")
     multiprocessing.get_context("fork").Process(
         target=serve_mirrors, args=arguments, daemon=True
     ).start()
     listener = create_listener(("127.0.0.1", 0))
     threading.Thread(target=run_gateway, args=(listener, directory), daemon=True).start()
-    client = MirrorClient(listener.getsockname(), KEY, "benchmark", 0, 0)
+    client = MirrorClient(MirrorAddress("mirror", listener.getsockname()), KEY, "benchmark", 0, 0)
     local = DiskStore(directory / "local")
-    mirrored = DiskStore(directory / "mirrored", replicator=client)
+    identity = ReplicaIdentity("benchmark", 0, "local", 0)
+    mirrored = DiskStore(directory / "mirrored", replicator=client, identity=identity)
     for name, store in [("local", local), ("mirrored", mirrored)]:
         time_commits(name, store)
         time_recovery(f"{name} restart", store)

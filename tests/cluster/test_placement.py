@@ -114,11 +114,11 @@ def test_relocation_moves_only_lost_nodes_and_remembers_their_mirrors():
     layout = Layout(
         "0" * 16, list("wxyz"), [0, 1, 2, 2], hosts=[a, b, c], mirror_hosts=[1, 0, 1, 0]
     )
-    moved = relocate_nodes(layout, [c, b], has_stores=True)
+    moved = relocate_nodes(layout, [c, b], [[], [1], [0], [0]], [[1], [], [1], []])
     assert [moved.get_host_name(host) for host in moved.node_hosts] == list("bbcc")
     assert [moved.get_host_name(host) for host in moved.mirror_hosts] == list("ccbb")
     assert moved.previous_mirror_hosts == [[1], [], [], []]
-    assert (moved.epoch, moved.has_stores) == (1, True)
+    assert (moved.epoch, moved.former_hosts) == (1, [a])
 
 
 @pytest.mark.parametrize(("host_count", "reserved_count"), [(2, 0), (3, 0), (4, 1), (8, 2)])

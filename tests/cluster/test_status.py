@@ -116,12 +116,14 @@ def test_plan_time_survives_lost_hosts(tmp_path, hosts, lost_count, has_launcher
 
 @pytest.mark.parametrize("late_index", [0, 1])
 def test_paced_clock_that_arrived_late_is_advanced_and_never_set_back(hosts, late_index):
-    hosts[late_index].set_elapsed_time(0)
-    hosts[1 - late_index].set_elapsed_time(HOUR)
+    for host in hosts:
+        host.state.active_path.touch()
+    hosts[late_index].set_elapsed_time(0, 0)
+    hosts[1 - late_index].set_elapsed_time(0, HOUR)
     with closing(Deployment(replace(LAYOUT, speed=100), hosts)) as deployment:
         deployment.synchronize_pace(deployment.poll_hosts())
     for host in hosts:
-        host.set_elapsed_time(0)
+        host.set_elapsed_time(0, 0)
         assert host.get_status().elapsed_time >= HOUR // 2
 
 

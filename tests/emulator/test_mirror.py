@@ -18,7 +18,7 @@ from lighttime.store.log_format import Frame
 from lighttime.transport import framing
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.gateway import create_route
-from tests.support.mirror_host import KEY, MirrorHost
+from tests.support.mirror_host import HOST_NAME, KEY, MirrorHost
 from tests.support.stores import (
     DAMAGE_ERRORS,
     PAYLOAD_DAMAGES,
@@ -214,7 +214,7 @@ def test_mirror_moves_to_another_host(host, tmp_path):
     directory = tmp_path / "store"
     workload = create_damaged_store(lambda: host.create_store(directory), directory, "empty")
     with closing(MirrorHost(tmp_path / "mirrors")) as new_host:
-        with closing(new_host.create_store(directory, 1, [host.gateway.address])) as store:
+        with closing(new_host.create_store(directory, 1, [host.address])) as store:
             assert workload.verify_recovery(store)
         new_host.verify_mirror(workload, epoch=1)
     with pytest.raises(FencedError, match="epoch 1"):
@@ -237,7 +237,7 @@ def test_invalid_request_closes_connection_and_changes_nothing(host, tmp_path, m
     workload = create_damaged_store(lambda: host.create_store(directory), directory, "empty")
     route = create_route(KEY, "run", protocol.MIRROR_SERVICE)
     with open_connection(host.gateway.address, KEY, route=route) as connection:
-        protocol.send_message(connection, protocol.Open(0, 0, 0))
+        protocol.send_message(connection, protocol.Open("run", 0, HOST_NAME, 0, 99, 0))
         assert isinstance(protocol.receive_message(connection), protocol.Opened)
         connection.send(msgspec.msgpack.encode(message))
         assert protocol.receive_message(connection).reason.startswith("ProtocolError: ")

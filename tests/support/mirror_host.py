@@ -9,14 +9,16 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from lighttime.cluster.local.process_lock import get_process_state, is_process_alive
-from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.store.disk import DiskStore
+from lighttime.store.identity import ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
 from tests.support.cluster import wait_until
 from tests.support.gateway import Gateway
 
 KEY = b"key"
+HOST_NAME = "mirror-host"
 
 
 def list_child_pids(pid):
@@ -34,12 +36,13 @@ class MirrorHost:
         self.directory = directory
         self.socket_directory = Path(tempfile.mkdtemp())
         self.gateway = Gateway(self.socket_directory, KEY)
+        self.address = MirrorAddress(HOST_NAME, self.gateway.address)
         self.start_server()
 
     def start_server(self, epoch=0):
         # A forked server would inherit the locks of open stores.
         self.server = multiprocessing.get_context("forkserver").Process(
-            target=self.serve, args=(self.socket_directory, self.directory, KEY, epoch)
+            target=self.serve, args=(self.socket_directory, self.directory, KEY, epoch, HOST_NAME)
         )
         self.server.start()
 
@@ -56,8 +59,9 @@ class MirrorHost:
         wait_until(lambda: not list_child_pids(self.server.pid), "the sessions have exited")
 
     def create_store(self, directory, epoch=0, previous_addresses=(), **options):
-        client = MirrorClient(self.gateway.address, KEY, "run", 0, epoch, previous_addresses)
-        return DiskStore(directory, replicator=client, **options)
+        client = MirrorClient(self.address, KEY, "run", 0, epoch, previous_addresses)
+        identity = ReplicaIdentity("run", 0, "node-host", epoch)
+        return DiskStore(directory, replicator=client, identity=identity, **options)
 
     def verify_mirror(self, workload, epoch=0):
         """Check that a node with an empty disk recovers all of `workload`."""

@@ -7,11 +7,14 @@ from typing import Protocol
 import msgspec
 
 from lighttime.cluster.local.host_state import NodeStatus
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 
 
 class HostStatus(msgspec.Struct):
     epoch: int = -1  # -1 if the host has no record of the run
+    host_name: str = ""  # in its assignment
+    daemon_id: str = ""  # random, for each daemon process
     nodes: list[NodeStatus] = []
     is_active: bool = False  # its nodes should be running
     has_supervisor: bool = False
@@ -44,6 +47,9 @@ class Host(Protocol):
         `mirror_errors` is set, and a daemon sets `peer_errors`.
         """
 
+    def get_inventory(self) -> HostInventory:
+        """Return which replicas the host has, and the epochs in which they were complete."""
+
     def collect_stacks(self) -> str:
         """Return the Python stacks of the run's processes on this host."""
 
@@ -56,8 +62,11 @@ class Host(Protocol):
     def restart_supervisor(self) -> None:
         """Replace the supervisor if it has died and no host daemon does that."""
 
-    def set_elapsed_time(self, elapsed_time: int) -> None:
-        """Start or advance a paced run's wall clock. It never moves backward."""
+    def record_service(self, epoch: int) -> None:
+        """Durably record that the clock may start in `epoch`. Refuse unless that is active here."""
+
+    def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
+        """Start or advance a paced run's wall clock in `epoch`. It never moves backward."""
 
     def stop_nodes(self, *, has_finished: bool) -> None:
         """Tell the nodes to close their ledgers and exit.

@@ -147,10 +147,13 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
     else:
         store, recovery = recover_store(context)
         state = DurableState([] if log is None else recovery.records)
-        if log is None or state.time >= run_config.fast_forward or "closed" in state.values:
+        if log is None or state.time >= run_config.fast_forward or recovery.has_served:
             node = EmulatedNode(run_config, context.node, store, recovery)
             context.table.start_times[context.node] = node.now
             return Synchronizer(context, node, None)
+        if recovery.records and ("closed" in state.values or not log.end_time):
+            # The ledger cannot be continued. The frame log of another release counts as empty.
+            state = DurableState(store.clear().records)
     context.table.reached_times[context.node] = state.time + 1
     restored = checkpoints.restore_node(store, log)
     return restored or Synchronizer(context, create_initial_node(context, store), log)
@@ -189,14 +192,14 @@ def _can_use_movers(context: NodeContext) -> bool:
     )
 
 
-def _close_unpaced(context: NodeContext, loop: UnpacedLoop) -> None:
+def _close_unpaced(context: NodeContext, sync: Synchronizer, loop: UnpacedLoop) -> None:
     try:
         loop.close()
     except LedgerMismatchError as error:
         if loop.is_complete():
             raise
         # An earlier process ran more events than this one, though none on which a neighbor relies.
-        discard_store(context)
+        discard_store(context, sync.node.committer.store)
         raise OutdatedStoreError("the node was stopped before the end of its ledger") from error
 
 
@@ -220,7 +223,7 @@ def _run_unpaced(
     _run_incarnations(context, sync, loop)
     _record_reconnections(context, sync.node)
     if not context.status[STATUS_WALL_ORIGIN]:
-        _close_unpaced(context, loop)
+        _close_unpaced(context, sync, loop)
         return True
     committer = sync.node.committer
     committer.free_released_space(NEVER)

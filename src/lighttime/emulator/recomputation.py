@@ -29,8 +29,17 @@ _PROTECTION_MARGIN: Final = HOUR
 _logger = logging.getLogger(__name__)
 
 
-def discard_store(context: NodeContext) -> None:
+def _delete_store(context: NodeContext) -> None:
     shutil.rmtree(context.store_directory, ignore_errors=True)
+
+
+def discard_store(context: NodeContext, store: Store) -> None:
+    """Drop the content of `store`, which has served no client, and that of its mirror."""
+    if context.run_config.speed is None:
+        _delete_store(context)
+    else:
+        store.clear()
+        store.close()
 
 
 def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
@@ -42,7 +51,7 @@ def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
         if not context.is_store_disposable:
             raise
         _logger.warning("recomputing the store: %s", error)
-    discard_store(context)
+    _delete_store(context)
     store = context.open_store()
     return store, store.recover()
 
@@ -55,7 +64,7 @@ def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, Dura
         if "closed" not in state.values:
             return store, state
         store.close()
-    discard_store(context)
+    _delete_store(context)
     store, recovery = recover_store(context)
     return store, DurableState(recovery.records)
 

@@ -3,9 +3,12 @@
 import fcntl
 import logging
 import os
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Final
+
+from msgspec.structs import replace
 
 from lighttime.store.errors import CorruptStoreError, StoreLockedError
 from lighttime.store.file_io import (
@@ -15,24 +18,31 @@ from lighttime.store.file_io import (
     has_payload_space,
     wait_for_space,
 )
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity, write_identity
 from lighttime.store.interface import BarrierFactory, Buffer, Recovery
-from lighttime.store.layout import FileRange
+from lighttime.store.layout import WATERMARK_NAME, FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import open_replica
 from lighttime.store.replicator import Replicator
-from lighttime.store.watermark import Watermark
+from lighttime.store.watermark import Watermark, read_watermark
 
 _logger: Final = logging.getLogger(__name__)
+
+
+def _is_always_running() -> bool:
+    return True
 
 
 class DiskStore:
     """A store in `directory`, which `recover` creates if needed.
 
-    `recover` raises StoreError if the store is corrupt, is behind the file at `watermark_path`, or
-    is empty despite `expect_existing`, unless `replicator` can restore it from the mirror.
+    `recover` raises StoreError if the store is corrupt, is behind the file at `watermark_path`, was
+    last complete before `required_epoch`, or is empty despite `expect_existing`, unless
+    `replicator` can restore it from the mirror. The store of a paced run has an `identity`, and
+    its commits count as confirmed once `is_clock_running` returns True.
     """
 
     _writer: LogWriter
@@ -45,55 +55,108 @@ class DiskStore:
         watermark_path: Path | None = None,
         expect_existing: bool = False,
         replicator: Replicator | None = None,
+        identity: ReplicaIdentity | None = None,
+        required_epoch: int = NO_EPOCH,
+        is_clock_running: Callable[[], bool] = _is_always_running,
     ) -> None:
+        assert replicator is None or identity is not None
         self._directory = directory
         self._watermark_path = watermark_path
         self._expect_existing = expect_existing
         self._replicator = replicator
+        self._identity = identity
+        self._stored_identity: ReplicaIdentity | None = None
+        self._required_epoch = required_epoch
+        self._is_clock_running = is_clock_running
         self._resources = ExitStack()
         self._is_open = False
         self._restored_marker: Path | None = None
         self._snapshot_ticket = 0
 
     def recover(self) -> Recovery:
+        return self._open_files(False)
+
+    def clear(self) -> Recovery:
+        self.close()
+        return self._open_files(True)
+
+    def _open_files(self, is_cleared: bool) -> Recovery:
+        identity = self._identity
         with ExitStack() as resources:
             self._lock_directory(resources)
-            watermark = None
-            required_sequence = int(self._expect_existing)
-            if self._watermark_path is not None:
-                watermark = resources.enter_context(closing(Watermark(self._watermark_path)))
-                required_sequence = max(required_sequence, watermark.read_sequence())
-            state = RecoveryState(self._directory, required_sequence)
+            state = self._create_recovery_state()
             resources.callback(state.close)
             if self._replicator is not None:
                 resources.callback(self._replicator.close)
                 self._replicator.catch_up(state)
-            replica = state.finish_recovery(has_mirror=self._replicator is not None)
+            epoch = None if identity is None else identity.epoch
+            replica = state.finish_recovery(self._replicator is not None, epoch, is_cleared)
             records = replica.take_records()
+            has_served = identity is not None and replica.confirmed_sequence > 0
             is_restored = state.restored_marker.exists()
             self._restored_marker = state.restored_marker if is_restored else None
             self._snapshot_ticket = 0
-            self._writer = LogWriter(replica, state.term, watermark)
+            watermarks = [
+                resources.enter_context(closing(Watermark(path, is_synced=is_synced)))
+                for path, is_synced in self._list_watermarks()
+            ]
+            self._writer = LogWriter(replica, state.term, watermarks)
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
             if self._replicator is not None:
                 self._repair_pieces(replica.find_damaged_pieces())
                 self._replicator.start_replication(self._writer)
+            if identity is not None:
                 # The node acts on what it recovers, so that must be on the mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
-                self._writer.submit_group(self._payloads.take_group(), wait=True)
-            elif watermark is not None:
-                watermark.write_sequence(replica.version.sequence)
+                group = self._payloads.take_group()
+                group.incarnations = state.list_incarnations(replica.get_history(), identity.epoch)
+                self._writer.submit_group(group, wait=True)
+                self._store_identity(identity)
             resources.callback(self._payloads.submit_changes)
             self._resources = resources.pop_all()
         self._is_open = True
-        return Recovery(records, is_restored)
+        return Recovery(records, is_restored, has_served)
+
+    def _list_watermarks(self) -> list[tuple[Path, bool]]:
+        """Return the path of each watermark, and whether it is synced."""
+        if self._watermark_path is None:
+            return []
+        watermarks = [(self._watermark_path, False)]
+        if self._replicator is None:  # nothing else tells a damaged last frame from a torn one
+            watermarks.append((self._directory / WATERMARK_NAME, True))
+        return watermarks
+
+    def _create_recovery_state(self) -> RecoveryState:
+        stored = None
+        if self._identity is not None:
+            stored = self._stored_identity = verify_identity(self._directory, self._identity)
+        is_expected = self._expect_existing or (stored is not None and not stored.is_disposable)
+        sequences = [read_watermark(path) for path, _ in self._list_watermarks()]
+        required_sequence = max([int(is_expected), *sequences])
+        identity_epoch = NO_EPOCH if stored is None else stored.epoch
+        return RecoveryState(
+            self._directory, identity_epoch, self._required_epoch, required_sequence
+        )
+
+    def _store_identity(self, identity: ReplicaIdentity) -> None:
+        self._identity = identity
+        if identity != self._stored_identity:
+            write_identity(self._directory, identity)
+            self._stored_identity = identity
+
+    def _begin_confirming(self) -> None:
+        if self._identity is not None and self._identity.is_disposable:
+            self._store_identity(replace(self._identity, is_disposable=False))
+        self._writer.is_confirming = True
 
     def list_used_extents(self) -> list[tuple[int, int]]:
         return self._payloads.list_used_extents()
 
     def commit(self, records: bytes, ledger_rows: bytes, *, snapshot: bool, wait: bool) -> int:
+        if not self._writer.is_confirming and self._is_clock_running():
+            self._begin_confirming()
         group = self._payloads.take_group()
         group.is_snapshot = snapshot
         group.records.append(records)

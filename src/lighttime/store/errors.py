@@ -9,6 +9,10 @@ class CorruptStoreError(StoreError):
     """Committed data is missing or fails its checksum."""
 
 
+class DivergedError(StoreError):
+    """Each of two replicas has confirmed frames that the other lacks."""
+
+
 class DiskFullError(StoreError):
     """A host's disk has stayed full. The message names it."""
 

@@ -108,22 +108,39 @@ def write_parts(fd: int, offset: int, parts: list[Buffer], size: int) -> None:
 
 
 def read_padded(fd: int, offset: int, target: memoryview) -> bool:
-    """Fill `target` from `offset`. Return False if that took zeros beyond the end of the file."""
+    """Fill `target` from `offset`. Return False if that took zeros.
+
+    They replace the bytes beyond the end of the file, and each page that the disk cannot read.
+    """
+    is_complete = True
+    max_size = len(target)
     while target:
-        size = os.preadv(fd, (target,), offset)
+        page_size = min(len(target), mmap.PAGESIZE - offset % mmap.PAGESIZE)
+        try:
+            size = os.preadv(fd, (target[: max(max_size, page_size)],), offset)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            if max_size:  # the error may concern any page of the range
+                max_size = 0
+                continue
+            _logger.warning("cannot read %s at offset %d: %s", _get_path(fd), offset, error)
+            size, is_complete = page_size, False
+            target[:size] = bytes(size)
         if not size:
             target[:] = bytes(len(target))
             return False
         target = target[size:]
         offset += size
-    return True
+    return is_complete
 
 
 def read_into(fd: int, offset: int, target: memoryview) -> None:
     """Fill `target` with the bytes at `offset`."""
     if not read_padded(fd, offset, target):
         end = offset + len(target)
-        raise CorruptStoreError(f"{_get_path(fd)} is truncated before offset {end}")
+        problem = "truncated" if os.fstat(fd).st_size < end else "unreadable"
+        raise CorruptStoreError(f"{_get_path(fd)} is {problem} before offset {end}")
 
 
 def read_range(fd: int, offset: int, size: int) -> bytearray:

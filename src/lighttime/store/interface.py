@@ -34,6 +34,7 @@ class Recovery:
     # Payload bytes that were not mirrored are missing, as after a rebuild from the mirror.
     # Stays set across restarts until a snapshot is durable.
     restored: bool = False
+    has_served: bool = False  # it has a commit from while the clock of a paced run was running
 
 
 class Store(Protocol):
@@ -41,6 +42,12 @@ class Store(Protocol):
 
     def recover(self) -> Recovery:
         """Read the store. Called once, before any other method; all extents start free."""
+
+    def clear(self) -> Recovery:
+        """Like `recover`, but delete the records, ledger rows and payloads, also on the mirror.
+
+        The store may be open. Raise StoreError if `Recovery.has_served` would be set.
+        """
 
     def list_used_extents(self) -> list[tuple[int, int]]:
         """Return the claimed or allocated ranges that have not been freed, as (position, size)."""

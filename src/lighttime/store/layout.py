@@ -17,6 +17,7 @@ from lighttime.store.file_io import (
     create_entry,
     open_or_create_file,
     read_prefix,
+    read_range,
     sync_file,
     write_range,
 )
@@ -28,6 +29,7 @@ ARCHIVE_NAME: Final = "ledger"
 PAYLOAD_NAME: Final = "payload"
 RESTORED_NAME: Final = "restored"  # exists from a catch-up until the next snapshot
 CURRENT_NAME: Final = "current"
+WATERMARK_NAME: Final = "watermark"
 _STAGING_NAME: Final = "staging"
 _PREVIOUS_NAME: Final = "previous"
 _NO_DATA: Final = memoryview(b"")
@@ -60,7 +62,7 @@ def read_active_segment(files_directory: Path) -> tuple[int, Segment]:
         files = [stack.enter_context((files_directory / name).open("rb")) for name in LOG_NAMES]
         fds = [file.fileno() for file in files]
         return find_active_segment(
-            [file.read(SECTOR_SIZE) for file in files],
+            [bytes(read_range(fd, 0, SECTOR_SIZE)) for fd in fds],
             lambda index: read_prefix(fds[index], os.fstat(fds[index]).st_size),
         )
 
@@ -75,6 +77,11 @@ def find_current_directory(directory: Path) -> Path | None:
         return None
     sync_path(directory)  # a killed process may have left its rename unsynced
     return current
+
+
+def has_files(directory: Path) -> bool:
+    """Return whether `find_current_directory` would find any, without changing `directory`."""
+    return any((directory / name).exists() for name in (CURRENT_NAME, _PREVIOUS_NAME))
 
 
 def create_staging_directory(directory: Path) -> Path:

@@ -29,11 +29,20 @@ Piece = tuple[Offset, Offset, int]
 MAX_ENCODED_PIECE_SIZE: Final = 28
 
 
+class Incarnation(NamedTuple):
+    """One opening of a paced run's store, which wrote the frames from `first_sequence` on."""
+
+    epoch: int
+    term: int
+    nonce: int
+    first_sequence: int
+
+
 class Frame(msgspec.Struct, array_like=True, gc=False):
     """One or more commits that become durable together."""
 
     sequence: int
-    term: int  # the incarnation that wrote the frame, as numbered by the mirror
+    term: int  # the incarnation that wrote the frame, as accepted by the mirror
     is_snapshot: bool  # `records` and `pieces` supersede those of earlier frames
     records: list[bytes]
     ledger_rows: memoryview  # not copied by decoding
@@ -41,6 +50,9 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     piece_changes: list[Piece] = []
     pieces: list[Piece] = []  # in a snapshot: all pieces before `piece_changes`
     has_compressed_rows: bool = False  # `ledger_rows` is a zstd frame
+    # All incarnations so far; set in a snapshot and in the first frame of an incarnation.
+    incarnations: list[Incarnation] = []
+    confirmed_sequence: int = 0  # the last durable frame at this one's writing, if the clock ran
 
 
 class SegmentHeader(NamedTuple):

@@ -9,7 +9,7 @@ from typing import Final
 
 from lighttime.store.file_io import sync_file
 from lighttime.store.ledger_archive import compress_large_rows
-from lighttime.store.log_format import Frame, Piece
+from lighttime.store.log_format import Frame, Incarnation, Piece
 from lighttime.store.replica import Replica
 from lighttime.store.watermark import Watermark
 
@@ -29,6 +29,7 @@ class CommitGroup:
         self.records: list[bytes] = []
         self.ledger_rows: list[bytes] = []
         self.piece_changes: list[Piece] = []
+        self.incarnations: list[Incarnation] = []  # in the first group, which is never merged
         self.payload_size = 0
         self.is_payload_dirty = False
         self.barrier: Future[None] | None = None  # the payload writes of another thread
@@ -49,7 +50,7 @@ class CommitGroup:
 class LogWriter:
     """Writes on the caller's thread until a commit does not wait, and on its own thereafter."""
 
-    def __init__(self, replica: Replica, term: int, watermark: Watermark | None) -> None:
+    def __init__(self, replica: Replica, term: int, watermarks: list[Watermark]) -> None:
         self.replica = replica
         self.replica_lock = threading.Lock()
         self.issued_ticket = 0
@@ -57,7 +58,10 @@ class LogWriter:
         self.full_mirror_disk = ""  # its description, while it is full
         self._notification_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.term = term
-        self._watermark = watermark
+        # Until the run's clock starts, nothing relies on a frame, and a later epoch may drop it.
+        self.is_confirming = False
+        self._durable_sequence = 0
+        self._watermarks = watermarks
         self._send_frame: Callable[[Frame], None] | None = None
         self._thread: threading.Thread | None = None
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
@@ -172,12 +176,18 @@ class LogWriter:
             memoryview(b"".join(group.ledger_rows)),
             group.payload_size,
             group.piece_changes,
+            incarnations=group.incarnations,
+            confirmed_sequence=self.replica.confirmed_sequence,
         )
+        if self.is_confirming:
+            frame.confirmed_sequence = self._durable_sequence
         try:
             compress_large_rows(frame)
             if group.barrier is not None:
                 group.barrier.result()
             self._append_frame(frame, group.is_payload_dirty)
+            if self._send_frame is None:  # a watermark may be synced, so `_lock` is not held
+                self._confirm_frame(frame.sequence)
             with self._lock:
                 self._in_flight.append((frame.sequence, group.ticket))
                 self._advance_durable_ticket()
@@ -200,12 +210,18 @@ class LogWriter:
             self._send_frame is None or self._in_flight[0][0] <= self._mirrored_sequence
         ):
             sequence, ticket = self._in_flight.popleft()
-            if self._watermark is not None:
-                self._watermark.write_sequence(sequence)
+            if self._send_frame is not None:
+                self._confirm_frame(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
             if self._thread is not None and self._is_observed:
                 self._signal_descriptor()
+
+    def _confirm_frame(self, sequence: int) -> None:
+        self._durable_sequence = sequence
+        if self.is_confirming:
+            for watermark in self._watermarks:
+                watermark.write_sequence(sequence)
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:

@@ -34,6 +34,10 @@ class MemoryStore:
         self._allocator = ExtentAllocator(self)
         return Recovery(list(self._records))
 
+    def clear(self) -> Recovery:
+        self._records, self._ledger_rows, self._unsynced = [], [], []
+        return self.recover()
+
     def list_used_extents(self) -> list[tuple[int, int]]:
         return self._allocator.list_used_extents()
 

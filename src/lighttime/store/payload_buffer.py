@@ -55,7 +55,12 @@ class PayloadBuffer:
         self._read_end = end
         if position < self._cached_start or end > self._cached_end:
             self.flush_writes()
-            data = os.pread(self._fd, _READ_AHEAD_SIZE if is_sequential else size, position)
+            try:
+                data = os.pread(self._fd, _READ_AHEAD_SIZE if is_sequential else size, position)
+            except OSError:  # `read_padded` handles the same error
+                target = memoryview(bytearray(size))
+                file_io.read_padded(self._fd, position, target)
+                return target.toreadonly()
             view = memoryview(data.ljust(size, b"\0"))
             if not is_sequential:
                 return view

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
@@ -9,25 +10,23 @@ from typing import Final
 from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import create_entry
+from lighttime.store.history import History, ReplicaSelection
 from lighttime.store.layout import RESTORED_NAME, FileRange
-from lighttime.store.replica import (
-    EMPTY_VERSION,
-    Replica,
-    Version,
-    create_replica,
-    install_replica,
-    open_replica,
-)
+from lighttime.store.log_format import Incarnation
+from lighttime.store.replica import Replica, create_replica, install_replica, open_replica
+
+_NONCE_BITS: Final = 60
 
 _logger: Final = logging.getLogger(__name__)
 
 
 class RecoveryState:
-    """The local replica during recovery. Frames up to `required_sequence` were once durable."""
+    """The local replica during recovery. `ReplicaSelection` explains the parameters."""
 
-    def __init__(self, directory: Path, required_sequence: int) -> None:
+    def __init__(
+        self, directory: Path, identity_epoch: int, required_epoch: int, required_sequence: int
+    ) -> None:
         self._directory = directory
-        self._required_sequence = required_sequence
         self._replica: Replica | None = None
         self._corruption: CorruptStoreError | None = None
         self.restored_marker = directory / layout.CURRENT_NAME / RESTORED_NAME
@@ -37,14 +36,13 @@ class RecoveryState:
         except CorruptStoreError as error:
             self.close()
             self._corruption = error
-        self.term = self.get_version().term
-
-    def get_version(self) -> Version:
-        return EMPTY_VERSION if self._replica is None else self._replica.version
-
-    def is_behind(self, version: Version) -> bool:
-        """Return whether a replica at `version` is complete and newer than the local one."""
-        return version > self.get_version() and version.sequence >= self._required_sequence
+        history = History() if self._replica is None else self._replica.get_history()
+        self.selection = ReplicaSelection(
+            f"the store in {directory}", history, identity_epoch, required_epoch, required_sequence
+        )
+        # Of the new incarnation. Its mirrors may raise the term.
+        self.term = history.term + 1
+        self.nonce = secrets.randbits(_NONCE_BITS)
 
     def restore_files(self, ranges: Iterable[FileRange]) -> None:
         """Replace the local replica with a copy. If `ranges` raises, nothing changes."""
@@ -55,23 +53,45 @@ class RecoveryState:
         self.close()
         self._replica = replica
         self._corruption = None
+        self.selection.record_replacement(replica.get_history())
 
-    def finish_recovery(self, has_mirror: bool) -> Replica:
-        """Return the replica, which `close` closes, or raise StoreError if data is missing."""
-        subject = f"the store in {self._directory}"
+    def finish_recovery(self, has_mirror: bool, epoch: int | None, is_cleared: bool) -> Replica:
+        """Return the replica, which `close` closes, or raise StoreError if data is missing.
+
+        With `is_cleared`, an empty replica that continues its history replaces it. `epoch` is None
+        for a store without an identity.
+        """
+        selection = self.selection
+        history = selection.history
         remedy = "its mirror has no complete copy" if has_mirror else "it has no mirror"
         if self._corruption is not None:
-            raise CorruptStoreError(f"{subject} is corrupt and {remedy}: {self._corruption}")
-        sequence = self.get_version().sequence
-        if sequence < self._required_sequence:
+            raise CorruptStoreError(f"{selection.name} is corrupt and {remedy}: {self._corruption}")
+        if not selection.can_continue():
+            missing = f"epoch {selection.required_epoch}"
+            if history.sequence < selection.required_sequence:
+                missing = (
+                    f"log frames {history.sequence + 1} to {selection.required_sequence} or later"
+                )
             raise StoreError(
-                f"{subject} is {'out of date' if sequence else 'empty'} and {remedy}: the custody"
-                f" records and ledger rows of log frames {sequence + 1} to"
-                f" {self._required_sequence} or later are missing"
+                f"{selection.name} is {'out of date' if history.sequence else 'empty'} and"
+                f" {remedy}: the custody records and ledger rows of {missing} are missing"
             )
-        if self._replica is None:
-            self._replica = create_replica(self._directory, self.term)
+        if is_cleared and history.confirmed_sequence:
+            raise StoreError(f"{selection.name} may have served clients, so it cannot be cleared")
+        if self._replica is None or is_cleared:
+            incarnations = [] if epoch is None else self.list_incarnations(history, epoch)
+            self.close()
+            self._replica = create_replica(
+                self._directory, History(incarnations, self.term, history.sequence + 1)
+            )
         return self._replica
+
+    def list_incarnations(self, history: History, epoch: int) -> list[Incarnation]:
+        """Return the incarnations of `history`, followed by the new one."""
+        if history.incarnations and history.incarnations[-1].nonce == self.nonce:
+            return history.incarnations
+        incarnation = Incarnation(epoch, self.term, self.nonce, history.sequence + 1)
+        return [*history.incarnations, incarnation]
 
     def close(self) -> None:
         if self._replica is not None:

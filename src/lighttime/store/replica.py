@@ -9,9 +9,10 @@ from typing import Final, NamedTuple
 from lighttime.store import layout, log_format
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import read_prefix, read_range, sync_file, write_range
+from lighttime.store.history import History
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
-from lighttime.store.log_format import SALT_SIZE, Frame, Piece, Segment, SegmentHeader
+from lighttime.store.log_format import SALT_SIZE, Frame, Incarnation, Piece, Segment, SegmentHeader
 from lighttime.store.pieces import (
     MAX_PIECE_SIZE,
     PieceTable,
@@ -28,7 +29,7 @@ _UNUSED_LOG: Final = log_format.encode_segment(SegmentHeader(b"unused\r\n", 0, 0
 
 
 class Version(NamedTuple):
-    """Identifies a frame. Of two replicas, the one with the greater last version is newer."""
+    """Identifies a frame of one replica."""
 
     term: int
     sequence: int
@@ -44,6 +45,8 @@ class Replica:
         index, segment = layout.read_active_segment(files_directory)
         self.files_directory = files_directory
         self.version = EMPTY_VERSION
+        self.incarnations: list[Incarnation] = []
+        self.confirmed_sequence = 0
         self.payload_size = 0
         self.pieces = PieceTable()
         self.unmirrored = UnmirroredPieces()
@@ -69,6 +72,9 @@ class Replica:
             self.close()
             raise
 
+    def get_history(self) -> History:
+        return History(self.incarnations, *self.version, self.confirmed_sequence)
+
     def take_records(self) -> list[bytes]:
         """Return the records from the last snapshot on. Valid once, before `append_frame`."""
         records, self._opened_records = self._opened_records, []
@@ -81,6 +87,7 @@ class Replica:
         self._opened_records = []
         if frame.is_snapshot:
             frame.pieces = self.pieces.get_pieces()
+            frame.incarnations = frame.incarnations or self.incarnations
         if not (frame.is_snapshot and self._start_segment(frame)):
             data = log_format.encode_frame(frame, self._header.salt)
             self._log.write_tail(self._log_size, data)
@@ -114,11 +121,12 @@ class Replica:
             raise CorruptStoreError(f"log frame {self.version.sequence} is invalid")
         return segment
 
-    def find_frames_after(self, version: Version) -> list[Frame] | None:
-        """Return the frames after `version`, or None if it is not in the current segment."""
+    def find_frames_after(self, history: History) -> list[Frame] | None:
+        """Return the frames after the last of `history`, or None if the segment lacks that one."""
         frames = self.read_segment().frames
-        index = version.sequence - self._header.first_sequence
-        if 0 <= index < len(frames) and frames[index].term == version.term:
+        index = history.sequence - self._header.first_sequence
+        is_shared = self.get_history().has_frame_of(history, history.sequence)
+        if is_shared and index >= 0 and frames[index].term == history.term:
             return frames[index + 1 :]
         return None
 
@@ -168,6 +176,8 @@ class Replica:
             self._size_since_snapshot = 0
         self.pieces = self.pieces.apply_frame(frame)
         self.version = Version(frame.term, frame.sequence)
+        self.incarnations = frame.incarnations or self.incarnations
+        self.confirmed_sequence = frame.confirmed_sequence
         self.payload_size = frame.payload_size
 
 
@@ -177,10 +187,12 @@ def open_replica(directory: Path) -> Replica | None:
     return None if current is None else Replica(current)
 
 
-def create_replica(directory: Path, term: int) -> Replica:
-    """Create a replica whose only frame is an empty snapshot."""
-    header = SegmentHeader(os.urandom(SALT_SIZE), 1, 0)
-    log = log_format.encode_segment(header, [Frame(1, term, True, [], memoryview(b""))])
+def create_replica(directory: Path, history: History) -> Replica:
+    """Create a replica whose only frame is an empty snapshot, the last frame of `history`."""
+    header = SegmentHeader(os.urandom(SALT_SIZE), history.sequence, 0)
+    frame = Frame(history.sequence, history.term, True, [], memoryview(b""))
+    frame.incarnations = history.incarnations
+    log = log_format.encode_segment(header, [frame])
     staging = layout.create_staging_directory(directory)
     layout.stage_ranges(
         staging, [*_generate_blank_files(), FileRange(LOG_NAMES[0], 0, memoryview(log))]

@@ -11,7 +11,7 @@ from lighttime.store.recovery import RecoveryState
 
 class Replicator(Protocol):
     def catch_up(self, state: RecoveryState) -> None:
-        """Fence earlier incarnations, set `state.term`, and restore `state` if it is behind."""
+        """Fence earlier incarnations, raise `state.term`, and restore `state` if it is behind."""
 
     def start_replication(self, writer: LogWriter) -> None:
         """Attach to `writer` and keep the mirror up to date."""

@@ -95,11 +95,15 @@ class Deployment:
         )
 
     def poll_hosts(self, *, inspect_processes: bool = False) -> list[HostStatus]:
-        def poll_host(_: int, host: Host) -> HostStatus:
+        def poll_host(index: int, host: Host) -> HostStatus:
             try:
-                return host.get_status(inspect_processes=inspect_processes)
+                status = host.get_status(inspect_processes=inspect_processes)
             except (OSError, RunError) as error:
                 return HostStatus(connection_error=str(error) or repr(error))
+            name = self.layout.get_host_name(index)
+            if status.epoch == self.layout.epoch and status.host_name != name:
+                return HostStatus(connection_error=f"host {status.host_name} has its address")
+            return status
 
         return self.map_hosts(poll_host)
 
@@ -116,7 +120,8 @@ class Deployment:
         """Give a paced run's wall clock to the hosts that lack it or are behind.
 
         A delayed message can only make a copy late, so they copy the most advanced clock. If no
-        host has one, it starts at the nodes' latest plan time once all nodes are running.
+        host has one, it starts at the nodes' latest plan time once all nodes are running, and
+        every host with a replica has recorded that.
         """
         speed = self.layout.speed
         current = {
@@ -133,15 +138,29 @@ class Deployment:
             return
         source = current[min(origins, key=origins.__getitem__)] if origins else HostStatus()
         nodes = merge_node_statuses(self.layout, statuses)
-        if source.elapsed_time is None and any(node.phase < PHASE_RUNNING for node in nodes):
+        if source.elapsed_time is None and (
+            any(node.phase < PHASE_RUNNING for node in nodes) or not self._record_service(current)
+        ):
             return
         initial_time = int(max(node.plan_time for node in nodes) / speed)
 
         def set_elapsed_time(index: int, host: Host) -> None:
             if index in outdated:
-                host.set_elapsed_time(source.get_elapsed_time() or initial_time)
+                host.set_elapsed_time(self.layout.epoch, source.get_elapsed_time() or initial_time)
 
         self.notify_hosts(set_elapsed_time)
+
+    def _record_service(self, statuses: dict[int, HostStatus]) -> bool:
+        """Return whether every host with a replica has recorded that this epoch may serve."""
+        pending = set(self.layout.list_replica_hosts())
+
+        def record_service(index: int, host: Host) -> None:
+            if index in pending and index in statuses:
+                host.record_service(self.layout.epoch)
+                pending.remove(index)
+
+        self.notify_hosts(record_service)
+        return not pending
 
     def close(self) -> None:
         self._executor.shutdown()

@@ -105,7 +105,8 @@ class Monitor:
                 return False  # another launcher has just fenced or collected this epoch
             raise RunError(failure)
         nodes = merge_node_statuses(layout, statuses)
-        manifest = self._record_decisions(manifest, min(node.phase for node in nodes))
+        has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
+        manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
         self._direct_hosts(manifest, statuses)
         self._record_progress(nodes)
         self._report_status(manifest, statuses, is_inspected)
@@ -122,10 +123,12 @@ class Monitor:
     def _is_stalled(self) -> bool:
         return self._get_stall_time() > STALL_TIMEOUT_S
 
-    def _record_decisions(self, manifest: Manifest, phase: int) -> Manifest:
+    def _record_decisions(self, manifest: Manifest, phase: int, has_clock: bool) -> Manifest:
         changes: dict[str, object] = {}
         if phase >= PHASE_RUNNING and not manifest.has_started:
             changes["has_started"] = True
+        if has_clock and manifest.served_epoch < manifest.layout.epoch:
+            changes["served_epoch"] = manifest.layout.epoch
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
             changes["has_finished"] = phase >= PHASE_FINISHED and manifest.layout.speed is None
@@ -147,6 +150,8 @@ class Monitor:
                     host.stop_nodes(has_finished=manifest.has_finished)
                 if not status.has_supervisor:
                     host.restart_supervisor()
+            elif status.is_active:  # its disk has returned from an earlier epoch
+                host.kill_nodes(manifest.layout.epoch - 1)
 
         self.deployment.synchronize_pace(statuses)
         self.deployment.notify_hosts(direct_host)

@@ -9,12 +9,18 @@ import msgspec
 
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
-from lighttime.cluster.host import Host
+from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.launch.preflight import PreflightResult, ResourceModel, check_resources
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, HostState
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, update_manifest
+from lighttime.cluster.placement.epochs import (
+    LaunchRecord,
+    check_host_names,
+    may_have_served,
+    plan_epoch,
+)
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
     Assignment,
@@ -22,7 +28,6 @@ from lighttime.cluster.placement.layout import (
     Layout,
     Origin,
     choose_mirror_host,
-    relocate_nodes,
 )
 from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
@@ -53,7 +58,8 @@ def create_layout(
 ) -> Layout:
     """Use the first host that the run fits or, if none does or one states a weight, all hosts."""
     names = [node.name for node in run_config.plan.nodes]
-    layout = Layout(secrets.token_hex(8), names, [0] * len(names), run_config.speed)
+    run_id = secrets.token_hex(8)
+    layout = Layout(run_id, names, [0] * len(names), run_config.speed, has_identities=True)
     if hosts_file is None:
         return layout
     hosts = hosts_file.hosts
@@ -107,6 +113,7 @@ def create_manifest(
         origin=origin,
         traffic_end=max((flow.end for flow in run_config.plan.flows), default=0),
         key_file=str(hosts_file.key_file) if hosts_file else "",
+        is_deployed=False,
     )
 
 
@@ -163,34 +170,56 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
     )
     with contextlib.closing(Deployment.open(run_directory, requested)) as deployment:
         statuses = deployment.map_hosts(lambda _, host: host.get_status())
-    if takeover := describe_takeover(layout, statuses):
-        raise InputError(f"{run_directory}: {takeover}")
-    # A host of an unpaced run can lose its disk without the others restarting.
-    epochs = (layout.epoch, -1) if layout.speed is None else (layout.epoch,)
-    if (
-        {host.get_identity() for host in hosts} == identities
-        and key_file == manifest.key_file
-        and not manifest.failure
-        and all(status.epoch in epochs and not status.failure for status in statuses)
-    ):
-        return manifest
-    lost_names = {layout.get_host_name(h) for h in layout.node_hosts} - {h.name for h in hosts}
-    if layout.hosts and lost_names and not layout.mirror_hosts and layout.speed is not None:
-        raise InputError(
-            f"the hosts file omits {', '.join(sorted(lost_names))}, whose nodes cannot move "
-            "because the run has no mirrors"
-        )
-    kept_names = {host.name for host in hosts}
-    for node, holders in enumerate(zip(layout.node_hosts, layout.mirror_hosts, strict=False)):
-        names = {layout.get_host_name(h) for h in (*holders, *layout.get_previous_mirrors(node))}
-        if not names & kept_names:
-            raise InputError(
-                f"the hosts file omits {' and '.join(sorted(names))}, which hold the only copies "
-                f"of the store of node {layout.node_names[node]}; keep at least one of them"
-            )
-    has_clock = any(status.elapsed_time is not None for status in statuses)
-    layout = relocate_nodes(layout, hosts, manifest.has_started or has_clock)
-    return update_manifest(run_directory, layout=layout, key_file=key_file, failure="")
+        if takeover := describe_takeover(layout, statuses):
+            raise InputError(f"{run_directory}: {takeover}")
+        check_host_names(layout, hosts, [status.host_name for status in statuses])
+        if (
+            {host.get_identity() for host in hosts} == identities
+            and key_file == manifest.key_file
+            and not manifest.failure
+            and _can_continue_epoch(layout, statuses)
+        ):
+            return manifest
+        layout = _plan_next_epoch(run_directory, manifest, deployment)
+    return update_manifest(
+        run_directory, layout=layout, key_file=key_file, failure="", is_deployed=False
+    )
+
+
+def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
+    if any(status.failure for status in statuses):
+        return False
+    current = [status for status in statuses if status.epoch == layout.epoch]
+    if len(current) == len(statuses):
+        return True
+    # A host of an unpaced run can lose its disk without the others restarting, if they still run.
+    return (
+        layout.speed is None
+        and all(status.epoch in (layout.epoch, -1) for status in statuses)
+        and all(status.is_active for status in current)
+    )
+
+
+def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deployment) -> Layout:
+    """Return the layout that follows the manifest's, on the hosts of `deployment`."""
+    layout, hosts = manifest.layout, deployment.layout.hosts
+    record = LaunchRecord(manifest.is_deployed, manifest.served_epoch == layout.epoch)
+    if not layout.has_identities:
+        has_served = manifest.has_started or layout.has_stores
+        record = LaunchRecord((run_directory / ENDPOINTS_FILE_NAME).exists(), has_served)
+    inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+    # A refusal at this point leaves the nodes running.
+    next_layout = plan_epoch(layout, hosts, inventories, record)
+    if layout.speed is None or may_have_served(layout, inventories, record):
+        return next_layout
+
+    def deactivate_host(index: int, host: Host) -> None:
+        if inventories[index].name:
+            host.kill_nodes(layout.epoch)
+
+    deployment.map_hosts(deactivate_host)
+    inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+    return plan_epoch(layout, hosts, inventories, record)
 
 
 def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) -> None:
@@ -209,6 +238,7 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
         deployment.map_hosts(install_assignment)
         _write_endpoints(run_directory, manifest)
+        update_manifest(run_directory, layout.epoch, is_deployed=True)
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error

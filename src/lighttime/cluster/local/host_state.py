@@ -20,6 +20,7 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.store.identity import NO_EPOCH
 from lighttime.store.layout import encode_file_name, get_store_directory
 
 # A row of the status table is the node's `NodeContext.status`, then the supervisor's columns.
@@ -93,7 +94,7 @@ class HostState:
         self.active_path = self.control_directory / "active"  # exists while nodes should run
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
-        self.paced_path = self.control_directory / "paced"  # exists before any client is served
+        self.served_path = self.control_directory / "served.json"  # see `Host.record_service`
         self.removed_path = self.control_directory / "removed"  # exists once stores are deleted
         self.failure_path = self.control_directory / "failure.json"
         self.snapshot_path = self.control_directory / "status.json"
@@ -125,6 +126,10 @@ class HostState:
 
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment)
+
+    def read_served_epoch(self) -> int:
+        epoch = read_record(self.served_path, int)
+        return NO_EPOCH if epoch is None else epoch
 
     def read_failure(self) -> str:
         for directory in (self.control_directory, self.runtime_directory):

@@ -14,6 +14,7 @@ import msgspec
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
+from lighttime.cluster.local.inventory import adopt_replicas, read_inventory
 from lighttime.cluster.local.process_lock import (
     get_process_state,
     hold_file_lock,
@@ -28,6 +29,7 @@ from lighttime.cluster.local.subprocesses import (
     spawn_supervisor,
 )
 from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.context import (
     PHASE_CLOSED,
@@ -68,6 +70,7 @@ class LocalHost:
         supervisor_pid = state.supervisor_lock.get_holder()
         status = HostStatus(
             epoch=assignment.layout.epoch,
+            host_name=assignment.layout.get_host_name(assignment.host),
             is_active=state.active_path.exists(),
             nodes=state.read_statuses(assignment.get_nodes()),
             has_supervisor=supervisor_pid is not None,
@@ -100,6 +103,10 @@ class LocalHost:
             status.stall_time = 0
         return status
 
+    def get_inventory(self) -> HostInventory:
+        with self.lock:
+            return read_inventory(self.state)
+
     def collect_stacks(self) -> str:
         return collect_stacks(self.state)
 
@@ -115,6 +122,8 @@ class LocalHost:
                     f"{installed.layout.epoch} of the run"
                 )
             self.kill_nodes(assignment.layout.epoch)
+            if installed is not None:
+                adopt_replicas(state, installed)
             progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
             state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
             state.write_snapshot(progress)
@@ -154,7 +163,17 @@ class LocalHost:
                 with contextlib.suppress(BrokenPipeError), self._supervisor.stdin as pipe:
                     pipe.write(msgspec.msgpack.encode(request))
 
-    def set_elapsed_time(self, elapsed_time: int) -> None:
+    def record_service(self, epoch: int) -> None:
+        state = self.state
+        # The startup lock orders this with `kill_nodes` in another launcher's process.
+        with self.lock, hold_file_lock(state.startup_lock_path):
+            assignment = state.read_assignment()
+            if not (assignment and assignment.layout.epoch == epoch and state.active_path.exists()):
+                raise RunError(f"{state.directory} is not active in epoch {epoch}")
+            if state.read_served_epoch() != epoch:
+                write_record(state.served_path, epoch)
+
+    def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
         origin = time.monotonic_ns() - elapsed_time
         state = self.state
         with self.lock, contextlib.suppress(FileNotFoundError):
@@ -163,8 +182,7 @@ class LocalHost:
             previous_origin = table.get_row(0)[STATUS_WALL_ORIGIN]
             if assignment is None or (previous_origin and previous_origin <= origin):
                 return
-            if not state.paced_path.exists():
-                write_record(state.paced_path, True)
+            self.record_service(epoch)
             nodes = assignment.get_nodes()
             for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete on every host
                 table.get_row(node)[STATUS_WALL_ORIGIN] = origin

@@ -6,8 +6,8 @@ from functools import partial
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.checkpoints import prepare_checkpoints
-from lighttime.emulator.context import CoordinatorContext, NodeContext
-from lighttime.emulator.mirror.client import MirrorClient
+from lighttime.emulator.context import STATUS_WALL_ORIGIN, CoordinatorContext, NodeContext
+from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
@@ -20,7 +20,9 @@ from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
+from lighttime.store.layout import has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
@@ -50,12 +52,6 @@ class HostServices:
             create_entry(state.frame_directory, create_directory)
 
     def run_node(self, node: int, status: memoryview) -> None:
-        is_store_disposable = self._run_config.speed is None or (
-            self._run_config.fast_forward > 0
-            and not (self._layout.has_stores or self._state.paced_path.exists())
-        )
-        if is_store_disposable:
-            (self._watermark_directory / str(node)).unlink(missing_ok=True)
         run_node(
             NodeContext(
                 run_config=self._run_config,
@@ -67,8 +63,8 @@ class HostServices:
                 store_directory=self._state.get_store_directory(self._layout.node_names[node]),
                 frame_directory=self._state.frame_directory,
                 status=status,
-                open_store=partial(self._open_store, node),
-                is_store_disposable=is_store_disposable,
+                open_store=partial(self._open_store, node, status),
+                is_store_disposable=self._is_store_disposable(node),
                 shared_objects=self._shared_objects,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
@@ -115,31 +111,57 @@ class HostServices:
 
     def run_mirror_server(self) -> None:
         assert self._key is not None
-        state = self._state
+        state, layout = self._state, self._layout
+        host_name = layout.get_host_name(self._host)
         serve_mirrors(
-            state.runtime_directory, state.mirror_directory, self._key, self._layout.epoch
+            state.runtime_directory, state.mirror_directory, self._key, layout.epoch, host_name
         )
 
-    def _open_store(self, node: int) -> Store:
+    def _is_store_disposable(self, node: int) -> bool:
+        """In a paced run, only the store's own identity can show that it has served no client."""
+        layout, state = self._layout, self._state
+        if layout.speed is None:
+            return True
+        may_have_served = layout.has_stores or state.read_served_epoch() > NO_EPOCH
+        if may_have_served or not self._run_config.fast_forward:
+            return False
+        directory = state.get_store_directory(layout.node_names[node])
+        identity = read_identity(directory)
+        return identity.is_disposable if identity else not has_files(directory)
+
+    def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
         directory = self._state.get_store_directory(layout.node_names[node])
         if layout.speed is None:  # all its content can be recomputed
             return DiskStore(directory)
+        # The clock starts only once each store and its mirror are complete in this epoch.
+        has_served = self._state.read_served_epoch() == layout.epoch
         replicator = None
         if layout.mirror_hosts:
             assert self._key is not None
+            address, *previous_addresses = (
+                MirrorAddress(layout.get_host_name(host), layout.get_address(host))
+                for host in (layout.mirror_hosts[node], *layout.get_previous_mirrors(node))
+            )
             replicator = MirrorClient(
-                address=layout.get_address(layout.mirror_hosts[node]),
+                address=address,
                 key=self._key,
                 run_id=layout.run_id,
                 node=node,
                 epoch=layout.epoch,
-                previous_addresses=list(map(layout.get_address, layout.get_previous_mirrors(node))),
+                previous_addresses=[] if has_served else previous_addresses,
                 report_error=partial(self._state.record_mirror_error, node),
             )
+        host_name = layout.get_host_name(self._host)
+        is_disposable = self._is_store_disposable(node)
+        # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
+        is_epoch_required = has_served and layout.has_identities
         return DiskStore(
             directory,
             watermark_path=self._watermark_directory / str(node),
-            expect_existing=layout.has_stores,
+            expect_existing=layout.has_stores or has_served,
             replicator=replicator,
+            identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
+            required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
+            is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
         )

@@ -39,10 +39,16 @@ class Layout(msgspec.Struct, frozen=True):
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
-    has_stores: bool = False  # every node had been running before this epoch began
+    has_stores: bool = False  # the clock may have started before this epoch began
+    required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
+    has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
+    former_hosts: list[HostEntry] = []  # omitted in this or an earlier epoch
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
+
+    def list_replica_hosts(self) -> list[int]:
+        return sorted({*self.node_hosts, *self.mirror_hosts})
 
     def get_previous_mirrors(self, node: int) -> list[int]:
         return self.previous_mirror_hosts[node] if self.previous_mirror_hosts else []
@@ -83,13 +89,19 @@ def choose_mirror_host(node: int, host: int, host_count: int) -> int:
     return (host + 1 + node % max(1, host_count - 1)) % host_count
 
 
-def relocate_nodes(layout: Layout, hosts: list[HostEntry], has_stores: bool) -> Layout:
-    """Return the next epoch's layout on `hosts`.
+def relocate_nodes(
+    layout: Layout,
+    hosts: list[HostEntry],
+    store_holders: list[list[int]],
+    mirror_holders: list[list[int]],
+) -> Layout:
+    """Return the next epoch's placement on `hosts`, given who has each node's current replicas.
 
     Nodes and mirrors stay on hosts whose names remain. The nodes of each other host move together,
-    which preserves their groups, to the host that has the fewest nodes.
+    which preserves their groups, to the host that has the fewest nodes. A node goes to another
+    host only if that has its store.
     """
-    layout = msgspec.structs.replace(layout, epoch=layout.epoch + 1, has_stores=has_stores)
+    layout = msgspec.structs.replace(layout, epoch=layout.epoch + 1)
     if not layout.hosts:
         return layout
     indexes = {host.name: index for index, host in enumerate(hosts)}
@@ -102,19 +114,27 @@ def relocate_nodes(layout: Layout, hosts: list[HostEntry], has_stores: bool) -> 
         if host not in kept:
             targets[host] = min(range(len(hosts)), key=node_counts.__getitem__)
             node_counts[targets[host]] += node_count
-    node_hosts = [targets[host] for host in layout.node_hosts]
+    node_hosts = [
+        holders[0] if holders and targets[host] not in holders else targets[host]
+        for host, holders in zip(layout.node_hosts, store_holders, strict=True)
+    ]
     mirror_hosts, previous_mirror_hosts = [], []
     for node, old_mirror in enumerate(layout.mirror_hosts):
         mirror = kept.get(old_mirror)
         if mirror is None or mirror == node_hosts[node]:
             mirror = choose_mirror_host(node, node_hosts[node], len(hosts))
-        holders = {kept[h] for h in (old_mirror, *layout.get_previous_mirrors(node)) if h in kept}
         mirror_hosts.append(mirror)
-        previous_mirror_hosts.append(sorted(holders - {mirror}))
+        previous_mirror_hosts.append([host for host in mirror_holders[node] if host != mirror])
+    known_hosts = {host.name: host for host in (*layout.former_hosts, *layout.hosts)}
     return msgspec.structs.replace(
         layout,
         hosts=hosts,
         node_hosts=node_hosts,
         mirror_hosts=mirror_hosts,
         previous_mirror_hosts=previous_mirror_hosts,
+        former_hosts=[
+            HostEntry(*host.get_identity())
+            for name, host in known_hosts.items()
+            if name not in indexes
+        ],
     )

@@ -18,6 +18,7 @@ from lighttime.cluster.local.resources import describe_machine, measure_core_spe
 from lighttime.cluster.local.result_files import list_held_files, list_result_files
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
@@ -134,12 +135,17 @@ class RequestServer:
                 return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):
                 return self._registry.get_status(run_id, inspect_processes=inspect_processes)
+            case messages.GetInventory(run_id):
+                host = self._registry.find_run(run_id)
+                return HostInventory() if host is None else host.get_inventory()
             case messages.CollectStacks(run_id):
                 return self._get_run(run_id).collect_stacks()
             case messages.InstallAssignment(run_id, assignment):
                 self._get_run(run_id).install_assignment(assignment)
-            case messages.SetElapsedTime(run_id, elapsed_time):
-                self._get_run(run_id).set_elapsed_time(elapsed_time)
+            case messages.RecordService(run_id, epoch):
+                self._get_run(run_id).record_service(epoch)
+            case messages.SetElapsedTime(run_id, epoch, elapsed_time):
+                self._get_run(run_id).set_elapsed_time(epoch, elapsed_time)
             case messages.StartNodes(run_id):
                 self._get_run(run_id).start_nodes()
                 self._registry.watch_run(run_id)

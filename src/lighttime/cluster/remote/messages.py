@@ -64,6 +64,10 @@ class GetStatus(RunRequest, frozen=True):
     inspect_processes: bool
 
 
+class GetInventory(RunRequest, frozen=True):
+    """The reply is an `epochs.HostInventory`."""
+
+
 class CollectStacks(RunRequest, frozen=True):
     """The reply is the text of `stack_dumps.collect_stacks`."""
 
@@ -80,7 +84,12 @@ class InstallAssignment(RunRequest, frozen=True):
     assignment: Assignment
 
 
+class RecordService(RunRequest, frozen=True):
+    epoch: int
+
+
 class SetElapsedTime(RunRequest, frozen=True):
+    epoch: int
     elapsed_time: Annotated[int, msgspec.Meta(ge=-(1 << 62), le=1 << 62)]
 
 
@@ -118,10 +127,12 @@ AnyRequest = (
     | RunTrial
     | ListRuns
     | GetStatus
+    | GetInventory
     | CollectStacks
     | UploadInput
     | DownloadInput
     | InstallAssignment
+    | RecordService
     | SetElapsedTime
     | StartNodes
     | StopNodes

@@ -13,6 +13,7 @@ from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.store.layout import encode_file_name
@@ -131,6 +132,10 @@ class RemoteHost(DaemonClient):
         status.sample_time = sample_time
         return status
 
+    def get_inventory(self) -> HostInventory:
+        reply = self.send_request(messages.GetInventory(self._run_id))
+        return msgspec.msgpack.decode(reply, type=HostInventory)
+
     def collect_stacks(self) -> str:
         reply = self.send_request(messages.CollectStacks(self._run_id))
         return msgspec.msgpack.decode(reply, type=str)
@@ -147,8 +152,11 @@ class RemoteHost(DaemonClient):
     def restart_supervisor(self) -> None:
         """The daemon does this by itself."""
 
-    def set_elapsed_time(self, elapsed_time: int) -> None:
-        self.send_request(messages.SetElapsedTime(self._run_id, elapsed_time))
+    def record_service(self, epoch: int) -> None:
+        self.send_request(messages.RecordService(self._run_id, epoch))
+
+    def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
+        self.send_request(messages.SetElapsedTime(self._run_id, epoch, elapsed_time))
 
     def stop_nodes(self, *, has_finished: bool) -> None:
         self.send_request(messages.StopNodes(self._run_id, has_finished))

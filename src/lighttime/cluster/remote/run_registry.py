@@ -2,10 +2,13 @@
 
 import contextlib
 import logging
+import secrets
 import threading
 import time
 from pathlib import Path
 from typing import Final
+
+import msgspec
 
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment
@@ -27,6 +30,7 @@ class RunRegistry:
         self._runs_directory = directory / "runs"
         create_directory(self._runs_directory, 0o700)
         self._key = key
+        self._daemon_id = secrets.token_hex(8)
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._watched_run_ids: set[str] = set()
@@ -56,6 +60,7 @@ class RunRegistry:
         # Sampled after the probes, whose timeout would make `elapsed_time` stale.
         status = host.get_status(inspect_processes=inspect_processes)
         status.peer_errors = peer_errors
+        status.daemon_id = self._daemon_id
         return status
 
     def list_runs(self) -> list[StoredRun]:
@@ -95,9 +100,13 @@ class RunRegistry:
 
     def _maintain_run(self, run_id: str) -> None:
         peer_check_time = 0.0
+        is_confirmed = False
         while self._is_active(run_id):
             host = self._hosts[run_id]
             try:
+                if not is_confirmed:
+                    self._confirm_assignment(host)
+                    is_confirmed = True
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
@@ -116,6 +125,29 @@ class RunRegistry:
                     self._watched_run_ids.remove(run_id)
                 return False
         return True
+
+    def _confirm_assignment(self, host: LocalHost) -> None:
+        """Deactivate a run whose directory is outdated, or a copy of another daemon's.
+
+        Hosts that do not answer are skipped, so the rules of the stores remain necessary.
+        """
+        assignment = host.state.read_assignment()
+        if assignment is None or host.state.supervisor_lock.get_holder() is not None:
+            return
+        layout = assignment.layout
+        known = msgspec.structs.replace(layout, hosts=[*layout.hosts, *layout.former_hosts])
+        with contextlib.closing(Deployment.connect(known, self._key)) as deployment:
+            statuses = deployment.poll_hosts()
+        own_status = statuses[assignment.host]
+        if any(status.epoch > layout.epoch for status in statuses):
+            _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
+            host.kill_nodes(layout.epoch)
+        elif own_status.epoch == layout.epoch and own_status.daemon_id != self._daemon_id:
+            _logger.warning(
+                "run %s: another daemon is host %s; this copy waits for `resume --hosts`",
+                *(layout.run_id, own_status.host_name),
+            )
+            host.kill_nodes(layout.epoch)
 
     def _consult_peers(self, host: LocalHost) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.

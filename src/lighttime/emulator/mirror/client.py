@@ -5,17 +5,18 @@ import logging
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.store.errors import CorruptStoreError, FencedError, StoreError
+from lighttime.store.history import History, check_replacement
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame, Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.pieces import REMOVED, match_piece
 from lighttime.store.recovery import RecoveryState
-from lighttime.store.replica import Replica, Version
+from lighttime.store.replica import Replica
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.gateway import create_route
 from lighttime.transport.retry_log import RetryLog
@@ -33,8 +34,13 @@ class _ServerError(ConnectionError):
     """The mirror server ended the session with `protocol.Failed`."""
 
 
+class MirrorAddress(NamedTuple):
+    host: str  # its name in the hosts file
+    gateway: tuple[str, int]
+
+
 class MirrorClient:
-    """The `Replicator` of `node`, whose mirror is behind the gateway at `address`.
+    """The `Replicator` of `node`, whose mirror is at `address`.
 
     `previous_addresses` held the mirror in earlier epochs; recovery also fences and consults
     them. While a mirror is unreachable, recovery and durability wait. `report_error` receives the
@@ -43,19 +49,21 @@ class MirrorClient:
 
     def __init__(
         self,
-        address: tuple[str, int],
+        address: MirrorAddress,
         key: bytes,
         run_id: str,
         node: int,
         epoch: int,
-        previous_addresses: Sequence[tuple[str, int]] = (),
+        previous_addresses: Sequence[MirrorAddress] = (),
         report_error: Callable[[str], None] = lambda _: None,
     ) -> None:
         self._address = address
         self._previous_addresses = previous_addresses
         self._key = key
         self._route = create_route(key, run_id, protocol.MIRROR_SERVICE)
+        self._run_id = run_id
         self._node = node
+        self._nonce = 0
         self._epoch = epoch
         self._report_error = report_error
         self._retry_log = RetryLog(f"the mirror session of node {node}")
@@ -68,8 +76,10 @@ class MirrorClient:
 
     def catch_up(self, state: RecoveryState) -> None:
         self._closing.clear()
+        self._nonce = state.nonce
         for address in (*self._previous_addresses, self._address):
-            self._retry_session(address, partial(self._fetch_if_newer, state), self._connect_mirror)
+            fetch_if_newer = partial(self._fetch_if_newer, state, address.host)
+            self._retry_session(address.gateway, fetch_if_newer, self._connect_mirror)
             self._record_success()
 
     def start_replication(self, writer: LogWriter) -> None:
@@ -89,7 +99,7 @@ class MirrorClient:
         missing = {piece[0]: piece for piece in pieces}
         # A previous mirror's host must be reachable only until replication has started.
         for address in (self._address, *(() if self._thread else self._previous_addresses)):
-            self._retry_session(address, fetch_missing, self._open_connection)
+            self._retry_session(address.gateway, fetch_missing, self._open_connection)
         _logger.warning(
             "%d payload ranges of node %d are damaged, and its mirror restored %d",
             *(len(pieces), self._node, len(pieces) - len(missing)),
@@ -151,34 +161,52 @@ class MirrorClient:
                 with self._connection_lock:
                     self._connection = None
 
-    def _open_mirror(self, connection: BlockingConnection, term: int) -> protocol.Opened:
-        send_message(connection, protocol.Open(self._node, self._epoch, term))
-        return _receive_reply(connection, protocol.Opened)
+    def _describe_mirror(self, host: str) -> str:
+        return f"the mirror of node {self._node} on host {host}"
 
-    def _fetch_if_newer(self, state: RecoveryState, connection: BlockingConnection) -> None:
-        opened = self._open_mirror(connection, state.term)
-        state.term = opened.term
-        if state.is_behind(opened.version):
+    def _open_mirror(
+        self, connection: BlockingConnection, host: str, term: int
+    ) -> protocol.Opened | protocol.TermRejected:
+        request = protocol.Open(self._run_id, self._node, host, self._epoch, term, self._nonce)
+        send_message(connection, request)
+        reply = receive_message(connection)
+        if isinstance(reply, protocol.TermRejected):
+            return reply
+        return _check_reply(reply, protocol.Opened)
+
+    def _fetch_if_newer(
+        self, state: RecoveryState, host: str, connection: BlockingConnection
+    ) -> None:
+        while isinstance(
+            reply := self._open_mirror(connection, host, state.term), protocol.TermRejected
+        ):
+            state.term = reply.term + 1
+        name = self._describe_mirror(host)
+        if state.selection.is_superseded_by(name, reply.history, reply.identity_epoch):
             send_message(connection, protocol.Fetch())
             state.restore_files(_receive_copy(connection))
 
     def _run_replication(self, writer: LogWriter) -> None:
         try:
-            self._retry_session(
-                self._address, partial(self._replicate_frames, writer), self._connect_mirror
-            )
+            replicate_frames = partial(self._replicate_frames, writer)
+            self._retry_session(self._address.gateway, replicate_frames, self._connect_mirror)
         except Exception as error:
             writer.report_failure(error)
 
     def _replicate_frames(self, writer: LogWriter, connection: BlockingConnection) -> None:
         """Update the mirror, then process its acknowledgements until the connection fails."""
-        opened = self._open_mirror(connection, writer.term)
+        opened = self._open_mirror(connection, self._address.host, writer.term)
+        if isinstance(opened, protocol.TermRejected):
+            raise FencedError(f"another incarnation of node {self._node} has taken over its mirror")
         with writer.replica_lock:
-            if opened.version > writer.replica.version:
-                raise FencedError(f"another incarnation of node {self._node} wrote to its mirror")
+            names = (
+                self._describe_mirror(self._address.host),
+                f"the store in {writer.replica.files_directory.parent}",
+            )
+            check_replacement(opened.history, writer.replica.get_history(), *names)
             writer.full_mirror_disk = ""
             _send_pieces(connection, writer.replica, opened.damaged_pieces)
-            _update_mirror(connection, writer, opened.version)
+            _update_mirror(connection, writer, opened.history)
             writer.acknowledge_sequence(writer.replica.version.sequence)
             self._is_streaming = True
         try:
@@ -205,10 +233,14 @@ class MirrorClient:
                 connection.shutdown()
 
 
-def _update_mirror(connection: BlockingConnection, writer: LogWriter, version: Version) -> None:
-    """Send the frames after the mirror's `version` if possible, and otherwise a full copy."""
+def _update_mirror(connection: BlockingConnection, writer: LogWriter, history: History) -> None:
+    """Send the frames after the mirror's `history` if possible, and otherwise a full copy."""
     replica = writer.replica
-    frames = replica.find_frames_after(version)
+    # The first frame of an epoch marks a mirror as complete, so no confirmed frame may follow it.
+    is_outdated = history.get_epoch() < replica.get_history().get_epoch() and (
+        history.sequence < replica.confirmed_sequence
+    )
+    frames = None if is_outdated else replica.find_frames_after(history)
     if frames is not None:
         # The extent of an old frame's piece may have been reused since.
         with contextlib.suppress(CorruptStoreError):

@@ -5,9 +5,9 @@ from typing import Final
 
 import msgspec
 
+from lighttime.store.history import History
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame, Offset, Piece
-from lighttime.store.replica import Version
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import MAX_MESSAGE_SIZE, ProtocolError
 
@@ -22,16 +22,25 @@ class _Message(msgspec.Struct, array_like=True, tag=True):
 
 
 class Open(_Message):
-    """Takes over the mirror of `node`. The reply is `Opened` or `Refused`."""
+    """Takes over the mirror of `node`. The reply is `Opened`, `TermRejected` or `Refused`."""
 
+    run_id: str
     node: Offset
+    host: str  # the name of the host that the node expects at this address
     epoch: Offset
-    term: Offset  # the highest that the node knows of
+    term: Offset
+    nonce: Offset
+
+
+class TermRejected(_Message):
+    """Another incarnation has claimed `term`. A recovering node then claims a higher one."""
+
+    term: int
 
 
 class Opened(_Message):
-    term: int  # higher than any earlier one
-    version: Version
+    history: History
+    identity_epoch: int
     damaged_pieces: list[Piece]  # the node sends a `FileRange` for each one that it has intact
 
 
@@ -91,7 +100,8 @@ class _Chunk(_Message):
 
 
 _CopyMessage = Fetch | FetchPieces | BeginCopy | FileRange | EndCopy
-Message = Open | Opened | Refused | Failed | Append | Synced | DiskStatus | _CopyMessage
+_OpenMessage = Open | Opened | TermRejected | Refused
+Message = _OpenMessage | Failed | Append | Synced | DiskStatus | _CopyMessage
 
 _decode: Final = msgspec.msgpack.Decoder(Message | _Chunk).decode
 

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import logging
 import os
+import secrets
 import signal
 import socket
 import struct
@@ -11,29 +12,28 @@ import threading
 from pathlib import Path
 from typing import Final, NoReturn
 
+import msgspec
+
 from lighttime.emulator.mirror import protocol
+from lighttime.emulator.mirror.ownership import Owner, find_blocking_term
 from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.plan.file_system import sync_path
 from lighttime.store import file_io, layout
 from lighttime.store.errors import CorruptStoreError, FencedError, StoreError
 from lighttime.store.extents import MIN_BACKING_SIZE
+from lighttime.store.history import History
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity, write_identity
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
-from lighttime.store.replica import (
-    EMPTY_VERSION,
-    Replica,
-    install_replica,
-    open_replica,
-    read_stored_pieces,
-)
+from lighttime.store.replica import Replica, install_replica, open_replica, read_stored_pieces
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
 from lighttime.transport.tls import get_tls_context
 
 _OWNER_MAGIC: Final = b"LTOWNR1\n"
-_OWNER: Final = struct.Struct("<8sQQ")  # magic, epoch, term
+_OWNER: Final = struct.Struct("<8sQQQQ")  # magic, `Owner`, a random number of the session
 _DISK_POLL_SECONDS: Final = 0.2
 _DISCARD_SIZE: Final = 1 << 20
 
@@ -41,9 +41,11 @@ _logger: Final = logging.getLogger(__name__)
 
 
 def serve_mirrors(
-    socket_directory: Path, mirror_directory: Path, key: bytes, epoch: int
+    socket_directory: Path, mirror_directory: Path, key: bytes, epoch: int, host: str
 ) -> NoReturn:
     """Serve the connections that the gateway forwards, and refuse epochs below `epoch`.
+
+    `host` is this host's name; a node that expects another one here is told to retry.
 
     Call this in a dedicated single-threaded process. Its children exit when it is killed.
     """
@@ -59,7 +61,7 @@ def serve_mirrors(
                 listener.close()
                 os.close(parent_write_fd)
                 threading.Thread(target=_exit_with_parent, args=(parent_read_fd,)).start()
-                _serve_connection(stream, mirror_directory, key, epoch)
+                _serve_connection(stream, mirror_directory, key, epoch, host)
             except Exception as error:
                 _log_failure(mirror_directory, error)
             finally:
@@ -71,7 +73,9 @@ def _exit_with_parent(parent_read_fd: int) -> None:
     os._exit(0)
 
 
-def _serve_connection(stream: socket.socket, directory: Path, key: bytes, epoch: int) -> None:
+def _serve_connection(
+    stream: socket.socket, directory: Path, key: bytes, epoch: int, host: str
+) -> None:
     with contextlib.suppress(PeerClosedError), BlockingConnection(stream, key) as connection:
         connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
         try:
@@ -82,6 +86,8 @@ def _serve_connection(stream: socket.socket, directory: Path, key: bytes, epoch:
                 return
             if not isinstance(request, protocol.Open):
                 raise protocol.create_order_error(request)
+            if request.host != host:
+                raise ConnectionRefusedError(f"this is host {host}; expected host {request.host}")
             directory /= str(request.node)
             with contextlib.closing(_Session(connection, directory, epoch)) as session:
                 session.serve_requests(request)
@@ -124,6 +130,7 @@ class _Session:
         file_io.create_entry(directory, file_io.create_directory)
         self._owner_fd = file_io.open_or_create_file(directory / "owner")
         self._owner = b""
+        self._identity = ReplicaIdentity("", 0, "", NO_EPOCH)
         self._replica: Replica | None = None
         self._staging: Path | None = None
         self._is_payload_dirty = False
@@ -131,8 +138,10 @@ class _Session:
 
     def serve_requests(self, first_request: protocol.Open) -> None:
         """Handle requests until a later session takes over."""
-        fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
-        self._take_ownership(first_request)
+        claim: protocol.Message = first_request
+        while not self._take_ownership(claim):
+            fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
+            claim = receive_message(self._connection)
         while True:
             fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
             is_idle = self._is_disk_full and not self._connection.wait_until_readable(
@@ -160,27 +169,53 @@ class _Session:
             full_disk = file_io.describe_disk(fd) if is_full else ""
             send_message(self._connection, protocol.DiskStatus(full_disk))
 
-    def _take_ownership(self, request: protocol.Open) -> None:
-        owner = os.pread(self._owner_fd, _OWNER.size, 0)
-        epoch = term = 0
-        if len(owner) == _OWNER.size and owner.startswith(_OWNER_MAGIC):
-            _, epoch, term = _OWNER.unpack(owner)
-        epoch = max(epoch, self._min_epoch)
-        if request.epoch < epoch:
-            raise FencedError(f"its epoch is {request.epoch}, but the run resumed in epoch {epoch}")
+    def _take_ownership(self, request: protocol.Message) -> bool:
+        """Lock the `owner` file, reply to `request`, and return whether its term was accepted."""
+        if not isinstance(request, protocol.Open):
+            raise protocol.create_order_error(request)
+        fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
+        self._identity = ReplicaIdentity(request.run_id, request.node, request.host, NO_EPOCH)
+        self._identity = verify_identity(self._directory, self._identity) or self._identity
+        data = bytearray(_OWNER.size)
+        file_io.read_padded(self._owner_fd, 0, memoryview(data))
+        magic, *fields, _ = _OWNER.unpack(data)
+        owner = Owner(*fields) if magic == _OWNER_MAGIC else Owner()
+        claim = Owner(request.epoch, request.term, request.nonce)
+        term = find_blocking_term(claim, owner, History(), self._min_epoch)
+        if term is None:
+            history = self._open_replica()
+            term = find_blocking_term(claim, owner, history, self._min_epoch)
+        if term is not None:
+            send_message(self._connection, protocol.TermRejected(term))
+            return False
+        self._owner = _OWNER.pack(_OWNER_MAGIC, *claim, secrets.randbits(64))
+        file_io.write_range(self._owner_fd, 0, self._owner)
+        file_io.sync_file(self._owner_fd)
+        if magic != _OWNER_MAGIC:
+            sync_path(self._directory)
+        damaged_pieces = [] if self._replica is None else self._replica.find_damaged_pieces()
+        reply = protocol.Opened(history, self._identity.epoch, damaged_pieces)
+        send_message(self._connection, reply)
+        self._identity = msgspec.structs.replace(self._identity, host=request.host)
+        return True
+
+    def _open_replica(self) -> History:
+        if self._replica is not None:
+            self._replica.close()
+            self._replica = None
         try:
             self._replica = open_replica(self._directory)
         except CorruptStoreError as error:
             _logger.warning("the mirror in %s is corrupt: %s", self._directory, error)
-        version = EMPTY_VERSION if self._replica is None else self._replica.version
-        term = max(term, request.term, version.term) + 1
-        self._owner = _OWNER.pack(_OWNER_MAGIC, request.epoch, term)
-        file_io.write_range(self._owner_fd, 0, self._owner)
-        file_io.sync_file(self._owner_fd)
-        if not owner:
-            sync_path(self._directory)
-        damaged_pieces = [] if self._replica is None else self._replica.find_damaged_pieces()
-        send_message(self._connection, protocol.Opened(term, version, damaged_pieces))
+        return History() if self._replica is None else self._replica.get_history()
+
+    def _acknowledge_frames(self, replica: Replica) -> None:
+        """Send `Synced`, once the identity names the epoch in which `replica` is complete."""
+        epoch = replica.get_history().get_epoch()
+        if epoch not in (NO_EPOCH, self._identity.epoch):
+            self._identity = msgspec.structs.replace(self._identity, epoch=epoch)
+            write_identity(self._directory, self._identity)
+        send_message(self._connection, protocol.Synced(replica.version.sequence))
 
     def _append_frame(self, replica: Replica, frame: Frame) -> None:
         if self._is_payload_dirty:
@@ -188,7 +223,7 @@ class _Session:
             self._is_payload_dirty = False
         replica.append_frame(frame)
         self._report_disk_status(replica)
-        send_message(self._connection, protocol.Synced(frame.sequence))
+        self._acknowledge_frames(replica)
         # A freed extent is reused in a later frame at the earliest.
         for position, size, checksum in frame.piece_changes:
             if checksum == REMOVED and size >= MIN_BACKING_SIZE:
@@ -213,7 +248,7 @@ class _Session:
                     replica.close()
                 self._replica = install_replica(staging)
                 self._staging = None
-                send_message(self._connection, protocol.Synced(self._replica.version.sequence))
+                self._acknowledge_frames(self._replica)
             case protocol.Fetch() if replica:
                 protocol.send_copy(self._connection, replica.export_files())
             case _:

@@ -118,7 +118,9 @@ class Coordinator:
             header[IS_CLOSING] = 1
             for node in self._schedule.nodes.tolist():
                 self._sleeper.wake_process(node, HAS_INPUT)
-        elif self._has_caught_up() and (not self._exchange or self._exchange.have_hosts_caught_up()):
+        elif self._has_caught_up() and (
+            not self._exchange or self._exchange.have_hosts_caught_up()
+        ):
             header[HALTED_GENERATION] = header[GENERATION] + 1
             header[GENERATION] += 1
 

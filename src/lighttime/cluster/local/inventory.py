@@ -1,0 +1,56 @@
+"""Lists the replicas on a host's disk."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.layout import Assignment
+from lighttime.store.identity import ReplicaIdentity, read_identity, write_identity
+from lighttime.store.layout import has_files
+
+
+def read_inventory(state: HostState) -> HostInventory:
+    assignment = state.read_assignment()
+    if assignment is None:
+        return HostInventory()
+    layout = assignment.layout
+    name = layout.get_host_name(assignment.host)
+    inventory = HostInventory(name, layout.epoch, state.read_served_epoch())
+    for directory, identity in _list_replicas(state, assignment):
+        is_mirror = directory.parent == state.mirror_directory
+        (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch
+    return inventory
+
+
+def adopt_replicas(state: HostState, assignment: Assignment) -> None:
+    """Before `assignment` is replaced, store the identities that only it implies."""
+    if not assignment.layout.has_identities:
+        for directory, identity in _list_replicas(state, assignment):
+            write_identity(directory, identity)
+
+
+def _list_replicas(
+    state: HostState, assignment: Assignment
+) -> Iterator[tuple[Path, ReplicaIdentity]]:
+    """Releases up to 0.3.0 wrote no identity. Their replicas count only where they are assigned."""
+    layout, host = assignment.layout, assignment.host
+    if layout.speed is None:
+        return
+    has_served = state.read_served_epoch() == layout.epoch
+    for node, name in enumerate(layout.node_names):
+        mirror_hosts = layout.mirror_hosts[node : node + 1]
+        if not has_served:
+            mirror_hosts += layout.get_previous_mirrors(node)
+        for directory, is_assigned in (
+            (state.get_store_directory(name), layout.node_hosts[node] == host),
+            (state.mirror_directory / str(node), host in mirror_hosts),
+        ):
+            if not has_files(directory):
+                continue
+            identity = read_identity(directory)
+            if identity is None and is_assigned and not layout.has_identities:
+                host_name = layout.get_host_name(host)
+                identity = ReplicaIdentity(layout.run_id, node, host_name, layout.epoch)
+            if identity is not None and (identity.run_id, identity.node) == (layout.run_id, node):
+                yield directory, identity

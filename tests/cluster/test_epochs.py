@@ -1,0 +1,39 @@
+import pytest
+
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.launch.provisioning import _can_continue_epoch
+from lighttime.cluster.placement.epochs import HostInventory, LaunchRecord, plan_epoch
+from lighttime.cluster.placement.layout import HostEntry, Layout
+from lighttime.plan.errors import InputError
+
+A, B = (HostEntry("127.0.0.1", port, name) for port, name in enumerate("ab", 1))
+UNMIRRORED = Layout("0" * 16, ["x", "y"], [0, 1], 1.0, [A, B], has_identities=True)
+DETACHED = LaunchRecord(is_deployed=True, has_served=False)
+
+
+def test_nodes_without_mirrors_move_before_the_clock_has_started():
+    layout = plan_epoch(UNMIRRORED, [A], [HostInventory("a", 0, stores={0: 0})], DETACHED)
+    assert (layout.node_hosts, layout.has_stores) == ([0, 0], False)
+
+
+@pytest.mark.parametrize("inventory", [HostInventory("a", 0, 0, {0: 0}), HostInventory()])
+def test_nodes_without_mirrors_stay_if_the_clock_may_have_started(inventory):
+    with pytest.raises(InputError, match="omits b, whose nodes cannot move"):
+        plan_epoch(UNMIRRORED, [A], [inventory], DETACHED)
+
+
+def test_node_follows_its_store_to_a_renamed_host():
+    inventories = [
+        HostInventory("a", 0, 0, {0: 0}),
+        HostInventory(),
+        HostInventory("b", 0, 0, {1: 0}),
+    ]
+    hosts = [A, HostEntry("127.0.0.1", 3, "new"), HostEntry("127.0.0.1", 2, "renamed")]
+    assert plan_epoch(UNMIRRORED, hosts, inventories, DETACHED).node_hosts == [0, 2]
+
+
+@pytest.mark.parametrize("is_active", [True, False])
+def test_empty_host_begins_an_epoch_unless_the_others_are_active(is_active):
+    layout = Layout("0" * 16, ["x", "y"], [0, 1], None, [A, B])
+    statuses = [HostStatus(), HostStatus(epoch=0, is_active=is_active)]
+    assert _can_continue_epoch(layout, statuses) == is_active

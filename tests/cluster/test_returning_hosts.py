@@ -1,0 +1,266 @@
+"""Paced runs on hosts that are omitted, return, swap addresses or change their disks."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.cluster.manifest import read_manifest, update_manifest
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.scenarios import both_ways, make_scenario
+from tests.support.stores import flip_byte
+
+EARLY_NAMES = {"early0", "early1", "early2"}
+RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+
+
+class Cluster:
+    """A run of two nodes whose only contact is far away, so that every bundle stays in custody."""
+
+    def __init__(self, testbed):
+        self.testbed = testbed
+        self.run_directory = testbed.directory / "run"
+        self.daemons = {}
+        self.launcher = None
+        self.names = set()
+
+    def start_daemons(self, *names):
+        for name in names:
+            port = self.daemons[name].port if name in self.daemons else None
+            self.daemons[name] = self.testbed.start_daemon(name, port)
+
+    def write_hosts_file(self, names):
+        """Without weights, the nodes are on the first host and their mirrors on the others."""
+        path = self.testbed.write_hosts_file([self.daemons[name] for name in names])
+        path.write_text(path.read_text().replace("weight = 1\n", ""))
+        return path
+
+    def start_run(self, names, *options):
+        self.start_daemons(*names)
+        scenario = make_scenario(both_ways("rover", "earth", 900_000, 10**6, 1e5, 1), end=10**6)
+        write_files(self.testbed.directory / "scenario", format_scenario(scenario))
+        if names:
+            options += ("--hosts", self.write_hosts_file(names))
+        arguments = ("run", "scenario", "--out", "run", "--speed", 1, *options)
+        self.launcher = self.testbed.start_command(*arguments)
+        wait_for_status(self.run_directory, "running")
+        self.submit_bundle("early")
+
+    def unpack_run(self, name):
+        """Restore a run of an earlier release, whose processes were killed on hosts a and b."""
+        directory = self.testbed.directory
+        with tarfile.open(Path(__file__).parent / "data/interrupted-mirrored-runs.tar.xz") as file:
+            file.extractall(directory / "archive", filter="data")
+        for path in (directory / "archive" / name).iterdir():
+            path.rename(directory / path.name)
+        shutil.rmtree(directory / "archive")
+        ports = {name: self.testbed.reserve_port() for name in "ab"}
+        for path in [directory / "run/run.json", *directory.rglob("assignment.json")]:
+            record = json.loads(path.read_text())
+            for host in record["layout"]["hosts"]:
+                host["port"] = ports[host["name"]]
+            path.write_text(json.dumps(record))
+        update_manifest(self.run_directory, key_file=str(self.testbed.key_file))
+        return ports
+
+    def start_resume(self, names):
+        if self.launcher:
+            self.launcher.kill()
+        options = ("--hosts", self.write_hosts_file(names)) if names else ()
+        self.launcher = self.testbed.start_command("resume", "run", *options)
+        return self.launcher
+
+    def begin_epoch(self, names):
+        epoch = read_manifest(self.run_directory).layout.epoch
+        launcher = self.start_resume(names)
+
+        def is_deployed():
+            assert launcher.process.poll() is None, launcher.read_output()
+            manifest = read_manifest(self.run_directory)
+            return manifest.layout.epoch > epoch and manifest.is_deployed
+
+        wait_until(is_deployed, "a new epoch is deployed")
+
+    def move_run(self, names):
+        self.begin_epoch(names)
+        wait_for_status(self.run_directory, "running")
+
+    def block_mirrors(self, name):
+        """Keep host `name` from filling mirrors; return the file whose deletion ends that."""
+        run_id = read_manifest(self.run_directory).layout.run_id
+        path = self.testbed.directory / name / "runs" / run_id / "mirrors"
+        shutil.rmtree(path, ignore_errors=True)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+        return path
+
+    def replace_disk(self, name, source=None):
+        self.daemons[name].cut_power()
+        self.testbed.scan_logs()
+        shutil.rmtree(self.daemons[name].directory)
+        if source:
+            source.rename(self.daemons[name].directory)
+        self.start_daemons(name)
+
+    def copy_disk(self, name, copy_name):
+        self.daemons[name].cut_power()
+        copy = shutil.copytree(self.daemons[name].directory, self.testbed.directory / copy_name)
+        self.start_daemons(name)
+        wait_for_status(self.run_directory, "running")
+        return copy
+
+    def submit_bundle(self, name):
+        with Client(self.run_directory) as client:
+            client.submit("rover", "earth", name.encode(), name=name)
+        self.names.add(name)
+
+    def check_bundles(self):
+        self.testbed.run_command("stop", "run")
+        self.testbed.run_command("extract", "run", "--out", "out")
+        paths = (self.testbed.directory / "out").rglob("[!.]*")
+        saved = {path.name: path.read_text() for path in paths if path.is_file()}
+        assert saved == {name: name for name in self.names}
+
+
+@pytest.fixture
+def cluster(testbed):
+    testbed.expected_exception = "^FencedError"
+    return Cluster(testbed)
+
+
+def test_nodes_do_not_move_back_to_an_outdated_store(cluster):
+    cluster.start_run("ab")
+    cluster.daemons["a"].cut_power()
+    cluster.move_run("b")
+    cluster.submit_bundle("late")
+    blocker = cluster.block_mirrors("a")
+    cluster.start_daemons("a")
+    cluster.begin_epoch("ab")
+    assert "omits b, and no other host has a complete" in cluster.start_resume("a").wait_for_exit(2)
+    blocker.unlink()
+    cluster.start_resume("ab")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.move_run("a")
+    cluster.check_bundles()
+
+
+def test_outdated_mirror_is_not_used_and_the_lost_disk_can_return(cluster, tmp_path):
+    cluster.testbed.expected_exception += "|StoreError"
+    cluster.start_run("ab")
+    cluster.daemons["b"].cut_power()
+    cluster.move_run("a")
+    cluster.submit_bundle("late")
+    backup = cluster.copy_disk("a", "backup")
+    cluster.replace_disk("a")
+    cluster.start_daemons("b")
+    assert "its mirror has no complete copy" in cluster.start_resume("ab").wait_for_exit(1)
+    cluster.replace_disk("a", backup)
+    cluster.move_run("ab")
+    cluster.check_bundles()
+
+
+def test_interrupted_change_of_mirrors_continues_from_the_earlier_ones(cluster):
+    cluster.start_run("ab")
+    blocker = cluster.block_mirrors("c")
+    cluster.start_daemons("c")
+    cluster.begin_epoch("ac")
+    cluster.daemons["a"].cut_power()
+    blocker.unlink()
+    cluster.move_run("bc")
+    cluster.check_bundles()
+
+
+def test_disk_of_an_earlier_epoch_starts_no_node(cluster):
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    snapshot = cluster.copy_disk("a", "snapshot")
+    cluster.move_run("ab")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.replace_disk("a", snapshot)
+    (host,) = find_local_hosts(cluster.daemons["a"].directory)
+    wait_until(lambda: not host.get_status().is_active, "the outdated host is inactive")
+    cluster.check_bundles()
+
+
+def test_swapped_addresses_are_refused_until_they_are_corrected(cluster):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    a, b = cluster.daemons.values()
+    for daemon in (a, b):
+        daemon.cut_power()
+    a.port, b.port = b.port, a.port
+    cluster.start_daemons("a", "b", "c")
+    a, b, _ = cluster.daemons.values()
+    a.port, b.port = b.port, a.port
+    assert "files of host b; expected those of host a" in cluster.start_resume("abc").wait_for_exit(
+        2
+    )
+    assert not list(a.directory.glob("runs/*/mirrors"))
+    a.port, b.port = b.port, a.port
+    cluster.move_run("abc")
+    cluster.check_bundles()
+
+
+def test_copy_of_a_live_daemon_starts_no_node(cluster):
+    cluster.start_run("ab")
+    (host,) = find_local_hosts(cluster.copy_disk("a", "copy"))
+    cluster.start_daemons("copy")
+    wait_until(lambda: not host.get_status().is_active, "the copy is inactive")
+    cluster.submit_bundle("late")
+    assert not read_manifest(cluster.run_directory).failure
+    cluster.check_bundles()
+
+
+def test_lost_store_is_reported_although_no_launcher_saw_the_clock(cluster):
+    cluster.testbed.expected_exception = "StoreError"
+    cluster.start_run("a")
+    cluster.launcher.kill()
+    update_manifest(cluster.run_directory, has_started=False, served_epoch=-1)
+    cluster.replace_disk("a")
+    assert "is empty and it has no mirror" in cluster.start_resume("").wait_for_exit(1)
+
+
+@pytest.mark.parametrize("has_identity", [True, False])
+def test_corrupt_store_is_kept_after_a_fast_forward(cluster, has_identity):
+    cluster.testbed.expected_exception = "CorruptStoreError"
+    cluster.start_run("", "--fast-forward", "1000s")
+    cluster.launcher.kill()
+    (host,) = find_local_hosts(cluster.run_directory)
+    host.kill_processes()
+    host.state.served_path.unlink()
+    directory = host.state.get_store_directory("rover")
+    if not has_identity:
+        (directory / "identity").unlink()
+    flip_byte(directory / "current/log-0", 16)
+    assert "is corrupt and it has no mirror" in cluster.start_resume("").wait_for_exit(1)
+    assert b"early" in (directory / "current/payload").read_bytes()
+
+
+@pytest.mark.parametrize("change", ["none", "omitted", "empty"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_interrupted_run_of_an_earlier_release_keeps_its_bundles(cluster, release, change):
+    ports = cluster.unpack_run(f"{release}-paced")
+    cluster.names |= EARLY_NAMES
+    if change != "none":
+        shutil.rmtree(cluster.testbed.directory / "a")
+    for name in "b" if change == "omitted" else "ab":
+        cluster.daemons[name] = cluster.testbed.start_daemon(name, ports[name])
+    if change == "none":
+        cluster.start_resume("")
+        wait_for_status(cluster.run_directory, "running")
+    else:
+        cluster.move_run(cluster.daemons)
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_mirrored_fast_forward_of_an_earlier_release_is_recomputed(cluster):
+    for name, port in cluster.unpack_run("0.2.0-fast-forward").items():
+        cluster.testbed.start_daemon(name, port)
+    cluster.start_resume("").wait_for_exit()
+    assert read_summary(cluster.run_directory)["bundles"]["delivered"] == 200
