@@ -4,8 +4,7 @@
 - **Symptom:** `creation_time` 601.7 and `delivery_time` 211.0.
 - **Cause:** A lagging node dates a submission by the wall clock, and the mailbox of an ended run used
   the node's end as the handover time.
-- **Fix:** The handover time is at least the creation time.
+- **Fix:** The handover time, and each time in `explain`, is at least the creation time.
 - **Failed attempts:** None.
 - **Cost:** None.
-- **Test:** `tests/client/test_output_directory.py`:
-  `test_bundle_of_a_lagging_node_is_not_delivered_before_its_creation`.
+- **Test:** `tests/client/test_lagging_source.py`.

@@ -3,7 +3,7 @@
 - **Found by:** An independent test of 8896c97, operator part:
   `operator-lost-store-strands-other-bundles`.
 - **Symptom:** `extract` required an ended run, and a run with a lost store can never end.
-- **Cause:** As above; and one unreadable store aborted the inventory.
+- **Cause:** `extract` required `closed_nodes`, and one unreadable store aborted the inventory.
 - **Fix:** `extract` also reads a failed run: its readable stores, or on hosts their mirrors. It names
   the others and exits with 1. It changes nothing, so the run can still be repaired.
 - **Failed attempts:** None.

@@ -13,9 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from lighttime.client import Client, EndpointBusyError, Receiver, output_directory
-from lighttime.client.ended_mailbox import EndedNode
 from lighttime.client.held_bundles import (
-    HeldBundles,
     export_held_bundles,
     get_index_path,
     load_held_bundles,
@@ -182,11 +180,3 @@ def test_extract_fails_if_a_fragment_is_gone(tmp_path, capsys):
     get_index_path(run.directory, 0).write_bytes(content)
     status, output = capture_command(capsys, "extract", run.directory, "--out", tmp_path / "out")
     assert (status, "some fragments are gone" in output) == (1, True)
-
-
-def test_bundle_of_a_lagging_node_is_not_delivered_before_its_creation(ended_directory):
-    held = load_held_bundles(ended_directory, 1, "earth")
-    index = replace(held.index, time=0, mailbox_values={}, delivered={})
-    node = EndedNode(ended_directory, 1, "earth", HeldBundles(index, held.payload_path))
-    (copy,) = index.copies
-    assert node.get_mailbox("bundles", 1).get_entry(1)[2] == copy.header.origin > 0

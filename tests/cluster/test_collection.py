@@ -172,7 +172,8 @@ def test_damaged_held_files_are_fetched_again_and_never_acknowledged(held_run, t
 def test_failed_run_gives_its_bundles_from_a_mirror(held_run, tmp_path):
     held_run.daemons[held_run.store.parents[3].name].cut_power()
     update_manifest(held_run.directory, failure="the nodes cannot close")
-    assert "cannot fetch" in held_run.run_command("extract", "--out", tmp_path / "out")
+    output = held_run.run_command("extract", "--out", tmp_path / "out", expected_status=1)
+    assert ("the run has failed" in output, "cannot read the bundles" in output) == (True, False)
     assert read_files(tmp_path / "out") == CONTENTS
     assert not (held_run.directory / "held").exists()
 

@@ -76,7 +76,10 @@ def extract_command(
         print(describe_report(converter.build_report(entry)))
     for problem in group_messages(inventory.problems):
         print(f"error: {problem}", file=sys.stderr)
-    if unsaved_count or inventory.problems:
+    if not manifest.closed_nodes:
+        message = "the run has failed, so a store may be outdated and bundles may be missing"
+        print(f"error: {message}: {manifest.failure}", file=sys.stderr)
+    if unsaved_count or inventory.problems or not manifest.closed_nodes:
         raise typer.Exit(1)
     if not inventory.submissions and not inventory.reports:
         print(f"{run_directory} holds no client bundle and no unread report.")

@@ -185,7 +185,10 @@ def build_explanation(
             Event(offer["created"], source.node, 0, "submitted before the run"),
             Event(0, offer["node"], 0, "in custody as backlog"),
         ]
-    events += list_events(run, records, offsets, offer["destination"])
+    events += [  # a lagging source dates a client's submission ahead of its own plan time
+        event._replace(time=max(event.time, offer["created"]))
+        for event in list_events(run, records, offsets, offer["destination"])
+    ]
     named = [
         ExplainedEvent(
             event.time, run.get_name(event.node), event.text, run.format_time(event.time)
