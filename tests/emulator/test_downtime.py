@@ -1,7 +1,5 @@
 """A stop or a kill while a node is down after a scripted crash."""
 
-import pytest
-
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import Simulation
 from lighttime.plan.constants import SECOND
@@ -15,7 +13,6 @@ def make_crashing_run_config():
     return make_run_config(both_ways("a", "b", 9800, 10_000), [flow], crashes=[("a", 600, 9000)])
 
 
-@pytest.mark.xfail(strict=True, reason="the summary lists the recovery at the stop as a restart")
 def test_stop_ends_a_node_that_is_down_at_the_time_of_the_stop():
     run_config = make_crashing_run_config()
     simulation = Simulation(run_config)

@@ -15,7 +15,7 @@ from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix, 
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
-from lighttime.emulator.sync.table import HAS_INPUT
+from lighttime.emulator.sync.table import HAS_INPUT, IS_CLOSING
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
@@ -229,5 +229,8 @@ def test_crashed_node_does_not_wait_for_the_sync_of_a_neighbor_that_has_closed()
         closed.attach_node()
         assert not crashed.have_neighbors_synced()
         context, sync = host.contexts[1], host.syncs[1]
-        UnpacedLoop(context, sync, StatusWriter(context, sync), Checkpoints(context)).close()
+        host.table.header[IS_CLOSING] = 1
+        loop = UnpacedLoop(context, sync, StatusWriter(context, sync), Checkpoints(context))
+        loop.run_until_stop()
+        loop.close()
         assert crashed.have_neighbors_synced()

@@ -5,6 +5,7 @@ from typing import Final
 
 from lighttime.emulator.ledger_prefix import LedgerPrefix
 from lighttime.emulator.payload_index import PayloadIndex, merge_extents
+from lighttime.ledger.schema import ROW_BYTES
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.agent import Agent
@@ -16,6 +17,29 @@ MAX_BUFFERED_ROWS: Final = 8192
 MAX_RETIRED_SIZE: Final = 64_000_000
 # The stored `Value` that makes a recovery generate the payloads of all its copies again.
 UNWRITTEN_PAYLOADS: Final = "unwritten_payloads"
+# A node with this much in queued commits runs no event.
+_MAX_QUEUED_ROWS: Final = 16 * MAX_BUFFERED_ROWS
+_MAX_QUEUED_SIZE: Final = 4 * MAX_RETIRED_SIZE
+
+
+class Prerequisite:
+    """A signal that arrived at `arrival_time` confirms copies that `node` had stored by `time`."""
+
+    def __init__(self, node: int, time: int, arrival_time: int) -> None:
+        self.node = node
+        self.time = time
+        self.arrival_time = arrival_time
+
+
+class _QueuedCommit:
+    def __init__(self, time: int, records: bytes, rows: bytes, is_snapshot: bool) -> None:
+        self.time = time
+        self.records = records
+        self.rows = rows
+        self.is_snapshot = is_snapshot
+        self.retired_extents: list[tuple[int, int]] = []
+        self.retired_size = 0
+        self.prerequisite: Prerequisite | None = None
 
 
 class Committer:
@@ -23,6 +47,10 @@ class Committer:
 
     The store never sees records beyond a commit point, so what a scripted crash keeps does not
     depend on when the commits were written.
+
+    With `defers_releases`, a commit stays in a queue until the next hops have synced the copies
+    that replace its releases. Each custody signal begins a commit, which therefore waits only for
+    an earlier plan time.
     """
 
     def __init__(
@@ -53,6 +81,11 @@ class Committer:
         self.protected_size = 0  # of the payload file, as an earlier process left it
         self.protected_time = 0
         self._released_extents: deque[tuple[int, list[tuple[int, int]]]] = deque()
+        self.defers_releases = False
+        self._prerequisite: Prerequisite | None = None  # of the next queued commit
+        self._queue: deque[_QueuedCommit] = deque()
+        self._queued_row_count = 0
+        self._queued_size = 0
 
     def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
         """Make the first commit of a recomputed node supersede its store's records."""
@@ -95,6 +128,9 @@ class Committer:
     def suspend_records(self) -> None:
         """Store no records before a snapshot: a restored node's store has later ones."""
         self.needs_snapshot = self.has_record_gap = not self._is_snapshot
+        self.defers_releases = False
+        for commit in self._queue:
+            commit.records, commit.is_snapshot = b"", False
 
     def add_commit_point(self, agent: Agent) -> None:
         self.needs_sync = self.needs_sync or self._journal.needs_sync
@@ -124,8 +160,37 @@ class Committer:
         """Return whether a custody signal depends on commits after `durable_ticket`."""
         return self.needs_signal_sync or self.signal_ticket > durable_ticket
 
-    def write_commit(self, now: int, wait: bool) -> int:
-        """Write all commit points so far, and return the ticket. With `wait`, it is durable."""
+    def write_commit(self, now: int, wait: bool) -> None:
+        """Write all commit points so far. With `wait`, they are durable.
+
+        With `defers_releases`, they are only queued.
+        """
+        self.queue_commit(now)
+        if not self.defers_releases:
+            self.write_queued_commits(None, wait)
+
+    def await_next_hop(self, now: int, node: int, time: int) -> None:
+        """Write nothing from here on before `node` has synced its events up to plan time `time`."""
+        self.queue_commit(now)
+        self._prerequisite = Prerequisite(node, time, now)
+
+    def get_prerequisite(self) -> Prerequisite | None:
+        """Return that of the first queued commit."""
+        return self._queue[0].prerequisite if self._queue else None
+
+    def is_queue_full(self) -> bool:
+        return self._queued_row_count > _MAX_QUEUED_ROWS or self._queued_size > _MAX_QUEUED_SIZE
+
+    def can_write_queue(self, synced_times: memoryview | None) -> bool:
+        """`synced_times` is that of the `SyncTable`; None ignores the prerequisites."""
+        prerequisite = self.get_prerequisite()
+        if prerequisite is None or synced_times is None:
+            return len(self._queue) > 0
+        synced_time: int = synced_times[prerequisite.node]
+        return synced_time > prerequisite.time
+
+    def queue_commit(self, now: int) -> None:
+        """Encode all commit points so far."""
         if not self._journal.uncommitted_count:
             self._row_count = self._ledger.row_count
             self._time = now
@@ -133,22 +198,47 @@ class Committer:
             self._journal.take_commit(0, 0)
         records = self._journal.take_commit(max(self._time, self.paced_time), self.max_lag)
         rows = self._ledger.take_rows(self._row_count)
+        commit = _QueuedCommit(now, records, rows, self._is_snapshot)
+        commit.retired_extents, self._retired_extents = self._retired_extents, []
+        commit.retired_size = self._retired_size
+        commit.prerequisite, self._prerequisite = self._prerequisite, None
+        self._queue.append(commit)
+        self._queued_row_count += self._row_count
+        self._queued_size += self._retired_size
+        if self._is_snapshot:
+            self._snapshot_time = now
+        self._row_count = self._retired_size = 0
+        self._is_snapshot = False
+
+    def write_queued_commits(self, synced_times: memoryview | None, wait: bool) -> int:
+        """Join the commits for which `can_write_queue` holds. Return their ticket, or else 0."""
+        commits: list[_QueuedCommit] = []
+        records: list[bytes] = []
+        while self.can_write_queue(synced_times):
+            commit = self._queue.popleft()
+            commits.append(commit)
+            if commit.is_snapshot:
+                records.clear()
+            records.append(commit.records)
+        if not commits:
+            return 0
+        rows = b"".join([commit.rows for commit in commits])
+        self._queued_row_count -= len(rows) // ROW_BYTES
         if self.ledger_prefix is not None:
             rows = self.ledger_prefix.remove_stored_rows(rows)
         store = self.store
-        ticket = store.commit(records, rows, snapshot=self._is_snapshot, wait=wait)
+        is_snapshot = any(commit.is_snapshot for commit in commits)
+        ticket = store.commit(b"".join(records), rows, snapshot=is_snapshot, wait=wait)
         if self.needs_sync:
             self.sync_ticket = ticket
         if self.needs_sync or self.needs_signal_sync:
             self.signal_ticket = ticket
-        if self._retired_extents:
-            self._released_extents.append((now, merge_extents(self._retired_extents)))
+        self.needs_sync = self.needs_signal_sync = False
+        extents = [extent for commit in commits for extent in commit.retired_extents]
+        if extents:
+            self._queued_size -= sum([commit.retired_size for commit in commits])
+            self._released_extents.append((commits[-1].time, merge_extents(extents)))
             self.free_released_space(self._confirmed_time)
-        if self._is_snapshot:
-            self._snapshot_time = now
-        self._retired_extents = []
-        self._row_count = self._retired_size = 0
-        self._is_snapshot = self.needs_sync = self.needs_signal_sync = False
         if store.needs_snapshot():
             self.request_snapshot()
         return ticket

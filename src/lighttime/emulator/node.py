@@ -319,6 +319,12 @@ class EmulatedNode(ChannelOutput):
         if is_passive_event:
             assert len(self.outbox) == frame_count and self.context.get_next_deadline() >= deadline
 
+    def _await_signal_source(self, batch: Batch) -> None:
+        block = None if batch.tail is None else batch.tail.block
+        signal = None if block is None else block.signal
+        if signal is not None and signal.accepted and signal.destination == self.index:
+            self.committer.await_next_hop(self.now, signal.source, signal.created)
+
     def _process_frame(self, is_up: bool) -> Batch:
         inbound = self._inbox.pop_timer()
         assert isinstance(inbound, InboundFrame)
@@ -326,6 +332,8 @@ class EmulatedNode(ChannelOutput):
         end: int = frame.end
         arrival: int = frame.arrival
         if is_up and arrival + self._processing_delay > self._last_crash_time:
+            if self.committer.defers_releases:
+                self._await_signal_source(frame.batch)
             redundant_size = self.agent.receive_batch(peer, link, arrival, frame.batch)
             wall_delay = 0
             if self._speed:

@@ -23,7 +23,7 @@ _MAX_UNLOGGED_SIZE: Final = 64_000
 _MIN_COMMIT_PERIOD: Final = 100 * MILLISECOND
 _COMMIT_PERIOD_PER_NODE: Final = 4 * MILLISECOND
 _STATUS_PERIOD_DIVISOR: Final = 4
-_SYNC_POLL_PERIOD: Final = 2 * MILLISECOND
+_SYNC_POLL_PERIOD_DIVISOR: Final = 50
 
 
 class UnpacedLoop:
@@ -49,11 +49,15 @@ class UnpacedLoop:
         node_count = len(context.routes) - context.routes.count(context.table.coordinator)
         self._commit_period = max(_MIN_COMMIT_PERIOD, node_count * _COMMIT_PERIOD_PER_NODE)
         self._status_period = max(_MIN_COMMIT_PERIOD, self._commit_period // _STATUS_PERIOD_DIVISOR)
+        self._sync_poll_period = self._commit_period // _SYNC_POLL_PERIOD_DIVISOR
         self._commit_deadline = 0
         self._status_deadline = 0
         self._wake_deadline = 0  # later, so that a grant usually comes first
         self._is_halted = False
-        self._is_sync_requested = False
+        # Plan times. The node polls until it has synced the events before the first two.
+        self._requested_time = 0  # a process waits for those events
+        self._overdue_time = 0  # they are older than a commit period
+        self._commit_time = 0  # as of the last periodic commit
         self._has_finished = False
         if run_config.speed is None:
             status.phase = PHASE_RUNNING
@@ -77,7 +81,7 @@ class UnpacedLoop:
             if sync.node.committer.is_write_due():
                 self._commits.write_commit(False)
             if clock.take_flag(SYNC_REQUEST):
-                self._is_sync_requested = True
+                self._requested_time = sync.node.now + 1
                 self._status_deadline = self._commit_deadline = 0
             if now >= self._status_deadline:
                 self._run_periodic_tasks(now)
@@ -85,9 +89,12 @@ class UnpacedLoop:
                 clock.wait_for_wake(0, 0)
                 now = monotonic_ns()
             elif (sync.node.has_crashed or event_time > self._end_time) and self._is_done():
-                return
+                break
             else:
                 now = sync.wait_for_grant(now, self._wake_deadline - now)
+        while not self._commits.flush_commits():
+            sync.wait_for_input(self._sync_poll_period)
+        self._commits.detach_node()
 
     def is_complete(self) -> bool:
         """Return whether the node has run all events of this loop."""
@@ -98,7 +105,6 @@ class UnpacedLoop:
         node.close(self._end_time if self.is_complete() else node.now)
         if node.committer.ledger_prefix is not None:
             node.committer.ledger_prefix.check_complete()
-        self._commits.publish_close()
         self._status.write_status(self._end_time)
 
     def _run_events(self) -> int:
@@ -109,7 +115,7 @@ class UnpacedLoop:
             return node.now
         time = sync.inbox.get_next_time()
         limit = min(sync.clock.safe_time, self._end_time + 1)
-        if time >= limit or self._is_halted or sync.is_blocked():
+        if time >= limit or self._is_blocked():
             return time
         self._commits.begin_step(time)
         event_count = size = 0
@@ -136,8 +142,12 @@ class UnpacedLoop:
         wake_time = max(safe_time, min(event_time, end_time)) if safe_time <= end_time else NEVER
         sync.report_times(bound, wake_time)
         return event_time < min(safe_time, end_time + 1) and not (
-            self._is_halted or sync.node.has_crashed or sync.is_blocked()
+            sync.node.has_crashed or self._is_blocked()
         )
+
+    def _is_blocked(self) -> bool:
+        sync = self._sync
+        return self._is_halted or sync.is_blocked() or sync.node.committer.is_queue_full()
 
     def _begin_generation(self) -> None:
         clock = self._sync.clock
@@ -162,19 +172,29 @@ class UnpacedLoop:
         self._table.logged_times[self._sync.node.index] = self._log.end_time
 
     def _run_periodic_tasks(self, now: int) -> None:
-        is_checkpoint_due = self._checkpoints.is_due(self._sync.node)
+        node, commits = self._sync.node, self._commits
+        is_checkpoint_due = self._checkpoints.is_due(node)
         if now >= self._commit_deadline or is_checkpoint_due:
             self._commit_deadline = now + self._commit_period - now % self._commit_period
             self._write_log()
             self._sync.outbox.drop_logged_messages()
             self._sync.outbox.close_idle_connections()
-            self._commits.write_commit(False)
+            commits.write_commit(False)
+            self._overdue_time, self._commit_time = self._commit_time, node.now + 1
+        elif commits.can_write_queue():
+            commits.write_commit(False)
         if is_checkpoint_due:
             self._checkpoints.write_checkpoint(self._sync)
-        if self._commits.release_synced_commits():
-            self._is_sync_requested = False
-        is_urgent = self._is_sync_requested or self._sync.node.has_crashed
-        period = _SYNC_POLL_PERIOD if is_urgent else self._status_period
+        commits.release_synced_commits()
+        unsynced_time = commits.get_unsynced_time()
+        if is_awaited := (
+            unsynced_time < self._requested_time
+            or node.has_crashed
+            or node.committer.is_queue_full()
+        ):
+            commits.request_next_hop_sync()
+        is_urgent = is_awaited or unsynced_time < self._overdue_time
+        period = self._sync_poll_period if is_urgent else self._status_period
         self._status_deadline = now + period - now % period
         self._wake_deadline = self._status_deadline + period // 2
         self._status.write_status(self._end_time + (self._pacing_time < NEVER))
@@ -183,15 +203,16 @@ class UnpacedLoop:
         """Finish a node that has no event left, and return whether the loop must end."""
         if self._sync.node.has_crashed:
             # Recovery frees the extents of all released copies.
-            return self._commits.have_neighbors_synced()
+            return self._commits.flush_commits() and self._commits.have_neighbors_synced()
         if not self._has_finished and self.is_complete():
-            self._has_finished = True
             self._write_log()
-            self._status.phase = PHASE_FINISHED
-            if self._pacing_time < NEVER:
-                self._log.sync_chunks()
-                self._status.phase = PHASE_RUNNING
-            self._commits.write_commit(True)
+            self._requested_time = NEVER
+            if self._commits.flush_commits():
+                self._has_finished = True
+                self._status.phase = PHASE_FINISHED
+                if self._pacing_time < NEVER:
+                    self._log.sync_chunks()
+                    self._status.phase = PHASE_RUNNING
             self._run_periodic_tasks(monotonic_ns())
         row = self._status.row
         # A paced neighbor closes without the coordinator, which then cannot halt this node.

@@ -17,14 +17,28 @@ from lighttime.analysis.metrics.outcomes import list_undelivered, sum_outcomes
 from lighttime.analysis.metrics.paths import compute_mean_hops
 from lighttime.analysis.metrics.wall_delay import summarize_wall_delay_errors
 from lighttime.analysis.summary import NodeSummary, Restart, Summary
-from lighttime.analysis.tables import sort_table
+from lighttime.analysis.tables import Table, sort_table
 from lighttime.plan.constants import NEVER, SECOND, UNLIMITED
-from lighttime.plan.model import Plan
+from lighttime.plan.model import IntArray, Plan
 from lighttime.scenario.run_config import RunConfig
 
 
-def _summarize_nodes(plan: Plan, result: StageResult, tables: Evidence) -> list[NodeSummary]:
-    nodes, restarts = sort_table(tables["nodes"], "node"), tables["restarts"]
+def _select_restarts(run_config: RunConfig, restarts: Table, end_times: IntArray) -> Table:
+    """Omit the recovery with which a node that is down at a stop lists its copies."""
+    end = run_config.plan.end
+    scheduled = {
+        (crash.node, min(crash.time + crash.downtime, end)) for crash in run_config.crashes
+    }
+    pairs = zip(restarts.node.tolist(), restarts.time.tolist(), strict=True)
+    is_scheduled = np.array([pair in scheduled for pair in pairs], np.bool_)
+    is_at_stop = (restarts.scripted != 0) & (restarts.time == end_times[restarts.node])
+    return sort_table(restarts[is_scheduled | ~is_at_stop], "time", "node")
+
+
+def _summarize_nodes(
+    plan: Plan, result: StageResult, tables: Evidence, restarts: Table
+) -> list[NodeSummary]:
+    nodes = sort_table(tables["nodes"], "node")
     restart_counts = np.bincount(restarts.node, minlength=len(nodes))
     unscripted_counts = np.bincount(restarts.node[restarts.scripted == 0], minlength=len(nodes))
     return [
@@ -53,7 +67,7 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
     end_time = int(end_times.max())
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
     links, airtime = summarize_links(run_config, tables["airtime"], end_times)
-    restarts = sort_table(tables["restarts"], "time", "node")
+    restarts = _select_restarts(run_config, tables["restarts"], end_times)
     summary = Summary(
         scenario=run_config.name,
         seed=run_config.seed,
@@ -83,7 +97,7 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
         ],
         flows=summarize_flows(plan, outcomes, tables["latencies"], partial(format_stream, plan)),
         links=links,
-        nodes=_summarize_nodes(plan, result, tables),
+        nodes=_summarize_nodes(plan, result, tables, restarts),
     )
     has_evidence = all(violation.promise != "evidence" for violation in summary.violations)
     if has_evidence and end_times.min() < plan.end:

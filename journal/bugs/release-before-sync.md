@@ -1,0 +1,21 @@
+# An unpaced node wrote a release before the next hop had synced its copy
+
+- **Cases:** `replay-known-k5-release-before-next-hop-sync`.
+- **Found by:** an independent test of 8896c97, replay part (K5).
+- **Symptom:** In a fault-free chain, 40 to 44% of 7,880 release records were durable before the
+  next hop's record of the copy.
+- **Cause:** An unpaced node sends its custody signal at once, and its receiver wrote each commit at
+  once.
+- **Fix:** A signal with acceptances ends the current commit. The next one stays in a queue until
+  the signal's source has synced the plan time at which it issued the signal. Each wait is for an
+  earlier plan time, so opposing flows cannot deadlock. Events go on until 131,072 rows or 256 MB of
+  released payloads are queued. A node drains its queue before it finishes, closes or forks a
+  successor. A recomputation still rewrites a store from an earlier plan time, so the order does not
+  hold between stores until it has caught up.
+- **Failed attempts:** Holding whole periodic commits was rejected on paper: with opposing flows,
+  each node's commit has copies for which the other's waits.
+- **Cost:** Opposing flows need one sync per alternation of their signals, 66 in 12 hours of
+  Halcyon. Two small plans, uncompiled and on a loaded machine, took 18 to 22 s and 10 to 14 s,
+  against 22 to 51 s and 12 to 13 s before. A stop of an unpaced run now waits for the hosts of its
+  next hops.
+- **Test:** `tests/emulator/test_deferred_releases.py`.

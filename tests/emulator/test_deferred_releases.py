@@ -1,0 +1,46 @@
+"""In an unpaced run, a release is written only after the next hop has synced its copy."""
+
+import numpy as np
+
+from lighttime.emulator.in_process import Simulation
+from lighttime.ledger import schema
+from lighttime.ledger.columns import view_rows
+from lighttime.plan.constants import EXPEDITED, NEVER
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+
+REASON_COLUMN = 2 + schema.FIELDS[schema.RELEASE].index("reason")
+
+
+def count_written_bundles(store, kind):
+    rows = view_rows(store.get_ledger_rows())
+    rows = rows[rows[:, 1] == kind]
+    if kind == schema.RELEASE:
+        rows = rows[rows[:, REASON_COLUMN] == schema.RELEASED_CUSTODY]
+    return rows[:, 2 + schema.FIELDS[kind].index("count")].sum()
+
+
+def test_opposing_flows_write_each_release_after_the_copy_and_do_not_deadlock():
+    flows = [make_flow(*pair, count=50, interval=60, priority=EXPEDITED) for pair in ("ab", "ba")]
+    run_config = make_run_config(both_ways("a", "b", 0, 4000), flows, payload_mode="virtual")
+    simulation = Simulation(run_config)
+    for node in simulation.nodes:
+        node.committer.defers_releases = True
+    simulation.run_until(run_config.plan.end)
+    for node in simulation.nodes:
+        node.committer.add_commit_point(node.agent)
+        node.committer.queue_commit(node.now)
+
+    synced_times, write_count = np.zeros(2, np.int64), 0
+    while synced_times.min() < NEVER:
+        tickets = []
+        for node, peer in (simulation.nodes, simulation.nodes[::-1]):
+            committer = node.committer
+            tickets.append(committer.write_queued_commits(synced_times.data, True))
+            prerequisite = committer.get_prerequisite()
+            synced_times[node.index] = NEVER if prerequisite is None else prerequisite.arrival_time
+            stored_count = count_written_bundles(peer.committer.store, schema.SIGNAL)
+            assert count_written_bundles(committer.store, schema.RELEASE) <= stored_count
+        assert any(tickets), "both nodes wait for each other"
+        write_count += 1
+    assert write_count > 5
+    assert [count_written_bundles(store, schema.RELEASE) for store in simulation.stores] == [50, 50]
