@@ -54,7 +54,7 @@ def test_submission_larger_than_a_relay():
 
 @pytest.mark.parametrize("endpoint", ["a", "c"])
 @pytest.mark.parametrize(
-    ("size", "relay_storage"), [(4_900_000, 800_000), (4_930_000, 800_000), (3_500_000, 10_000)]
+    ("size", "relay_storage"), [(4_900_000, 800_000), (4_930_000, 800_000), (4_000_000, 10_000)]
 )
 def test_submission_that_nearly_fills_an_endpoint_has_fragments_that_the_relay_can_store(
     endpoint, size, relay_storage
