@@ -3,9 +3,11 @@
 import numpy as np
 
 from lighttime.emulator.in_process import Simulation
+from lighttime.emulator.recomputation import replay_frame_log
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.plan.constants import EXPEDITED, NEVER
+from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 REASON_COLUMN = 2 + schema.FIELDS[schema.RELEASE].index("reason")
@@ -44,3 +46,30 @@ def test_opposing_flows_write_each_release_after_the_copy_and_do_not_deadlock():
         write_count += 1
     assert write_count > 5
     assert [count_written_bundles(store, schema.RELEASE) for store in simulation.stores] == [50, 50]
+
+
+def test_replay_keeps_a_release_in_the_queue_while_the_next_hop_has_not_synced():
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 4000), [make_flow("a", "b")], payload_mode="virtual"
+    )
+    with start_local_nodes(run_config) as host:
+        source, destination = host.syncs[0], host.syncs[1]
+        log = source.inbox.log
+        while True:
+            sync = min(source, destination, key=lambda sync: sync.inbox.get_next_time())
+            if (time := sync.inbox.get_next_time()) > run_config.plan.end:
+                break
+            sync.node.run_event(time)
+            sync.collect_frames()
+            for message in sync.take_messages():
+                descriptor = memoryview(sync.number_message(message).descriptor)
+                host.syncs[message.receiver].inbox.receive_message(None, descriptor)
+        log.write_chunk(run_config.plan.end)
+
+        restarted = host.start_node(0)
+        restarted.inbox.log = log
+        replay_frame_log(host.contexts[0], restarted, None)
+        committer = restarted.node.committer
+        committer.queue_commit(restarted.node.now)
+        committer.write_queued_commits(host.table.synced_times.data, True)
+        assert committer.get_prerequisite().node == 1

@@ -128,7 +128,6 @@ class Committer:
     def suspend_records(self) -> None:
         """Store no records before a snapshot: a restored node's store has later ones."""
         self.needs_snapshot = self.has_record_gap = not self._is_snapshot
-        self.defers_releases = False
         for commit in self._queue:
             commit.records, commit.is_snapshot = b"", False
 

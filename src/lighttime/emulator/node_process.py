@@ -234,6 +234,7 @@ def _run_unpaced(
 
 
 def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -> None:
+    context.table.synced_times[context.node] = NEVER  # a paced node signals only synced copies
     loop = NodeLoop(context, sync, status)
     tcpcl = _serve_applications(context, loop)
     if sync.inbox.log is None:

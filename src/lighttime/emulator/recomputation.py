@@ -130,15 +130,22 @@ def _protect_stored_payloads(context: NodeContext, node: EmulatedNode, log: Fram
 
 
 def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None:
+    """No neighbor can advance before this node has joined, so a replay never waits for a sync."""
     time = sync.inbox.get_next_time()
     while time < end_time:
         node = sync.node
+        committer = node.committer
+        committer.defers_releases = True
         node.run_event(time)
         if node.outbox:
             sync.collect_frames()
         if node.has_crashed:
-            node.committer.store.close()
+            committer.write_queued_commits(None, False)
+            committer.store.close()
             open_successor(context, sync)
-        elif node.committer.is_write_due():
-            node.committer.write_commit(node.now, False)
+        elif committer.is_write_due() or committer.is_queue_full():
+            committer.queue_commit(node.now)
+            committer.write_queued_commits(context.table.synced_times.data, False)
+            if committer.is_queue_full():
+                committer.write_queued_commits(None, False)
         time = sync.inbox.get_next_time()
