@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+import signal
 import socket
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.export.model import HOST
 from lighttime.tuner.export.ports import HopPort, PortsFile
 from tests.support.commands import capture_command, run_main
+from tests.support.namespaces import require_user_namespaces
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 
@@ -99,7 +101,19 @@ def test_invalid_options_are_refused(capsys, options, expected_message):
     assert (status, expected_message in output) == (2, True), output
 
 
+def test_start_is_a_unix_time(tmp_path):
+    command = [sys.executable, "-m", "lighttime", "links", "scenario", "--out", "out"]
+    command += ["--ports", "ports.toml", "--start", "4000000000.25"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        line = process.stdout.readline()
+        process.send_signal(signal.SIGHUP)
+        process.stdout.read()
+    assert ("Unix time 4000000000.250000" in line, process.returncode) == (True, 0)
+    assert pl.read_parquet("out/datagrams.parquet").is_empty()
+
+
 def run_export(tmp_path, capsys, port, program, script):
+    require_user_namespaces()
     assert run_main("tune", "scenario", "--target", program, "--plan-only", "--out", "tuned") == 0
     files = {"start.sh": script, "ports.toml": PortsFile([port], program).format_text()}
     write_files(tmp_path / "tuned" / program / "links", files, overwrite=True)

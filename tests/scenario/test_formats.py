@@ -2,6 +2,7 @@ import json
 import random
 import re
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -235,7 +236,35 @@ def test_conversion_without_losses_round_trips(load_text, format_name, extension
     contacts, nodes = load_text("a.csv", CCSDS + rows)
     text, losses = format_plan(contacts, nodes, format_name)
     assert losses == []
-    assert list_rows(load_text(f"b.{extension}", text)[0]) == list_rows(contacts)
+    expected = list_rows(contacts)
+    if format_name == "ion":  # a contact is split where the opposite delay changes
+        expected[1:2] = [("2", "1", 20, 60, 16000, 7), ("2", "1", 60, 70, 16000, 7)]
+    assert list_rows(load_text(f"b.{extension}", text)[0]) == expected
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_written_ion_contact_lies_in_one_range_with_its_delay(load_text, seed):
+    generator, rows = random.Random(seed), []
+    for hop in ("1,2", "2,1"):
+        times = sorted(generator.sample(range(30), 8))
+        for start, end in pairwise(times):
+            if generator.random() < 0.7:
+                rows.append(f"{hop},{start},{end},8000,{generator.choice((5, 5, 6))},default")
+    contacts, nodes = load_text("a.csv", CCSDS + "\n".join(rows))
+    text, _ = format_plan(contacts, nodes, "ion")
+    ranges = re.findall(r"a range \+(\d+) \+(\d+) (\d \d)", text)
+    for start, end, hop in re.findall(r"a contact \+(\d+) \+(\d+) (\d \d)", text):
+        assert any(h == hop and int(s) <= int(start) < int(end) <= int(e) for s, e, h in ranges)
+
+    def list_seconds(item):
+        return {
+            (row[0], time, row[5])
+            for row in list_rows(item)
+            for time in range(int(row[2]), int(row[3]))
+        }
+
+    written = load_text("b.ionrc", text)[0]
+    assert (list_seconds(written), written.warnings) == (list_seconds(contacts), [])
 
 
 def test_conversion_names_each_loss(load_text):

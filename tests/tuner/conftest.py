@@ -1,13 +1,14 @@
 import pytest
 
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import run_in_process
 from lighttime.tuner import session, tuning
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.remedies import contingencies, sizes
 from lighttime.tuner.result import TuningOptions
 from lighttime.tuner.search import sizing, stages, validation
-from lighttime.tuner.search.targets import apply_link_timing
+from lighttime.tuner.search.targets import build_target_config
 from lighttime.tuner.trials.runner import InlineExecutor
-from tests.support.tuning import replay_scenario
 
 
 @pytest.fixture(autouse=True)
@@ -26,9 +27,11 @@ def reduce_sample_counts(monkeypatch):
 @pytest.fixture
 def tune(tmp_path, monkeypatch):
     def confirm_in_process(scenario, target, directory, observer, deadline, settings, hosts_path):
-        scenario = apply_link_timing(scenario, settings, target)
+        run_config = build_target_config(scenario, settings, target)
         (run_directory := directory / "pending").mkdir(exist_ok=True)
-        return Confirmation(str(run_directory), replay_scenario(scenario, settings))
+        return Confirmation(
+            str(run_directory), audit_ledgers(run_config, run_in_process(run_config))
+        )
 
     def tune_scenario(scenario, **options):
         defaults = {"budget_seconds": 6000, "job_count": 1}

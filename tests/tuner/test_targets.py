@@ -6,7 +6,7 @@ from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
 from lighttime.plan.settings_file import load_settings
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.output.text import list_verdicts
-from lighttime.tuner.search.targets import apply_link_timing
+from lighttime.tuner.search.targets import build_target_config
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 TARGETS = ("ion", "hdtn")
@@ -27,7 +27,7 @@ def make_backlog_scenario(priority, size, deadline):
 
 
 def list_windows(scenario, target, *assignments):
-    table = apply_link_timing(scenario, load_settings(None, assignments), target).plan.contacts
+    table = build_target_config(scenario, load_settings(None, assignments), target).radio
     columns = table.link, table.start / SECOND, table.end / SECOND, table.delay / SECOND
     return list(zip(*(column.round().tolist() for column in columns), strict=True))
 

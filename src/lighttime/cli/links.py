@@ -18,10 +18,11 @@ from lighttime.cluster.launch.run_options import parse_speed
 from lighttime.links.ports import parse_address
 from lighttime.links.report import REPORT_NAME, format_report
 from lighttime.links.session import LinksOptions, emulate_links
-from lighttime.plan.constants import NEVER
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
+from lighttime.scenario.formats.line_reader import parse_number
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.export.model import HOST
@@ -81,7 +82,7 @@ def links_command(
         address=parse_address("--address", address),
         ports_path=ports_path,
         export_directory=export_directory,
-        start_unix_time=None if start is None else parse_duration(start),
+        start_unix_time=None if start is None else parse_number("--start", start, SECOND),
         end=NEVER if end is None else parse_duration(end),
         max_queue_time=parse_duration(max_queue_time),
         capture_selectors=[] if capture_selectors == ["none"] else capture_selectors or ["all"],

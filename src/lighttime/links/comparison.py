@@ -6,9 +6,10 @@ from typing import Final, NamedTuple
 import numpy as np
 import polars as pl
 
+from lighttime.analysis.trial.cancellations import CancelledSubmissions
 from lighttime.analysis.trial.meter import select_records, stack_rows
 from lighttime.analysis.trial.replay import DRAIN_INTERVAL, ReplayLimits, stream_replay
-from lighttime.ledger.schema import DELIVER, TRANSMIT
+from lighttime.ledger.schema import DELIVER, FORWARD, TRANSMIT
 from lighttime.links.audit import summarize_series
 from lighttime.links.summary import Comparison, Deliveries, LinksSummary
 from lighttime.links.traffic import Arrivals
@@ -18,9 +19,10 @@ from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.export.ports import Program
 from lighttime.tuner.export.restrictions import restrict_scenario
-from lighttime.tuner.search.targets import TARGET_MODELS, apply_link_timing
+from lighttime.tuner.search.targets import TARGET_MODELS, build_target_config
 
 SUBMISSIONS_NAME: Final = "submissions.parquet"
 
@@ -30,24 +32,26 @@ class _Result(NamedTuple):
     sent_bytes: list[int]  # per link
 
 
-def _replay_model(scenario: Scenario, counts: IntArray, end: int) -> _Result:
+def _replay_model(run_config: RunConfig, counts: IntArray, end: int) -> _Result:
     """Return the result at `end`, by which flow `i` has `counts[i]` submissions."""
     delivery_times, offsets = np.full(counts.sum(), NEVER), counts.cumsum() - counts
-    sent_bytes = np.zeros_like(scenario.plan.link_source)
+    sent_bytes = np.zeros_like(run_config.plan.link_source)
+    cancelled = CancelledSubmissions(run_config.cancelling_outages)
 
     def add_rows(ledgers: list[bytes]) -> int:
         rows, nodes = stack_rows(ledgers)
         is_before_end = rows[:, 0] < end
         rows, nodes = rows[is_before_end], nodes[is_before_end]
         bursts, ranges = select_records(rows, nodes, TRANSMIT), select_records(rows, nodes, DELIVER)
+        cancelled.add_transfers(select_records(rows, nodes, FORWARD))
         np.add.at(sent_bytes, bursts["link"], bursts["size"])
         index, numbers = expand_counts(ranges["count"] * (ranges["stream"] < len(counts)))
         numbers = numbers + ranges["first"][index] + offsets[ranges["stream"][index]]
         delivery_times[numbers] = ranges["time"][index]
         return 0
 
-    run_config = build_run_config(scenario, payload_mode="virtual")
     stream_replay(run_config, ReplayLimits(), add_rows, DRAIN_INTERVAL)
+    delivery_times[cancelled.contains(*expand_counts(counts))] = NEVER
     return _Result(delivery_times, sent_bytes.tolist())
 
 
@@ -65,11 +69,12 @@ def compare_with_model(
     submissions = SubmissionIndex(flows).find_submissions(flow_indexes, sequence_numbers)
     priorities = np.array([flow.priority for flow in flows]).repeat(counts)
     restricted = restrict_scenario(scenario, TARGET_MODELS[program].has_priorities)
-    modeled = apply_link_timing(restricted, restricted.settings, program)
+    modeled = build_target_config(restricted, restricted.settings, program)
+    unmodeled = build_run_config(restricted, payload_mode="virtual")
     results = {
         "measured": _Result(arrivals.times, [link.sent_bytes for link in summary.links]),
         "predicted": _replay_model(modeled, counts, end),
-        "predicted_without_waits": _replay_model(restricted, counts, end),
+        "predicted_without_waits": _replay_model(unmodeled, counts, end),
     }
     columns = [
         pl.Series("flow", [flow.name for flow in flows]).gather(flow_indexes),

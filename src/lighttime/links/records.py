@@ -13,9 +13,11 @@ from lighttime.emulator.capture.pcap_file import CaptureFile
 from lighttime.emulator.capture.recorder import get_capture_name
 from lighttime.scenario.run_config import RunConfig
 
-OUTCOME_NAMES: Final = ("delivered", "in_flight", "lost", "outage", "no_contact", "queue_full")
+OUTCOME_NAMES: Final = (
+    "delivered", "in_flight", "send_failed", "lost", "outage", "no_contact", "queue_full",
+)  # fmt: skip
 # The outcomes below `NO_CONTACT` are those of transmitted datagrams.
-DELIVERED, IN_FLIGHT, LOST, OUTAGE, NO_CONTACT, QUEUE_FULL = range(len(OUTCOME_NAMES))
+DELIVERED, IN_FLIGHT, SEND_FAILED, LOST, OUTAGE, NO_CONTACT, QUEUE_FULL = range(len(OUTCOME_NAMES))
 DATAGRAMS_NAME: Final = "datagrams.parquet"
 
 # In plan nanoseconds, the kernel received the datagram at `time`, the link transmitted it in
@@ -33,6 +35,7 @@ class DatagramLog:
         self._path = directory / "datagrams.partial"
         self._file = self._path.open("wb")
         self._batches: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
+        self.capture_error: str | None = None
         self._captures = {
             link: CaptureFile(
                 directory / "pcap" / get_capture_name(plan, link),
@@ -49,12 +52,20 @@ class DatagramLog:
         if link in self._captures:
             self._batches[link].append((self._plan.start_unix_time + start, datagram))
             if len(self._batches[link]) == _CAPTURE_BATCH_COUNT:
-                self._captures[link].append_segments(self._batches.pop(link))
+                self._write_batch(link)
+
+    def _write_batch(self, link: int) -> None:
+        """A failed capture ends, and the relay continues."""
+        try:
+            self._captures[link].append_segments(self._batches.pop(link))
+        except OSError as error:
+            del self._captures[link]
+            self.capture_error = f"{get_capture_name(self._plan, link)}: {error.strerror}"
 
     def close(self) -> Table:
         """Complete the files, and return the records with the source of each as `node`."""
-        for link, batch in self._batches.items():
-            self._captures[link].append_segments(batch)
+        for link in list(self._batches):
+            self._write_batch(link)
         self._file.close()
         rows = np.fromfile(self._path, np.int64).reshape(-1, len(_COLUMN_NAMES))
         columns = dict(zip(_COLUMN_NAMES, rows.T, strict=True))

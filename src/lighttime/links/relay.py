@@ -8,13 +8,19 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from heapq import heappop, heappush
 from ipaddress import IPv4Address
-from pathlib import Path
 from time import time_ns
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TextIO
 
 from lighttime.links.channel import DatagramChannel
 from lighttime.links.ports import find_port_links
-from lighttime.links.records import DELIVERED, IN_FLIGHT, NO_CONTACT, DatagramLog, Transit
+from lighttime.links.records import (
+    DELIVERED,
+    IN_FLIGHT,
+    NO_CONTACT,
+    SEND_FAILED,
+    DatagramLog,
+    Transit,
+)
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.nodes import NodeResolver
@@ -34,9 +40,10 @@ _MAX_SLEEP_SECONDS: Final = 0.1
 _POLLING_SECONDS: Final = 0.002
 
 
-def count_machine_overflows() -> int:
-    """Return the number of UDP datagrams that found a receive buffer of this machine full."""
-    names, values = re.findall(r"^Udp: (.*)", Path("/proc/net/snmp").read_text(), re.MULTILINE)
+def count_machine_overflows(snmp: TextIO) -> int:
+    """Return how many datagrams found a UDP buffer full, from a network namespace's `net/snmp`."""
+    snmp.seek(0)
+    names, values = re.findall(r"^Udp: (.*)", snmp.read(), re.MULTILINE)
     return int(values.split()[names.split().index("RcvbufErrors")])
 
 
@@ -56,11 +63,20 @@ class _Listener(NamedTuple):
     target: tuple[str, int]
 
 
+def _create_socket() -> socket.socket:
+    return socket.socket(type=socket.SOCK_DGRAM)
+
+
 class Relay(ExitStack):
     """Binds the listening ports at once, and closes them on exit."""
 
     def __init__(
-        self, run_config: RunConfig, ports: list[HopPort], address: IPv4Address, max_queue_time: int
+        self,
+        run_config: RunConfig,
+        ports: list[HopPort],
+        address: IPv4Address,
+        max_queue_time: int,
+        create_socket: Callable[[], socket.socket] = _create_socket,
     ) -> None:
         super().__init__()
         plan, resolver = run_config.plan, NodeResolver(run_config.plan.nodes)
@@ -70,6 +86,10 @@ class Relay(ExitStack):
         self._listeners: dict[int, _Listener] = {}
         # A heap of due time, receive time, record, descriptor and datagram.
         self._in_flight: list[tuple[int, int, Transit, int, bytes]] = []
+        # The plan time and the content of the next datagram of some sockets, by descriptor.
+        self._heads: dict[int, tuple[int, bytes]] = {}
+        self.send_error: str | None = None  # of the first `SEND_FAILED` datagram
+        self._create_socket = create_socket
         for port in ports:
             listener = self._bind_socket(str(address), port.listen_port)
             self._listeners[listener.fileno()] = _Listener(
@@ -80,7 +100,7 @@ class Relay(ExitStack):
 
     def _bind_socket(self, address: str, port: int) -> socket.socket:
         try:
-            listener = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            listener = self.enter_context(self._create_socket())
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _SOCKET_BUFFER_SIZE)
             listener.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
             listener.bind((address, port))
@@ -100,28 +120,55 @@ class Relay(ExitStack):
             while (now := get_plan_time(time_ns())) < end:
                 next_time = in_flight[0][0] if in_flight else end
                 if next_time <= now:
-                    _, _, transit, descriptor, datagram = in_flight[0]
-                    listener = self._listeners[descriptor]
-                    listener.socket.sendto(datagram, listener.target)
-                    log.record_outcome(transit, DELIVERED, get_plan_time(time_ns()))
-                    heappop(in_flight)
+                    self._send_datagram(clock, log)
                 elif should_stop():
                     break
                 else:
                     timeout = max(0, (next_time - now) / wall_second - _POLLING_SECONDS)
-                    for descriptor, _ in self._poller.poll(min(timeout, _MAX_SLEEP_SECONDS), 1):
-                        self._receive_datagram(descriptor, clock, log)
+                    self._receive_datagram(min(timeout, _MAX_SLEEP_SECONDS), clock, end, log)
+            # If the relay is behind, it now handles what it should have handled by `end`.
+            end = min(get_plan_time(time_ns()), end)
+            while self._receive_datagram(0, clock, end, log):
+                pass
+            while in_flight and in_flight[0][0] <= end:
+                self._send_datagram(clock, log)
         finally:
             for _, _, transit, _, _ in in_flight:
                 log.record_outcome(transit, IN_FLIGHT)
-        return max(0, min(now, end))
+        return max(0, end)
 
-    def _receive_datagram(self, descriptor: int, clock: Clock, log: DatagramLog) -> None:
-        """The kernel's timestamp counts, so a wait in the socket's buffer adds no delay."""
-        listener, channels, _ = self._listeners[descriptor]
-        datagram, ancillary, _, _ = listener.recvmsg(_MAX_DATAGRAM_SIZE, _ANCILLARY_SIZE)
-        seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
-        time, size = clock.get_plan_time(seconds * SECOND + nanoseconds), len(datagram)
+    def _send_datagram(self, clock: Clock, log: DatagramLog) -> None:
+        _, _, transit, descriptor, datagram = heappop(self._in_flight)
+        listener, _, target = self._listeners[descriptor]
+        try:
+            listener.sendto(datagram, target)
+        except OSError as error:
+            self.send_error = self.send_error or f"{target[0]}:{target[1]}: {error.strerror}"
+            log.record_outcome(transit, SEND_FAILED)
+        else:
+            log.record_outcome(transit, DELIVERED, clock.get_plan_time(time_ns()))
+
+    def _receive_datagram(self, timeout: float, clock: Clock, end: int, log: DatagramLog) -> bool:
+        """Transmit the earliest datagram of all sockets. Return False if none is before `end`.
+
+        The kernel's timestamp counts, so a wait in a socket's buffer changes no delay or order.
+        """
+        heads = self._heads
+        for descriptor, _ in self._poller.poll(0 if heads else timeout, len(self._listeners) or 1):
+            if descriptor not in heads:
+                listener = self._listeners[descriptor].socket
+                datagram, ancillary, _, _ = listener.recvmsg(_MAX_DATAGRAM_SIZE, _ANCILLARY_SIZE)
+                seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
+                heads[descriptor] = clock.get_plan_time(seconds * SECOND + nanoseconds), datagram
+        if not heads or heads[descriptor := min(heads, key=heads.__getitem__)][0] >= end:
+            return False
+        self._transmit_datagram(descriptor, *heads.pop(descriptor), log)
+        return True
+
+    def _transmit_datagram(
+        self, descriptor: int, time: int, datagram: bytes, log: DatagramLog
+    ) -> None:
+        channels, size = self._listeners[descriptor].channels, len(datagram)
         channel = channels[0]
         if len(channels) > 1:
             channel = min(channels, key=lambda item: item.find_end_time(time, size))

@@ -76,7 +76,7 @@ def _format_comparison(result: Comparison, links: list[LinkTraffic]) -> str:
 
 
 def _format_verdict(summary: LinksSummary) -> str:
-    lines = []
+    lines = list(summary.errors)
     for violation in summary.violations:
         lines.append(f"{violation.check} ({violation.count:,}): {violation.description}")
         lines += [f"  {example}" for example in violation.examples]

@@ -57,13 +57,14 @@ class LinksSummary(msgspec.Struct, kw_only=True):
     promises: dict[Promise, PromiseResult]
     violations: list[Violation]
     unread_datagrams: int  # that overflowed the relay's sockets
-    socket_overflows: int  # of all UDP sockets of the machine
+    socket_overflows: int  # of all UDP sockets of the machine or, with an export, of its nodes
     links: list[LinkTraffic]  # in the plan's order
     comparison: Comparison | None = None
+    errors: list[str] = []  # failed sends and captures, and programs that ended early
 
     @property
     def has_passed(self) -> bool:
-        return not (self.violations or self.unread_datagrams)
+        return not (self.violations or self.unread_datagrams or self.errors)
 
     def get_exit_status(self, require_delivery: bool) -> int:
         result = self.comparison

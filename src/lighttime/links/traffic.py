@@ -1,6 +1,6 @@
 """The files that an export's start script sends, and which of them arrived when."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -10,16 +10,16 @@ from xxhash import xxh3_128_digest
 
 from lighttime.links.relay import Clock
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.plan.csv_text import escape_formula
 from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
-from lighttime.tuner.export.model import FLOWS_NAME
+from lighttime.tuner.export.model import FLOWS_NAME, format_flow_name
 from lighttime.tuner.export.ports import Program
 from lighttime.tuner.export.start_script import parse_flow_rows
 
 # HDTN's `bpsendfile` submits a new file once its size has been constant for 3 s.
 _SENDER_DELAYS: Final[dict[Program, int]] = {"ion": 0, "hdtn": 3 * SECOND}
+_MIN_RANDOM_SIZE: Final = 8  # smaller files are numbered, because random bytes could repeat
 
 
 class ExportedFlow(NamedTuple):
@@ -49,7 +49,7 @@ class Arrivals(NamedTuple):
 def read_exported_flows(export_directory: Path, plan: Plan, program: Program) -> list[ExportedFlow]:
     path = export_directory / FLOWS_NAME
     rows = parse_flow_rows(read_text(path))
-    if [row.get("flow") for row in rows] != [escape_formula(flow.name) for flow in plan.flows]:
+    if [row.get("flow") for row in rows] != list(map(format_flow_name, plan.flows)):
         raise InputError(f"{path}: the flows differ from the scenario's; run `tune` again")
     flows = []
     for line, (flow, row) in enumerate(zip(plan.flows, rows, strict=True), 2):
@@ -60,9 +60,33 @@ def read_exported_flows(export_directory: Path, plan: Plan, program: Program) ->
     return flows
 
 
-def write_traffic(directory: Path, flows: list[ExportedFlow], end: int) -> None:
+def build_small_payloads(flows: list[ExportedFlow], end: int) -> dict[str, bytes]:
+    """Return the content of each small file by name. No two to one destination are equal."""
+    payloads, counts = {}, Counter[tuple[str, int]]()
+    for index, item in enumerate(flows):
+        for number in range(item.flow.count_submissions(end)):
+            for name, size in item.list_files(number):
+                if size >= _MIN_RANDOM_SIZE:
+                    continue
+                if (count := counts[item.destination, size]) == 256**size:
+                    raise InputError(
+                        f"flow {item.flow.name!r}: only its content identifies a received bundle, "
+                        f"so at most {count:,} of {size} B can go to {item.destination}; "
+                        "change the size"
+                    )
+                payloads[f"{index}-{name}"] = count.to_bytes(size)
+                counts[item.destination, size] += 1
+    return payloads
+
+
+def write_traffic(
+    directory: Path, flows: list[ExportedFlow], payloads: dict[str, bytes], end: int
+) -> None:
     """Write the script's input. File names are unique, because flows can share a receiver."""
     (directory / "traffic").mkdir()
+    (directory / "payloads").mkdir()
+    for name, content in payloads.items():
+        (directory / "payloads" / name).write_bytes(content)
     for index, item in enumerate(flows):
         with (directory / "traffic" / str(index)).open("w") as file:
             file.writelines(

@@ -28,6 +28,15 @@ class Capture(msgspec.Struct, frozen=True):
     end: int = NEVER
 
 
+class CancellingOutage(msgspec.Struct, frozen=True):
+    """ION cancels the LTP sessions that `node` starts toward `peer` in `start:end`."""
+
+    node: int
+    peer: int
+    start: int
+    end: int
+
+
 class TcpclListener(msgspec.Struct, frozen=True):
     """A loopback TCPCL port of `node`, and the ipn numbers of the external nodes behind it."""
 
@@ -77,6 +86,8 @@ class RunConfig:
     revisions: list[PlanRevision] = field(default_factory=list)
     fast_forward: int = 0  # a paced run replays at full speed up to this time
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic
+    # In a trial for ION, the bundles of these sessions count as undelivered.
+    cancelling_outages: list[CancellingOutage] = field(default_factory=list)
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""

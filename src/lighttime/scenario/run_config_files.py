@@ -16,6 +16,7 @@ from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedul
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 from lighttime.scenario.run_config import (
+    CancellingOutage,
     Capture,
     Crash,
     PayloadMode,
@@ -61,6 +62,7 @@ class _RunConfigFields(msgspec.Struct):
     revisions: list[PlanRevision] = []
     fast_forward: int = 0
     load: float = 1.0
+    cancelling_outages: list[CancellingOutage] = []
 
 
 class _Header(msgspec.Struct):

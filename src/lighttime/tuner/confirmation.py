@@ -11,8 +11,7 @@ from lighttime.analysis.summary import Summary, read_summary
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.resolve import build_run_config
-from lighttime.tuner.search.targets import Target, apply_link_timing
+from lighttime.tuner.search.targets import Target, build_target_config
 from lighttime.tuner.trials.host_runs import run_on_hosts
 from lighttime.tuner.trials.processes import KEPT_RUN_NAMES, has_run, run_on_processes
 from lighttime.tuner.trials.runner import Observer
@@ -66,8 +65,7 @@ def run_confirmation(
 
     Return None if `deadline` stops the run.
     """
-    scenario = apply_link_timing(scenario, settings, target)
-    run_config = build_run_config(scenario, settings, payload_mode="virtual")
+    run_config = build_target_config(scenario, settings, target)
     run_directory = directory / _PENDING_NAME
     if has_run(directory / CONFIRMATION_NAME, run_config):
         run_directory = directory / CONFIRMATION_NAME

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
+from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import parse_duration
@@ -101,6 +102,7 @@ def tune_scenario(
     stated = scenario = replace(scenario, settings=options.settings or base)
     patterns = list(options.fixed_keys)
     if target_model := TARGET_MODELS.get(options.target):
+        raise_problems(target_model.check_input(stated))
         scenario = restrict_scenario(stated, target_model.has_priorities)
         patterns += target_model.fixed_keys
     fixed_keys = FixedKeys(scenario.plan, patterns)
@@ -130,7 +132,7 @@ def tune_scenario(
                 TuningSession(search, options, result, confirm).run_stages()
             result.replay_count = runner.replay_count
         if target_model:
-            check_target_result(stated, scenario, options, result, deadline)
+            check_target_result(stated, model, options, result, deadline)
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, stated, options.target, result)
     return result

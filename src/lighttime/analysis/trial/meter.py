@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from lighttime.analysis.trial.cancellations import CancelledSubmissions
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.ledger.schema import (
     COMMIT,
@@ -13,6 +14,7 @@ from lighttime.ledger.schema import (
     DELIVER,
     END,
     FIELDS,
+    FORWARD,
     ROW_WIDTH,
     TRANSMIT,
     USE_FIRST,
@@ -24,7 +26,7 @@ from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import RunConfig
 
-MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, TRANSMIT)
+MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, FORWARD, TRANSMIT)
 CRITICAL_PASSES_PER_PRIORITY: Final = 64
 _BUCKET_WIDTH: Final = 0.01  # of the logarithm of a latency
 _BUCKET_COUNT: Final = math.ceil(math.log(NEVER) / _BUCKET_WIDTH)
@@ -70,6 +72,9 @@ class OutcomeMeter:
         self._pass_bytes = np.zeros((len(PRIORITY_NAMES), len(self._pass_keys)), np.int64)
         self._is_pass_used = np.zeros(len(self._pass_keys), np.bool_)
         self._uncommitted = {crash.node: b"" for crash in run_config.crashes}
+        outages = run_config.cancelling_outages
+        self._cancelled = CancelledSubmissions(outages) if outages else None
+        self._deferred_deliveries: list[dict[str, IntArray]] = []  # until all transfers are known
 
     def add_rows(self, ledgers: list[bytes]) -> int:
         """Add each node's next rows. Return the number of bursts so far."""
@@ -79,7 +84,11 @@ class OutcomeMeter:
                 for node, ledger in enumerate(ledgers)
             ]
         )
-        self._add_deliveries(select_records(rows, nodes, DELIVER))
+        if self._cancelled:
+            self._cancelled.add_transfers(select_records(rows, nodes, FORWARD))
+            self._deferred_deliveries.append(select_records(rows, nodes, DELIVER))
+        else:
+            self._add_deliveries(select_records(rows, nodes, DELIVER))
         self._add_bursts(select_records(rows, nodes, TRANSMIT))
         ends = select_records(rows, nodes, END)
         np.maximum.at(self._peak_storage, ends["node"], ends["peak_storage"])
@@ -97,9 +106,12 @@ class OutcomeMeter:
     def _add_deliveries(self, records: dict[str, IntArray]) -> None:
         is_flow = records["stream"] < len(self._plan.flows)
         rows, offsets = expand_counts(records["count"] * is_flow)
-        flows = records["stream"][rows]
+        flows, numbers = records["stream"][rows], records["first"][rows] + offsets
+        if self._cancelled:
+            is_kept = ~self._cancelled.contains(flows, numbers)
+            rows, flows, numbers = rows[is_kept], flows[is_kept], numbers[is_kept]
         np.subtract.at(self._undelivered_counts, flows, 1)
-        submissions = self._submissions.find_submissions(flows, records["first"][rows] + offsets)
+        submissions = self._submissions.find_submissions(flows, numbers)
         classes, latency = self._class_indexes[flows], records["time"][rows] - submissions.time
         late = (latency > submissions.deadline).astype(np.int64)
         columns = np.ones_like(late), submissions.size, late, late * submissions.size
@@ -158,6 +170,8 @@ class OutcomeMeter:
         return ClassOutcome(name, priority, *values)
 
     def build_outcome(self) -> Outcome:
+        while self._deferred_deliveries:
+            self._add_deliveries(self._deferred_deliveries.pop())
         plan, classes = self._plan, list(enumerate(self._classes))
         sent_bytes = np.zeros(len(plan.nodes), np.int64)
         np.add.at(sent_bytes, plan.link_source[self._passes.link], self._pass_bytes.sum(axis=0))

@@ -255,20 +255,42 @@ def parse_ion(path: str, text: str, options: PlanOptions, dialect: Dialect) -> C
     return reader.build_list(min(dates + reader.reference_dates) if dates else None)
 
 
-def _split_ranges(contacts: list[Contact]) -> Iterator[list[int]]:
-    """Yield the bounds of each contact's ranges, in seconds.
+def _find_range_bounds(contacts: list[Contact]) -> dict[frozenset[str], list[int]]:
+    """Return the ascending times at which the ranges of each pair of nodes start and end.
 
     ION ignores a range that overlaps one of the opposite direction, unless their starts are equal.
+    So both directions have the same bounds: around overlapping contacts, and where a delay changes.
     """
-    bound_sets: dict[frozenset[str], set[int]] = defaultdict(set)
-    pairs = [frozenset((contact.source, contact.destination)) for contact in contacts]
-    for pair, contact in zip(pairs, contacts, strict=True):
-        bound_sets[pair] |= {contact.start, contact.end}
-    bounds = {pair: sorted(values) for pair, values in bound_sets.items()}
-    for pair, contact in zip(pairs, contacts, strict=True):
-        first = bisect.bisect_left(bounds[pair], contact.start)
-        last = bisect.bisect_right(bounds[pair], contact.end)
-        yield [time // SECOND for time in bounds[pair][first:last]]
+    bounds: dict[frozenset[str], list[int]] = defaultdict(list)
+    latest: dict[tuple[str, str], Contact] = {}  # by direction
+    for contact in sorted(contacts, key=lambda item: item.start):
+        times, previous = bounds[frozenset(contact[:2])], latest.get(contact[:2], contact)
+        if not times or contact.start >= times[-1]:
+            times += [contact.start, contact.end]
+        elif previous.delay != contact.delay and previous.end > times[-2]:
+            times[-1:] = contact.start, max(times[-1], contact.end)
+        else:
+            times[-1] = max(times[-1], contact.end)
+        latest[contact[:2]] = contact
+    return {pair: sorted(set(times)) for pair, times in bounds.items()}
+
+
+def _format_contacts(contacts: list[Contact], byte_rates: list[int]) -> Iterator[str]:
+    """Yield each contact and its ranges. ION routes over a contact only during its first range."""
+    bounds, ranges = _find_range_bounds(contacts), set[str]()
+    for contact, byte_rate in zip(contacts, byte_rates, strict=True):
+        times, pair = bounds[frozenset(contact[:2])], f"{contact.source} {contact.destination}"
+        first, last = (
+            bisect.bisect_right(times, contact.start),
+            bisect.bisect_left(times, contact.end),
+        )
+        for start, end in pairwise(times[first - 1 : last + 1]):
+            part = max(start, contact.start) // SECOND, min(end, contact.end) // SECOND
+            yield f"a contact +{part[0]} +{part[1]} {pair} {byte_rate}"
+            line = f"a range +{start // SECOND} +{end // SECOND} {pair} {contact.delay // SECOND}"
+            if line not in ranges:
+                ranges.add(line)
+                yield line
 
 
 def format_ion(contacts: ContactList, nodes: list[Node]) -> tuple[str, list[str]]:
@@ -287,12 +309,5 @@ def format_ion(contacts: ContactList, nodes: list[Node]) -> tuple[str, list[str]
             losses.append("the epoch's fraction of a second")
         if count := np.count_nonzero(contacts.end >= _MAX_DATE - contacts.epoch):
             losses.append(f"{count} contacts that end after 2038-01-19, the last date in ION")
-    rows = contacts.list_contacts()
-    for contact, byte_rate, bounds in zip(rows, byte_rates, _split_ranges(rows), strict=True):
-        pair = f"{contact.source} {contact.destination}"
-        lines.append(f"a contact +{bounds[0]} +{bounds[-1]} {pair} {byte_rate}")
-        lines += [
-            f"a range +{start} +{end} {pair} {contact.delay // SECOND}"
-            for start, end in pairwise(bounds)
-        ]
+    lines += _format_contacts(contacts.list_contacts(), byte_rates.tolist())
     return "\n".join([*lines, ""]), losses

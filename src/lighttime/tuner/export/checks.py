@@ -1,28 +1,30 @@
 """What a program can do worse than its trials, checked after the search."""
 
 import time
+from dataclasses import replace
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import UNLIMITED
-from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, format_count
 from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
+from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import MeasuredChange
-from lighttime.tuner.search.targets import apply_link_timing
+from lighttime.tuner.search.targets import build_target_config, resolve_unannounced_contacts
+from lighttime.tuner.trials.samples import SampleModel
 
 
 def _replay_scenario(
-    scenario: Scenario, settings: Settings, result: TuningResult, deadline: float
+    run_config: RunConfig, result: TuningResult, deadline: float
 ) -> Outcome | None:
     """Return None on a timeout, which leaves `result` without a verdict."""
-    run_config = build_run_config(scenario, settings, payload_mode="virtual")
     limits = ReplayLimits(max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic()))
     outcome = measure_replay(run_config, limits).outcome
     if outcome is None:
@@ -36,8 +38,9 @@ def _check_arrival_order(
 ) -> None:
     """HDTN's store is in order of expiry, as in the trials, but its pipeline in that of arrival."""
     settings = change_settings(result.settings, [Change("", ("routing.orders_by_expiry=false",))])
-    scenario = apply_link_timing(restricted, settings, options.target)
-    outcome = _replay_scenario(scenario, settings, result, deadline)
+    outcome = _replay_scenario(
+        build_target_config(restricted, settings, options.target), result, deadline
+    )
     result.refusals += [
         f"NOT met: {item.name} misses {format_count(item.missed_count, 'submission')}, with a "
         f"latency of up to {describe_duration(item.max_latency)}, if bundles leave in order of "
@@ -47,23 +50,61 @@ def _check_arrival_order(
     ]
 
 
+def _check_rates(model: SampleModel, result: TuningResult) -> None:
+    """On a link that is slower than its plan, a growing queue exhausts the program's retries."""
+    scenario, links = model.scenario, set[int]()
+    for item in (scenario, replace(scenario, actual=model.corrected_plan.contacts)):
+        actual, excess_shares = resolve_unannounced_contacts(item, result.settings, model.target)
+        links.update(actual.link[excess_shares > 0].tolist())
+    plan, outcomes = scenario.plan, result.validation.outcomes if result.validation else []
+    result.refusals += [
+        f"NOT met: {plan.format_hop(plan.link_source[link], plan.link_destination[link])} is "
+        f"slower than its plan, and {model.target.upper()} transmits at the planned rate. Put "
+        "the actual rate in the planned contacts."
+        for link in sorted(links)
+        if any(outcome.airtime[link] for outcome in outcomes)
+    ]
+
+
+def _describe_cancellations(model: SampleModel, result: TuningResult) -> list[str]:
+    """Name the first outage in the first failed sample that makes ION cancel sessions."""
+    samples = result.validation.failed_samples if result.validation and result.has_misses else []
+    if not samples:
+        return []
+    run_config = build_target_config(
+        model.build_scenario(samples[0]), result.settings, model.target
+    )
+    plan, outages = run_config.plan, run_config.cancelling_outages
+    return [
+        f"NOT met: an outage of {plan.format_hop(outage.node, outage.peer)} at about "
+        f"{describe_plan_time(plan, max(0, outage.start))} outlasts ION's retries. ION cancels the "
+        "LTP sessions in it, and loses their anonymous bundles. If the outage is known in advance, "
+        "remove that time from the planned contacts."
+        for outage in sorted(outages, key=lambda item: item.start)[:1]
+    ]
+
+
 def check_target_result(
     stated: Scenario,
-    restricted: Scenario,
+    model: SampleModel,
     options: TuningOptions,
     result: TuningResult,
     deadline: float,
 ) -> None:
     """Add to `result` the requirements that the program misses, and a budget for every node.
 
-    `result` is that of `restricted`, which lacks the budgets of `stated`.
+    `result` is that of `model`, whose scenario lacks the budgets of `stated`.
     """
+    restricted = model.scenario
+    result.refusals += _describe_cancellations(model, result)
+    _check_rates(model, result)
     plan, fastest = resolve_plan(stated.plan, stated.settings), None
     if result.confirmation and not result.has_misses and result.settings.routing.orders_by_expiry:
         _check_arrival_order(restricted, options, result, deadline)
     if result.confirmation and plan.storage_budgets[-1] < UNLIMITED:
         # The program can be faster than the trials, and then fills a store further.
-        fastest = _replay_scenario(restricted, result.settings, result, deadline)
+        run_config = build_run_config(restricted, result.settings, payload_mode="virtual")
+        fastest = _replay_scenario(run_config, result, deadline)
     peaks = estimate_peaks(restricted.plan, result, fastest)
     result.refusals += describe_overflows(plan, peaks, options.target.upper())
     change = derive_budgets(plan, result, peaks, options.margin)

@@ -11,6 +11,7 @@ from lighttime.plan.model import Endpoint, Flow
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.hdtn import format_hdtn
+from lighttime.scenario.model import Scenario
 from lighttime.tuner.export.link_timing import HDTN_PING_INTERVAL
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
@@ -41,8 +42,11 @@ _APPLICATION_NUMBER_OFFSET: Final = 1000
 _APPLICATION_PIPELINE_LENGTH: Final = 50
 _MIN_APPLICATION_SIZE: Final = 10**7  # of half a pipeline; `bpsendfile` rejects a smaller one
 _APPLICATION_RATE: Final = 10**9
+_MAX_INTEGER: Final = 2**31 - 1  # of a node number or a time in a contact plan
 
 _LOSSES: Final = [
+    "Addresses: HDTN listens on every interface, without authentication. `links --export` and the "
+    "manual's commands run it in a network namespace of its own.",
     "Priority: HDTN gives all version 7 bundles one priority, as the trials did.",
     "Lifetimes: flows.csv gives every flow the longest one. HDTN sends stored bundles in order of "
     "expiry, so a flow with a shorter lifetime would delay the others.",
@@ -265,7 +269,9 @@ def _build_contact_plans(
         for index, (source, destination) in enumerate(hops, len(contacts))
     ]
     plans: dict[str, JsonObject] = {"contacts.json": {"contacts": contacts}}
-    if plan.has_epoch:
+    if plan.has_epoch and plan.start_unix_time + plan.end > _MAX_INTEGER * SECOND:
+        losses.append("dates after 2038-01-19, the last in HDTN, so there is no contacts-unix.json")
+    elif plan.has_epoch:
         epoch = plan.start_unix_time // SECOND
         plans["contacts-unix.json"] = {
             "contacts": [
@@ -288,6 +294,20 @@ def _describe_capacities(model: ExportModel) -> str:
 
 def _format_documents(documents: dict[str, JsonObject]) -> dict[str, str]:
     return {name: json.dumps(document, indent=2) + "\n" for name, document in documents.items()}
+
+
+def check_hdtn_input(scenario: Scenario) -> list[str]:
+    """Return a problem for each node whose number, or an application's, HDTN would read as 0."""
+    plan = scenario.plan
+    # Each application skips at most the numbers of all nodes and of the other applications.
+    reserve = _APPLICATION_NUMBER_OFFSET * (len(plan.nodes) + 3 * len(plan.flows))
+    limit = _MAX_INTEGER - min(reserve, _MAX_INTEGER // 2)
+    return [
+        f"{scenario.name}: node {node.name!r} has the number {node.number}; HDTN's router reads "
+        f"32-bit signed integers, so this export needs numbers up to {limit}"
+        for node in plan.nodes
+        if node.number > limit
+    ]
 
 
 def export_hdtn(model: ExportModel) -> Export:

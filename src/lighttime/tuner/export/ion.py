@@ -11,6 +11,7 @@ from lighttime.plan.model import Flow
 from lighttime.scenario.contact_list import ContactList, list_table_contacts
 from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.ion import format_ion
+from lighttime.scenario.model import Scenario
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
     FLOWS_NAME,
@@ -43,7 +44,10 @@ _SDR_BYTES_PER_SEGMENT: Final = 4000
 _MIN_SDR_WORKING_MEMORY: Final = 4_000_000
 # ION derives its limit on the repair rounds of a block from this value, and nothing else.
 _MAX_SEGMENT_LOSS_RATE: Final = 0.99
-_MIN_RETRIES: Final = 3
+MIN_RETRIES: Final = 3
+_MIN_SEGMENT_SIZE: Final = (
+    600  # above the 560 B of a block that ION keeps in its heap, and a header
+)
 _FIRST_MEMORY_KEY: Final = 1000  # below ION's default and generated keys
 _MIN_STARTUP_SECONDS: Final = 3
 _LOADING_SECONDS: Final = 1e-6  # per node and squared contact count
@@ -56,7 +60,7 @@ _LOSSES: Final = [
     "block. The trials added the longest such wait to every hop.",
     "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
     "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage. "
-    "The trials forwarded them again.",
+    "The trials counted them as undelivered.",
 ]
 
 
@@ -128,7 +132,7 @@ def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSe
             f"{settings.ltp.segment_size} {span.block_size} {aggregation_seconds} "
             f"'udplso {HOST}:{port}' "
             f"{max(1, queue_seconds - own_queue_seconds)}",
-            f"m span {peer} maxretries {max(_MIN_RETRIES, span.max_retries)}",
+            f"m span {peer} maxretries {max(MIN_RETRIES, span.max_retries)}",
         ]
         bundle += [f"a outduct ltp {peer} ltpclo", f"a plan ipn:{peer}.0"]
         bundle.append(f"a planduct ipn:{peer}.0 ltp {peer}")
@@ -153,6 +157,25 @@ def _merge_adjacent_contacts(contacts: ContactList) -> ContactList:
     end = contacts.end.copy()
     end[rows[is_first]] = contacts.end[rows[np.roll(is_first, -1)]]
     return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
+
+
+def check_ion_input(scenario: Scenario) -> list[str]:
+    """Return a problem for each value with which ION would deliver nothing."""
+    problems = []
+    if (size := scenario.settings.ltp.segment_size) < _MIN_SEGMENT_SIZE:
+        problems.append(
+            f"ltp.segment_size: ION needs at least {_MIN_SEGMENT_SIZE} B, got {size} B; it "
+            "receives no block whose first segment is smaller"
+        )
+    for flow in scenario.plan.flows:
+        if not flow.destination.service:
+            reason = "service 0 is ION's administrative endpoint; use another destination service"
+        elif flow.source.node == flow.destination.node:
+            reason = "the export has no route within one node; remove the flow for --target ion"
+        else:
+            continue
+        problems.append(f"{scenario.locate_flow(flow)}: {reason}")
+    return problems
 
 
 def export_ion(model: ExportModel) -> Export:

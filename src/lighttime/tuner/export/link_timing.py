@@ -1,6 +1,6 @@
 """The link rate and time that ION and HDTN cannot use, as changes to a scenario's contacts.
 
-Each is an upper bound, so that the real program is no slower than a trial.
+Each wait is at its longest. The routers of a trial know the whole passes, as the programs' do.
 """
 
 from dataclasses import replace
@@ -42,8 +42,10 @@ def _find_max_bundle_sizes(plan: Plan, max_bundle_size: int) -> IntArray:
     return sizes
 
 
-def model_ion_links(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
-    """Add ION's waits to each delay.
+def _compute_ion_waits(
+    plan: Plan, settings: Settings, contacts: ContactTable
+) -> tuple[IntArray, IntArray]:
+    """Return how long before its end each contact stops sending, and what a bundle waits in it.
 
     ION paces and aggregates once per second. A bundle waits for a less urgent one in transmission,
     and then for the next one, which can join its block and be of any size.
@@ -52,15 +54,23 @@ def model_ion_links(plan: Plan, settings: Settings, table: ContactTable) -> Cont
     has_higher_priority = np.maximum.accumulate(sizes[::-1])[::-1][1:] > 0
     blocking_sizes = (sizes[:-1] * has_higher_priority).max(axis=0)
 
-    def compute_wait(contacts: ContactTable, link_sizes: IntArray) -> IntArray:
+    def compute_wait(link_sizes: IntArray) -> IntArray:
         airtime = np.ceil(link_sizes[contacts.link] * 8.0 * SECOND / contacts.rate).astype(np.int64)
         return airtime + _CLOCK_PERIOD + settings.ltp.aggregation_time
 
+    return compute_wait(blocking_sizes), compute_wait(blocking_sizes + sizes.max(axis=0))
+
+
+def model_ion_contacts(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
+    """Return `table` at the rate that ION uses, with its waits added to each delay."""
     table = replace(table, rate=np.ceil(table.rate * _ION_RATE_SHARE).astype(np.int64))
+    return replace(table, delay=table.delay + _compute_ion_waits(plan, settings, table)[1])
+
+
+def clip_ion_passes(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
     passes = find_passes(table)
-    start, end = passes.start + _CLOCK_PERIOD, passes.end - compute_wait(passes, blocking_sizes)
-    delay = table.delay + compute_wait(table, blocking_sizes + sizes.max(axis=0))
-    return _clip_passes(replace(table, delay=delay), passes, start, end)
+    end = passes.end - _compute_ion_waits(plan, settings, passes)[0]
+    return _clip_passes(table, passes, passes.start + _CLOCK_PERIOD, end)
 
 
 def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, link: int) -> IntArray:
@@ -83,7 +93,7 @@ def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, lin
     return replies
 
 
-def model_hdtn_links(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
+def clip_hdtn_passes(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
     """HDTN may send no data in a pass until a ping or a repeated checkpoint is answered."""
     passes = find_passes(table)
     links = range(len(plan.link_source))

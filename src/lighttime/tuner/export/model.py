@@ -3,6 +3,7 @@
 import csv
 import io
 import math
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
@@ -66,6 +67,11 @@ class ExportedNode:
     spans: list[ExportedSpan]
 
 
+def format_flow_name(flow: Flow) -> str:
+    """Return the name of `flow` in `flows.csv`, whose line breaks are line feeds."""
+    return re.sub(r"\r\n?", "\n", escape_formula(flow.name))
+
+
 def compute_window_size(plan: Plan, settings: Settings, hop: HopProfile, bundles: BundleMix) -> int:
     """Return the unacknowledged bytes that keep `hop` busy, with one bundle per LTP session."""
     max_size = int(bundles.sizes.max())
@@ -104,7 +110,7 @@ class ExportModel:
         nodes = self.plan.nodes
         rows = [
             {
-                "flow": escape_formula(flow.name),
+                "flow": format_flow_name(flow),
                 "source": f"ipn:{nodes[flow.source.node].number}.{flow.source.service}",
                 "destination": (
                     f"ipn:{nodes[flow.destination.node].number}.{flow.destination.service}"

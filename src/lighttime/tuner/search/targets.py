@@ -4,13 +4,22 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Final, Literal
 
-from lighttime.plan.model import ContactTable, Plan
+import numpy as np
+from msgspec import structs
+
+from lighttime.plan.model import ContactTable, FloatArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import build_run_config, resolve_contacts
+from lighttime.scenario.run_config import RunConfig
 from lighttime.solvers.derived_hops import MIN_SESSIONS, round_up_significant
 from lighttime.tuner.export.bundles import build_bundle_mix
-from lighttime.tuner.export.link_timing import model_hdtn_links, model_ion_links
+from lighttime.tuner.export.cancellations import list_cancelling_outages
+from lighttime.tuner.export.hdtn import check_hdtn_input
+from lighttime.tuner.export.ion import check_ion_input
+from lighttime.tuner.export.link_timing import clip_hdtn_passes, clip_ion_passes, model_ion_contacts
 from lighttime.tuner.export.model import compute_window_size
 from lighttime.tuner.search.keys import format_assignments
 from lighttime.tuner.search.proposals import HopClasses
@@ -23,7 +32,9 @@ class TargetModel:
     assignments: tuple[str, ...]
     hop_scales: dict[str, float]  # of derived values, by field
     derive_sessions: Callable[[HopClasses, Settings], Change]
-    model_links: Callable[[Plan, Settings, ContactTable], ContactTable]
+    model_contacts: Callable[[Plan, Settings, ContactTable], ContactTable]  # with the same times
+    clip_passes: Callable[[Plan, Settings, ContactTable], ContactTable]
+    check_input: Callable[[Scenario], list[str]]
     has_priorities: bool
 
     @property
@@ -65,7 +76,9 @@ TARGET_MODELS: Final[dict[Target, TargetModel]] = {
         ),
         {"block_size": 1 / 8, "max_retries": 1},  # ION fills a block at the link's rate
         _derive_block_sessions,
-        model_ion_links,
+        model_ion_contacts,
+        clip_ion_passes,
+        check_ion_input,
         has_priorities=True,
     ),
     "hdtn": TargetModel(
@@ -80,21 +93,50 @@ TARGET_MODELS: Final[dict[Target, TargetModel]] = {
         # HDTN never resends on a custody timer, so that one must not expire.
         {"round_trip": 1, "custody_timeout": 4, "max_retries": 1},
         _derive_bundle_sessions,
-        model_hdtn_links,
+        lambda _plan, _settings, table: table,
+        clip_hdtn_passes,
+        check_hdtn_input,
         has_priorities=False,
     ),
 }
 
 
-def apply_link_timing(scenario: Scenario, settings: Settings, target: Target) -> Scenario:
-    """Return `scenario` with the contacts that `target` can use under `settings`."""
+def resolve_unannounced_contacts(
+    scenario: Scenario, settings: Settings, target: Target
+) -> tuple[ContactTable, FloatArray]:
+    """Return the actual contacts at the planned rates, which are all that `target` knows.
+
+    Also return the share of the program's transmissions for which each contact is too slow.
+    """
+    faults = [structs.replace(fault, announced=False) for fault in scenario.faults]
+    plan, planned = scenario.plan, scenario.plan.contacts
+    actual = resolve_contacts(replace(scenario, faults=faults), scenario.seed)[1]
+    actual, rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)
+    used_rates = TARGET_MODELS[target].model_contacts(plan, settings, planned).rate[rows]
+    excess_shares = np.maximum(0, 1 - actual.rate / used_rates)
+    loss = actual.loss + excess_shares * (1 - actual.loss)
+    return replace(actual, rate=planned.rate[rows], loss=loss), excess_shares
+
+
+def build_target_config(scenario: Scenario, settings: Settings, target: Target) -> RunConfig:
+    """Return the input of a trial, whose nodes know only what an export for `target` contains."""
     if target not in TARGET_MODELS:
-        return scenario
-    plan, model_links = scenario.plan, TARGET_MODELS[target].model_links
+        return build_run_config(scenario, settings, payload_mode="virtual")
+    plan, model = scenario.plan, TARGET_MODELS[target]
+    actual, _ = resolve_unannounced_contacts(scenario, settings, target)
+    planned, carried = (
+        model.model_contacts(plan, settings, item) for item in (plan.contacts, actual)
+    )
+    undamaged = replace(scenario, plan=replace(plan, contacts=planned), actual=None, faults=[])
+    run_config = build_run_config(undamaged, settings, payload_mode="virtual")
+    radio, carried = (model.clip_passes(plan, settings, item) for item in (planned, carried))
     return replace(
-        scenario,
-        plan=replace(plan, contacts=model_links(plan, settings, plan.contacts)),
-        actual=scenario.actual and model_links(plan, settings, scenario.actual),
+        run_config,
+        radio=radio,
+        actual=clip_to_windows(carried, radio.offsets, radio.start, radio.end)[0],
+        cancelling_outages=list_cancelling_outages(plan, actual, run_config)
+        if target == "ion"
+        else [],
     )
 
 

@@ -15,9 +15,8 @@ import msgspec
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changes import Change, change_settings
-from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.search.targets import apply_link_timing
+from lighttime.tuner.search.targets import build_target_config
 from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.samples import Sample, SampleModel
 
@@ -60,8 +59,7 @@ def initialize_worker() -> None:
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
     model = reduce(SampleModel.apply_change, trial.plan_changes, model)
-    scenario = apply_link_timing(model.build_scenario(trial.sample), trial.settings, model.target)
-    return build_run_config(scenario, trial.settings, payload_mode="virtual")
+    return build_target_config(model.build_scenario(trial.sample), trial.settings, model.target)
 
 
 def run_trial(

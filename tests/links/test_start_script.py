@@ -1,0 +1,144 @@
+"""The start script of an export, and the manual's commands, with substitutes for the programs."""
+
+import fcntl
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import polars as pl
+import pytest
+from msgspec import structs
+
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.commands import capture_command, run_main
+from tests.support.namespaces import require_user_namespaces
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+ION_PROGRAMS = {
+    "ionstart": 'pwd -P >> "$ION_NODE_LIST_DIR/ion_nodes"',
+    "ionadmin": '[[ $PWD != *" "* && $(wc -l < ../ion_nodes) -le 3 ]]',
+    "bprecvfile": 'grep -qxF "$ION_NODE_WDNAME" ../ion_nodes && exec sleep 600',
+    # Only node 2 reaches the destination.
+    "bpsendfile": '[[ $PWD != */node2 ]] || cp "$3" "../received-$2/"',
+}
+LINKS_COMMAND = [sys.executable, "-m", "lighttime", "links", "scenario", "--export", "tuned/ion"]
+
+
+@pytest.fixture
+def write_export(tmp_path, monkeypatch):
+    require_user_namespaces()
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PATH", f"{tmp_path / 'bin'}:{os.environ['PATH']}")
+    monkeypatch.setenv("LIGHTTIME_STARTUP_SECONDS", "4")
+
+    def write_export(target="ion", count=3, name="connected", **programs):
+        contacts = [*both_ways("a", "e", 0, 600), *both_ways("b", "e", 0, 600)]
+        flows = [
+            make_flow(source, "e", name=flow, size=1, count=count, interval=0.001)
+            for source, flow in (("a", "isolated"), ("b", name))
+        ]
+        scenario = make_scenario(contacts, flows, nodes="abe")
+        first, second = scenario.plan.flows
+        scenario.plan.flows[1] = structs.replace(second, destination=first.destination)
+        write_files(tmp_path / "scenario", format_scenario(scenario))
+        assert (
+            run_main("tune", "scenario", "--target", target, "--plan-only", "--out", "tuned") == 0
+        )
+        (tmp_path / "bin").mkdir()
+        for program, text in (ION_PROGRAMS | programs).items():
+            path = tmp_path / "bin" / program.replace("_", "-")
+            path.write_text(f"#!/bin/bash\n{text}\n")
+            path.chmod(0o755)
+
+    return write_export
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_each_arrival_counts_for_its_own_submission(write_export, tmp_path):
+    """Also with a space in --out, a carriage return in a name, and the state of a manual start."""
+    write_export(count=100, name="con\rnected")
+    (tmp_path / "tuned/ion/ion_nodes").write_text("1 /elsewhere\n")
+    with subprocess.Popen([*LINKS_COMMAND, "--out", "first run"]) as process:
+        try:
+            pattern = "first run/nodes/received-*/*"
+            wait_until(
+                lambda: (
+                    process.poll() is not None
+                    or sum(path.stat().st_size for path in tmp_path.glob(pattern)) == 100
+                )
+            )
+            time.sleep(0.2)  # beyond the last submission's time
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    table = pl.read_parquet("first run/submissions.parquet").drop_nulls("measured_s")
+    assert table["flow"].to_list() == ["con\rnected"] * 100
+
+
+def test_bundles_that_cannot_be_told_apart_are_refused(write_export, capsys):
+    write_export(count=129)
+    status, output = capture_command(capsys, *LINKS_COMMAND[3:], "--out", "out", "--end", 1)
+    assert (status, "at most 256 of 1 B" in output) == (2, True)
+
+
+@pytest.mark.parametrize(
+    ("program", "message"),
+    [("ionadmin", r"ionadmin of node\d failed"), ("bprecvfile", r"bprecvfile of \S+ has ended")],
+)
+def test_program_that_fails_is_named(write_export, capsys, program, message):
+    write_export(**{program: "exit 1"})
+    status, output = capture_command(capsys, *LINKS_COMMAND[3:], "--out", "out", "--end", 1)
+    assert status in (1, 2)  # 1 if it ends only after the epoch
+    assert re.search(message, output)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_nodes_end_with_a_command_that_is_still_starting_them(write_export, tmp_path, number):
+    write_export(ionstart="exec flock ../lock sh -c 'touch ../locked; sleep 600'")
+    with subprocess.Popen([*LINKS_COMMAND, "--out", "out"]) as process:
+        try:
+            wait_until((tmp_path / "out/nodes/locked").exists)
+        finally:
+            process.send_signal(number)
+
+    def is_unlocked():
+        with (tmp_path / "out/nodes/lock").open() as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+        return True
+
+    assert process.returncode == (1 if number == signal.SIGTERM else -number)
+    wait_until(is_unlocked)
+
+
+def test_hdtn_has_only_a_loopback_interface_of_its_own(write_export, tmp_path):
+    record = "(readlink /proc/self/ns/net; cat /proc/net/route) > network-$$; exec sleep 600"
+    programs = dict.fromkeys(("hdtn_one_process", "bpsendfile", "bpreceivefile"), record)
+    write_export("hdtn", **programs)
+    assert (
+        run_main("links", "scenario", "--export", "tuned/hdtn", "--out", "out", "--end", 0.1) == 0
+    )
+    (text,) = {path.read_text() for path in tmp_path.glob("out/nodes/network-*")}
+    namespace, *routes = text.splitlines()
+    assert (namespace != os.readlink("/proc/self/ns/net"), routes[1:]) == (True, [])
+
+
+def test_documented_ion_commands_work_under_a_symbolic_link(write_export, tmp_path):
+    write_export(bprecvfile='grep -qxF "$ION_NODE_WDNAME" ../ion_nodes')
+    (tmp_path / "link").symlink_to(".")
+    page = (Path(__file__).parents[2] / "docs/exports.md").read_text()
+    commands = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL)[:2])
+    script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}wait $!"
+    assert subprocess.run(["bash", "-c", script]).returncode == 0
