@@ -18,7 +18,7 @@ from random import Random
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE, list_checkpoint_paths
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_CONNECTING, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.cluster import (
@@ -64,6 +64,7 @@ class FaultyRun:
         self.testbed = testbed
         self.directory = testbed.directory / "run"
         self.random = random
+        self._has_fast_forward = "--fast-forward" in options
         self.plan = load_scenario(scenario_directory).plan
         self.daemons = [testbed.start_daemon(f"host{index}") for index in range(host_count)]
         options = ("--out", "run", *options, *self.list_host_options())
@@ -103,7 +104,9 @@ class FaultyRun:
         }:
             return False
         nodes = [node for status in statuses for node in status.nodes]
-        if len(nodes) < len(self.plan.nodes) or any(node.phase < PHASE_RUNNING for node in nodes):
+        # A node in a fast-forward counts as running only at its end.
+        phase = PHASE_CONNECTING if self._has_fast_forward else PHASE_RUNNING
+        if len(nodes) < len(self.plan.nodes) or any(node.phase < phase for node in nodes):
             return False
         previous_time, self.plan_time = self.plan_time, min(node.plan_time for node in nodes)
         return self.plan_time > previous_time

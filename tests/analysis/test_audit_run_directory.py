@@ -8,7 +8,7 @@ from random import Random
 import polars as pl
 import pytest
 
-from lighttime.analysis.audit import evidence, stages, tasks
+from lighttime.analysis.audit import evidence, evidence_file, stages, tasks
 from lighttime.analysis.audit import run_directory as run_audit
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.analysis.summary import read_summary
@@ -96,6 +96,18 @@ def test_each_host_audits_its_own_ledgers(tmp_path, monkeypatch, is_evidence_com
         next(tmp_path.glob("run/ledger/evidence/*")).write_bytes(b"")
     assert run_audit.audit_run(tmp_path / "run") == editor.audit_ledgers()
     assert {path.suffix for path in tmp_path.glob("run/ledger/*")} == {".parquet"}
+
+
+def test_evidence_of_another_release_is_not_used(tmp_path, monkeypatch):
+    editor = audit_cases.LedgerEditor(audit_cases.make_expiry_run_config())
+    save_run_config(editor.run_config, tmp_path / "input")
+    stores = {node: write_store(tmp_path / str(node), r) for node, r in enumerate(editor.rows)}
+    with monkeypatch.context() as patch:
+        patch.setattr(evidence_file, "_get_release", lambda: "0.2.0")
+        patch.setattr(evidence_file, "LINK_TABLES", evidence_file.LINK_TABLES[:-1])
+        patch.setitem(evidence_file._TABLE_NAMES, "links", evidence_file.LINK_TABLES)
+        run_audit.StoreExporter(stores, tmp_path).export_stores()
+    assert run_audit.audit_run(tmp_path) == editor.audit_ledgers()
 
 
 def rewrite_frame(path, transform):

@@ -220,6 +220,29 @@ def test_host_is_recomputed_after_all_nodes_were_stopped(testbed, ring, expected
     check_stopped_result(run, expected)
 
 
+def test_stopped_run_without_frame_logs_is_recomputed_up_to_its_stores(testbed, ring, expected):
+    run = FaultyRun(testbed, ring, 1, Random(1))
+    wait_until(lambda: run.has_advanced() and run.plan_time > 10_000 * SECOND, "the run advances")
+    (host,) = run.close_hosts(1, has_finished=False)
+    wait_for_phase(host, PHASE_CLOSED)
+    run.restart_host(lambda path, size: 0)
+    check_stopped_result(run, expected)
+    assert read_summary(run.directory)["end_time_s"] > 9_900
+
+
+def test_stopped_fast_forward_is_recomputed_beside_closed_nodes(testbed, ring, expected):
+    options = ("--speed", 1, "--fast-forward", f"{END_S - 1} s", "--payload", "virtual")
+    run = FaultyRun(testbed, ring, 2, Random(1), *options)
+    wait_until(run.has_advanced, "the nodes run")
+    (host,) = run.close_hosts(1, has_finished=False)
+    wait_for_phase(host, PHASE_CLOSED)
+    for index, daemon in enumerate(run.daemons):
+        daemon.cut_power()
+        run.restart_daemon(index)
+    run.kill_launcher()
+    check_stopped_result(run, expected)
+
+
 def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     options = ("--speed", 100, "--fast-forward", "30000 s")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)

@@ -45,9 +45,14 @@ def get_lock_path(
 
 
 def read_manifest(run_directory: Path) -> Manifest:
-    manifest = read_record(run_directory / MANIFEST_NAME, Manifest)
+    path = run_directory / MANIFEST_NAME
+    manifest = read_record(path, Manifest)
     if manifest is None:
         raise InputError(f"{run_directory}: not a run directory; it has no {MANIFEST_NAME}")
+    if manifest.is_stopping and not manifest.layout.has_identities and not manifest.layout.speed:
+        # Release 0.1.0 does not tell the plan's end from a stop. Assuming the end loses nothing.
+        has_finished = (read_record(path, dict) or {}).get("has_finished", True)
+        return msgspec.structs.replace(manifest, has_finished=has_finished)
     return manifest
 
 

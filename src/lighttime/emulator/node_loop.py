@@ -261,6 +261,8 @@ class NodeLoop:
     def _set_phase(self, phase: int) -> None:
         if phase > self._status.phase:
             if phase == PHASE_FINISHED:
+                # The stop may follow at once, and would close a restarted node at its stored time.
+                self.node.committer.paced_time = self._plan_end
                 self.node.committer.write_commit(self.node.now, True)
             self._status.phase = phase
             self._update_status()

@@ -153,7 +153,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
             return Synchronizer(context, node, None)
         if recovery.records and ("closed" in state.values or not log.end_time):
             # The ledger cannot be continued. The frame log of another release counts as empty.
-            state = DurableState(store.clear().records)
+            store.clear()
     context.table.reached_times[context.node] = state.time + 1
     restored = checkpoints.restore_node(store, log)
     return restored or Synchronizer(context, create_initial_node(context, store), log)

@@ -57,16 +57,17 @@ def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
 
 
 def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, DurableState]:
-    """Open the store of an unpaced run, or replace it if its ledger cannot be continued."""
-    if log.end_time:
-        store, recovery = recover_store(context)
-        state = DurableState(recovery.records)
-        if "closed" not in state.values:
-            return store, state
-        store.close()
-    _delete_store(context)
+    """Open the store of an unpaced run, or replace it if its ledger cannot be continued.
+
+    Return the state that it had before, whose time a stop lets the node reach again.
+    """
     store, recovery = recover_store(context)
-    return store, DurableState(recovery.records)
+    state = DurableState(recovery.records)
+    if state.is_new or (log.end_time and "closed" not in state.values):
+        return store, state
+    store.close()
+    _delete_store(context)
+    return recover_store(context)[0], state
 
 
 def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:

@@ -7,6 +7,8 @@ row count of each table and then each table's columns.
 
 import os
 from collections.abc import Sequence
+from functools import cache
+from importlib.metadata import version
 from pathlib import Path
 from typing import BinaryIO, Final, Literal
 
@@ -32,7 +34,13 @@ TableGroup = Literal["bundles", "links"]
 _TABLE_NAMES: Final = {"bundles": BUNDLE_TABLES, "links": LINK_TABLES}
 
 
+@cache
+def _get_release() -> str:
+    return version("lighttime")
+
+
 class _Footer(msgspec.Struct):
+    release: str  # the tables and their meaning may change with it
     result: StageResult
     column_names: dict[str, tuple[str, ...]]  # by table
     # The following values are int64 arrays.
@@ -68,6 +76,7 @@ class EvidenceWriter:
 
     def finish(self, result: StageResult) -> None:
         footer = _Footer(
+            _get_release(),
             result,
             self._column_names,
             {
@@ -117,6 +126,8 @@ class EvidenceFile:
             file.seek(-_SIZE_BYTES - size, os.SEEK_END)
             encoded = zstandard.decompress(file.read(size))
         self._footer = msgspec.msgpack.decode(encoded, type=_Footer)
+        if self._footer.release != _get_release():
+            raise ValueError(f"{path} is from release {self._footer.release}, not {_get_release()}")
         self.result = self._footer.result
         self.column_names = self._footer.column_names
 

@@ -12,6 +12,7 @@ import msgspec
 
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.messages import StoredRun
@@ -22,6 +23,14 @@ from lighttime.store.file_io import create_directory
 _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
 _PEER_CHECK_INTERVAL_S: Final = 5.0
 _logger: Final = logging.getLogger(__name__)
+
+
+def _migrate_stop_file(state: HostState) -> None:
+    """Like `read_manifest`, take a stop by release 0.1.0, without frame logs, for the end."""
+    if state.stop_path.exists() and not state.frame_directory.exists():
+        assignment = state.read_assignment()
+        if assignment and assignment.layout.speed is None and not assignment.layout.has_identities:
+            state.finished_path.touch()
 
 
 class RunRegistry:
@@ -84,6 +93,8 @@ class RunRegistry:
     def rejoin_runs(self) -> None:
         for run_id, host in self._hosts.items():
             if host.state.active_path.exists():
+                with contextlib.suppress(InputError, OSError):  # the supervisor reports both
+                    _migrate_stop_file(host.state)
                 self.watch_run(run_id)
 
     def watch_run(self, run_id: str) -> None:
