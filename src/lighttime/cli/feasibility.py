@@ -9,14 +9,17 @@ from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.reachability import find_flow_warnings
 from lighttime.scenario.resolve import resolve_contacts
+from lighttime.scenario.run_config import PlanRevision
 from lighttime.solvers.bottleneck import CapacityAssessment, assess_capacity
 
 
-def check_flows(plan: Plan, settings: Settings, can_replay: bool) -> dict[str, list[str]]:
+def check_flows(
+    plan: Plan, settings: Settings, revisions: list[PlanRevision], can_replay: bool
+) -> dict[str, list[str]]:
     """Return the warnings about each flow, by name."""
     warnings = find_flow_warnings(plan, settings)
     flows = [flow for flow in plan.flows if can_replay and not warnings[flow.name]]
-    for flow in find_undelivered_flows(replace(plan, flows=flows), settings):
+    for flow in find_undelivered_flows(replace(plan, flows=flows), settings, revisions):
         warnings[flow.name].append(
             f"its first submission ({describe_size(flow.size)}) has a route, but does not arrive "
             "in a replay without faults or later traffic; compare its lifetime, the contacts and "

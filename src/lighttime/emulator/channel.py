@@ -21,6 +21,9 @@ from lighttime.protocol.timers import CallbackTimer
 from lighttime.scenario.run_config import RunConfig
 
 _NO_RANGES: Final[list[int]] = []
+# A batch that later segments can overtake is divided into at most this many frames. They are all
+# in flight together, so one per segment would take memory in proportion to the link's rate.
+MAX_OVERTAKEN_FRAMES: Final = 64
 # Data bytes. A frame travels between processes in one message, whose size is limited.
 MAX_FRAME_SIZE: Final = 32_000_000
 
@@ -241,7 +244,7 @@ class Channel(Radio):
             self._emit_segments(burst, planned)
 
     def _emit_segments(self, burst: Burst, planned: _PlannedFrame) -> None:
-        """Emit one frame, except that segments which a later one can overtake go singly."""
+        """Emit one frame, except that segments which a later one can overtake are divided."""
         now = self._context.now
         if now == burst.start:
             self._emit_frame(burst, planned, 0)
@@ -256,9 +259,10 @@ class Channel(Radio):
         cut = max(planned.first, burst.find_segment(earliest - latency))
         if head := planned.select_segments(0, cut):
             self._emit_frame(burst, head, earliest)
-        for index in range(cut, planned.end):
-            if single := planned.select_segments(index, index + 1):
-                self._emit_frame(burst, single, earliest)
+        step = 1 + (planned.end - cut) // MAX_OVERTAKEN_FRAMES
+        for index in range(cut, planned.end, step):
+            if part := planned.select_segments(index, index + step):
+                self._emit_frame(burst, part, earliest)
 
     def _emit_frame(self, burst: Burst, planned: _PlannedFrame, earliest: int) -> None:
         transmission = burst.transmission

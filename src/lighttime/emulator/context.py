@@ -27,6 +27,7 @@ STATUS_WALL_ORIGIN: Final = 9  # paced runs: `time.monotonic_ns()` at plan time 
 STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time and exit
 # `time.monotonic_ns()` at the node's fork, or at the last change of its phase or plan time.
 STATUS_PROGRESS_TIME: Final = 11
+STATUS_CREATION_TIME: Final = 14  # the latest of the bundles that the node recovered
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
 STATUS_WIDTH: Final = 16
 # In STATUS_WAITING_FOR, from a scripted crash until the successor has recovered.

@@ -4,6 +4,7 @@ import gc
 
 from lighttime.emulator.frame import carries_signal
 from lighttime.emulator.node import EmulatedNode
+from lighttime.ledger.schema import FAILED_PROCESS
 from lighttime.plan.garbage_collection import GC_THRESHOLDS
 from lighttime.protocol.timers import Scheduler, Timer
 from lighttime.scenario.run_config import RunConfig
@@ -76,6 +77,8 @@ class Simulation:
         """Recover a node from its store after an unscripted death at the current time."""
         assert self._syncs_frames, "restart_node needs the `stores` argument"
         node = self.nodes[index] = EmulatedNode(self._run_config, index, self.stores[index])
+        if not node.context.incarnation:  # no RESTART record will show this death
+            node.record_failure(-1, FAILED_PROCESS)
         for peer in self._run_config.plan.get_neighbors(index):
             node.set_earliest_send_time(peer, self.now)
         self.schedule_node(index, node.get_next_time())

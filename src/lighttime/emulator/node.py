@@ -87,6 +87,7 @@ class EmulatedNode(ChannelOutput):
         )
         backlog = BacklogTable(state, run_config.plan, index, self._start_time)
         self._backlog: BacklogTable | None = backlog  # until the start
+        self.last_creation_time = backlog.last_creation_time  # of the recovered bundles
         self.payloads.index.recover_locations(state.locations, backlog)
         if recovery.restored:
             self.record_failure(-1, FAILED_STORE)

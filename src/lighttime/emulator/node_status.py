@@ -4,6 +4,7 @@ from time import monotonic_ns
 
 from lighttime.emulator.context import (
     PHASE_CONNECTING,
+    STATUS_CREATION_TIME,
     STATUS_DELIVERED_BYTES,
     STATUS_DELIVERED_COUNT,
     STATUS_MISS_COUNT,
@@ -42,4 +43,5 @@ class StatusWriter:
         row[STATUS_DELIVERED_BYTES] = node.agent.delivery.delivered_size
         row[STATUS_STORED_BYTES] = node.agent.custodian.budget.used
         row[STATUS_MISS_COUNT] = node.context.ledger.miss_count
+        row[STATUS_CREATION_TIME] = node.last_creation_time
         row[STATUS_PHASE] = self.phase

@@ -4,6 +4,7 @@ They find what bounds on volume and light time omit: store-and-forward airtime, 
 loss, storage reserves, and fragments that fit no contact or store.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final
 
@@ -16,6 +17,7 @@ from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config import PlanRevision
 
 _MAX_NODE_COUNT: Final = 200
 _MAX_CONTACT_COUNT: Final = 250_000
@@ -40,12 +42,14 @@ def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> lis
     return samples
 
 
-def _replay_flows(plan: Plan, settings: Settings, end: int) -> IntArray | None:
+def _replay_flows(
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision], end: int
+) -> IntArray | None:
     """Return the fields of the DELIVER records up to `end`, or None if that would take long."""
     if len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT:
         return None
     settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
-    scenario = Scenario("smoke test", plan)
+    scenario = Scenario("smoke test", plan, revisions=list(revisions))
     simulation = Simulation(build_run_config(scenario, settings, payload_mode="virtual"))
     for step in range(1, _STEP_COUNT + 1):
         if simulation.event_count > _MAX_EVENT_COUNT:
@@ -55,25 +59,31 @@ def _replay_flows(plan: Plan, settings: Settings, end: int) -> IntArray | None:
     return columns[FIRST_FIELD_COLUMN:, columns[KIND_COLUMN] == DELIVER]
 
 
-def measure_delivered_size(plan: Plan, settings: Settings) -> int | None:
+def measure_delivered_size(
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = ()
+) -> int | None:
     """Return the payload bytes that a replay of all flows delivers; None if it would take long."""
     bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in plan.flows)
     if not bundle_count:
         return 0
-    fields = _replay_flows(plan, settings, plan.end) if bundle_count <= _MAX_BUNDLE_COUNT else None
+    if bundle_count > _MAX_BUNDLE_COUNT:
+        return None
+    fields = _replay_flows(plan, settings, revisions, plan.end)
     if fields is None:
         return None
     _, _, counts, sizes, *_ = fields
     return int(counts @ sizes)
 
 
-def find_undelivered_flows(plan: Plan, settings: Settings) -> list[Flow]:
+def find_undelivered_flows(
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = ()
+) -> list[Flow]:
     """Return the sampled flows that delivered nothing; none if the replay would take long."""
     samples = _select_samples(plan.flows, plan.end, settings)
     if not samples:
         return []
     end = min(plan.end, max(flow.start + flow.lifetime for flow in samples))
-    fields = _replay_flows(replace(plan, flows=samples), settings, end)
+    fields = _replay_flows(replace(plan, flows=samples), settings, revisions, end)
     if fields is None:
         return []
     return [flow for stream, flow in enumerate(samples) if stream not in fields[0]]

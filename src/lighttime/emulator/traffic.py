@@ -110,6 +110,7 @@ class FlowSource(Timer):
         self.is_watched = False  # the flow has an entry in the heap of `traffic`
         self._cursor_name = f"flow/{index}"
         self._submissions = _create_submissions(agent, index, flow)
+        self._fragment_limit = agent.custodian.get_fragment_limit(index)
         self._is_listed = flow.submissions is not None
         self.is_backlog: bool = flow.is_backlog
         self._is_deferrable: bool = (
@@ -183,6 +184,11 @@ class FlowSource(Timer):
 
     def apply_plan_update(self) -> None:
         self._outlook.deadline = 0
+        limit = self._agent.custodian.get_fragment_limit(self.index)
+        if limit != self._fragment_limit:
+            self.record_decisions()  # these are charged with the earlier fragments
+            self._fragment_limit = limit
+            self._submissions = _create_submissions(self._agent, self.index, self._flow)
         self._traffic.schedule_source(self, self._agent.context.now)
 
     def abandon_retries(self, until: int) -> None:

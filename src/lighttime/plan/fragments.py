@@ -16,6 +16,8 @@ MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
 _MIN_BUNDLES_PER_PASS: Final = 8
 # Bundles up to this multiple of a route's fragment size are not fragmented for the route.
 MAX_UNFRAGMENTED_FACTOR: Final = 4
+# The routing table of a plan update that has each flow's `max_fragment_size` for its contacts.
+FRAGMENT_LIMITS_TABLE: Final = "fragment_limits"
 
 
 def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
@@ -117,17 +119,24 @@ def measure_fragments(
 
 
 def choose_fragment_size(
-    plan: Plan, max_bundle_size: int, source: int, destination: int, size: int
+    plan: Plan,
+    max_bundle_size: int,
+    source: int,
+    destination: int,
+    size: int,
+    revised_limit: int = UNLIMITED,
 ) -> int:
     """Return the payload bytes per fragment for a submission of `size` bytes.
 
     It is below `max_bundle_size` if otherwise `source` or `destination` could not store one more
     bundle beside the submission, or a node could store some, but not `MIN_STORED_BUNDLES`. Such
-    nodes could not resolve a deadlock. It also suits the passes and stores of the route.
+    nodes could not resolve a deadlock. It also suits the passes and stores of the route, for
+    which a plan update may have set `revised_limit`.
     """
     route_limit = _get_route_limits(plan).find_limit(
         source, destination, min(size, max_bundle_size)
     )
+    route_limit = min(route_limit, revised_limit)
     capacity = get_endpoint_capacity(plan, source, destination)
     if route_limit >= min(size, max_bundle_size):
         return _choose_storable_size(plan, max_bundle_size, size, capacity)

@@ -9,6 +9,7 @@ from lighttime.ledger.schema import (
     QUEUED_RECOVERED,
     STATE_NO_ROUTE,
 )
+from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.model import IntArray
 from lighttime.protocol.admission import Admission
 from lighttime.protocol.context import Context
@@ -67,6 +68,7 @@ class Agent:
         self.commit_now = commit_now
         self._checked_size = 0  # storage use at the end of the previous event
         self.custodian: Custodian = Custodian(context, journal)
+        self.custodian.fragment_limits = routing_tables.get(FRAGMENT_LIMITS_TABLE)
         self.delivery: Delivery = Delivery(context, self.custodian, journal, delivered)
         self.admission = Admission(self.custodian, journal)
         self._create_radios = create_radios
@@ -141,6 +143,7 @@ class Agent:
     def apply_plan_update(self, routing_tables: dict[str, IntArray]) -> None:
         """Route on `context.plan`, whose contacts have changed."""
         services = self._services
+        self.custodian.fragment_limits = routing_tables.get(FRAGMENT_LIMITS_TABLE)
         routing, router = self._create_router(routing_tables)
         services.signal_relay.router = router
         services.division.apply_plan_update(routing_tables)

@@ -137,7 +137,6 @@ class Aggregator:
         schedule = transmitter.radio.schedule
         schedule.seek(now)
         segment_size = self._span.parameters.segment_size
-        contact_volume = compute_volume(min(schedule.end - now, MAX_LOOKAHEAD), schedule.rate)
         volume = compute_volume(min(schedule.window_end - now, MAX_LOOKAHEAD), schedule.rate)
         remaining_size = self._get_block_size(transmitter)
         volume = min(volume - MAX_HEADER_SIZE, 2 * remaining_size)  # keeps the product unboxed
@@ -165,7 +164,7 @@ class Aggregator:
                 is_resend = selected[0].attempt > 0
                 if count <= 0 or is_alone or (bundle_range.attempt > 0) != is_resend:
                     break
-            elif min(size, segment_size) + MAX_HEADER_SIZE > contact_volume:
+            elif not transmitter.find_segment_rate(min(size, segment_size) + MAX_HEADER_SIZE):
                 break
             count = max(1, min(count, bundle_range.count_within(assignment.size + size // 2)))
             count = min(count, self._count_sendable(bundle_range))

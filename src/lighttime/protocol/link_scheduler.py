@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from lighttime.ledger.schema import USE_CHECKPOINT_RESEND
 from lighttime.plan.constants import BULK, CONTROL, EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.custody.transfers import TransferTable
@@ -41,9 +42,20 @@ class LinkScheduler:
         self._hop = hop
         self._aggregator = aggregator
         self._transfers = transfers
+        # The parallel links that may carry all of this link's traffic.
+        self._substitutes = [
+            other
+            for other in self._parallel
+            if all(
+                policy.link_mask & other.type_bit
+                for policy in self._context.plan.policies
+                if policy.node == self._context.node and policy.link_mask & self._type_bit
+            )
+        ]
+        self._substitution_end = 0  # until when one of them replaces this link, which has failed
 
-    def get_service_key(self) -> tuple[int, int]:
-        return self._transmitter.get_speed_key()
+    def get_service_key(self) -> tuple[int, int, int]:
+        return self._transmitter.get_service_key()
 
     def serve(self) -> None:
         """Start the most urgent segments, or set the timer for when that becomes possible."""
@@ -56,20 +68,36 @@ class LinkScheduler:
         radio = transmitter.radio
         schedule = radio.schedule
         while transmitter.sender is None:
+            if self._substitutes:
+                self._substitution_end = self._find_substitution_end()
             time = self._get_ready_time()
             if time >= NEVER:
                 transmitter.cancel()
                 return
             time = max(time, max(radio.busy_until, radio.blocked_until))
+            if transmitter.health is not None and self._substitution_end:
+                time = max(time, min(transmitter.health.next_test_time, self._substitution_end))
             schedule.seek(time)
             time = max(time, schedule.start)
             if time == now:
                 if self._start_next() or self._get_ready_time() > now:
                     continue
-                time = schedule.end
+                schedule.seek(now)
+                time = min(schedule.end, self._substitution_end or NEVER)
             if time != transmitter.deadline:
                 self._context.set_timer(transmitter, time)
             return
+
+    def _find_substitution_end(self) -> int:
+        """Return the end of the open window of a substitute that failed less recently, or 0."""
+        now, failure_time, end = self._context.now, self._transmitter.get_failure_time(), 0
+        for other in self._substitutes:
+            if other.get_failure_time() < failure_time:
+                schedule = other.radio.schedule
+                schedule.seek(now)
+                if schedule.start <= now:
+                    end = max(end, schedule.window_end)
+        return end
 
     def _get_ready_time(self) -> int:
         """Return the earliest time, not before now, at which there is a segment to send."""
@@ -126,11 +154,23 @@ class LinkScheduler:
 
     def _start_next(self) -> bool:
         """Start a burst. Return False if nothing is ready or the next segment does not fit."""
+        is_substituted = self._substitution_end > 0
         control = self._queue.find_control()
         if control is not None:
-            return self._transmitter.send_control(control)
+            return not is_substituted and self._transmitter.send_control(control)
         sender = self._select_sender()
-        return sender is not None and self._transmitter.send_data(sender)
+        if sender is None or (is_substituted and not self._can_test_with(sender)):
+            return False
+        sender.has_tested_link = sender.has_tested_link or is_substituted
+        return self._transmitter.send_data(sender)
+
+    def _can_test_with(self, sender: DataSender) -> bool:
+        """Return whether this failed link may carry `sender`. A block risks one transmission."""
+        transmission = sender.pending[0]
+        if sender.priority == CONTROL or transmission.use == USE_CHECKPOINT_RESEND:
+            return False
+        is_continued = transmission.sent_count > 0 and sender.link is self._transmitter.health
+        return is_continued or not sender.has_tested_link
 
     def _select_sender(self) -> DataSender | None:
         sender = self._queue.find_sender(CONTROL, self._type_bit)
@@ -176,6 +216,7 @@ class LinkScheduler:
             sender is not None
             and sender.priority != CONTROL
             and sender.link_mask & self._type_bit != 0
+            and (not self._transmitter.get_failure_time() or self._can_test_with(sender))
             and link.is_slower_than(self._transmitter)
         )
 
@@ -207,6 +248,6 @@ class LinkScheduler:
 
 
 def serve_parallel_links(links: list[LinkScheduler]) -> None:
-    """Offer work to the fastest link first. Equal links keep their order."""
+    """Offer work to the fastest link first, and to those that have failed last."""
     for link in sorted(links, key=LinkScheduler.get_service_key):
         link.serve()

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
+from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
 from lighttime.plan.input_buffers import assign_input_buffers
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.overrides import get_flow_settings, get_node_settings
@@ -142,6 +143,12 @@ def build_run_config(
     first_tables = revisions[0].routing_tables if revisions else routing_tables
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
+    for revision in revisions[1:]:
+        revised_plan = replace(plan, contacts=revision.contacts)
+        flows = limit_fragment_sizes(revised_plan, settings, revision.routing_tables)
+        raise_problems(check_traffic_limit(scenario, replace(plan, flows=flows), settings))
+        limits = np.array([flow.max_fragment_size for flow in flows], np.int64)
+        revision.routing_tables[FRAGMENT_LIMITS_TABLE] = limits
     raise_problems(check_backlog_storage(scenario, plan, settings))
     return RunConfig(
         name=scenario.name,

@@ -44,7 +44,9 @@ def disable_preemption(patcher):
 @register_defect(audit_cases.make_priority_run_config, "priority.interleaved")
 def resume_bulk_at_contact_start(patcher):
     def prefer_bulk(call, queue, priority, type_bit):
-        is_contact_start = queue.context.now == 21 * SECOND and priority == EXPEDITED
+        # The first burst of the contact follows the segment that spans its start.
+        is_contact_start = 0 <= queue.context.now - 21 * SECOND < SECOND // 80
+        is_contact_start &= priority == EXPEDITED
         return call(queue, BULK if is_contact_start else priority, type_bit)
 
     patcher.wrap_function(SendQueue, "find_sender", prefer_bulk)

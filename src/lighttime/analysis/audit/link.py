@@ -36,7 +36,7 @@ def find_contacts(table: ContactTable, link: IntArray, start: IntArray, end: Int
     first_rows = table.offsets.take(used_links)
     link_ranks, rows = expand_ranges(first_rows, table.offsets.take(used_links + 1) - first_rows)
     contacts = Table(start=table.start, end=table.end, rate=table.rate, delay=table.delay)[rows]
-    contacts.set_columns(is_lossy=(table.loss.take(rows) > 0).astype(np.int64))
+    contacts.set_columns(row=rows, is_lossy=(table.loss.take(rows) > 0).astype(np.int64))
     times = table.acquisition_time
     contacts.set_columns(acquisition_time=0 * rows if times is None else times.take(rows))
     is_window_start = np.ones(len(rows), bool)
@@ -66,17 +66,29 @@ def _list_bursts(shard: Shard) -> Table:
     return shard.prepend_carried("last_bursts", shard.records[TRANSMIT].select_columns(*names))
 
 
+def _find_rates(shard: Shard, bursts: Table, last: Selection) -> IntArray:
+    """Return the least rate of the radio's contacts from each burst's start to its `last` one."""
+    table, rates = shard.run_config.radio, last.rate.copy()
+    indexes = (last.is_found & (last.start > bursts.start)).nonzero()[0]
+    if len(indexes):
+        starts = bursts.start.take(indexes)
+        first_rows = find_contacts(table, bursts.link.take(indexes), starts, starts).row
+        owners, rows = expand_ranges(first_rows, last.row.take(indexes) - first_rows)
+        np.minimum.at(rates, indexes.take(owners), table.rate.take(rows))
+    return rates
+
+
 def _check_transmissions(shard: Shard) -> None:
     require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
     require("link.wrong_node", bursts, plan.link_source.take(bursts.link) == bursts.node)
     planned = find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
     radio = find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
-    is_inside = planned.is_found & radio.is_found & (radio.start <= bursts.start)
+    is_inside = planned.is_found & radio.is_found
     require("link.outside_plan", bursts, is_inside)
     is_consistent = (bursts.start <= bursts.time) & (bursts.time <= bursts.end)
     is_consistent &= (bursts.start <= bursts.last_start) & (bursts.last_start <= bursts.end)
-    is_consistent &= ~is_inside | has_exact_duration(bursts, radio.rate)
+    is_consistent &= ~is_inside | has_exact_duration(bursts, _find_rates(shard, bursts, radio))
     require("link.rate", bursts, is_consistent)
 
     # After an unscripted restart a node may transmit in the same plan interval again.
@@ -184,6 +196,7 @@ def check_links(shard: Shard) -> Evidence:
         ),
         "receptions": received.select_columns(*names, "first_start", "redundant_size"),
         "cancellations": cancellations.select_columns("node", "peer", "session"),
+        "early_failures": Table(node=np.array(shard.early_failures, np.int64)),
         "unrecorded_links": _find_unrecorded_links(shard),
         "wall_delay_errors": measure_wall_delay_errors(received, shard.run_config),
     }
@@ -200,6 +213,7 @@ def _check_losses(evidence: Evidence, findings: Findings, lost: Table) -> None:
         node = join_table(nodes, node=ends)
         is_excused |= ~node.is_found | (node.end_time <= lost.due_time)
         is_excused |= np.isin(ends, restarts.node[restarts.scripted == 0])
+    is_excused |= np.isin(lost.peer, evidence["early_failures"].node)
     lost.set_columns(time=lost.start)
     findings.require("link.unreceived", lost, is_excused)
 

@@ -8,6 +8,7 @@ from lighttime.analysis.audit.evidence import Evidence
 from lighttime.analysis.audit.findings import Findings
 from lighttime.analysis.audit.priority import is_free_of_bulk, list_bulk_bursts
 from lighttime.analysis.audit.ranges import History, Overlay
+from lighttime.analysis.audit.return_routes import limit_to_return_routes
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.tables import (
     Table,
@@ -94,7 +95,10 @@ def _list_unaccepted(shard: Shard) -> Table:
     )
     _check_repairs(shard, transfers[transfers.is_resend > 0])
     is_accepted = (following.kind == schema.RELEASE) & (following.peer == transfers.peer)
-    return transfers[~is_accepted & ~is_carried].select_columns(
+    unaccepted = transfers[~is_accepted & ~is_carried]
+    # A sender that cannot learn of a refusal does not resend the bundle for it.
+    unaccepted.set_columns(end=limit_to_return_routes(shard.run_config, unaccepted))
+    return unaccepted.select_columns(
         "node", "peer", "time", "end", "count", "session", "custody_id"
     )
 

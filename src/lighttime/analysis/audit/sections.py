@@ -19,6 +19,7 @@ _MAX_KIND: Final = max(schema.FIELDS)
 _CHUNK_ROW_COUNT: Final = 8192  # fits the L2 cache
 # An inventory of copies is never divided.
 _INVENTORY_KINDS: Final = (schema.RECOVER, schema.HELD, schema.END)
+_FAILED_PROCESS_FIELDS: Final = [schema.FAILURE, -1, schema.FAILED_PROCESS]
 
 
 class Section(NamedTuple):
@@ -28,6 +29,7 @@ class Section(NamedTuple):
     rows: IntArray
     first_row: int = 0
     is_last: bool = True
+    follows_failure: bool = False  # a process of the node ended before its first commit
 
 
 class SectionReader:
@@ -39,6 +41,7 @@ class SectionReader:
         self.row_count = 0
         self.digest = xxh3_128()  # of the sections' records except RECEIVE
         self._node = node
+        self._follows_failure = False
         self._host_records = host_records
         self._findings = findings
         self._chunks = self._read_chunks(read_rows)
@@ -56,20 +59,23 @@ class SectionReader:
                 if kinds[index + 1] not in _INVENTORY_KINDS:
                     self._remainder = rows[min_row_count + index :]
                     parts.append(rows[: min_row_count + index + 1])
-                    return Section(self._node, np.concatenate(parts), first_row, is_last=False)
+                    rows = np.concatenate(parts)
+                    return Section(self._node, rows, first_row, False, self._follows_failure)
             next_rows = next(self._chunks, None)
             if next_rows is not None and len(kinds) and kinds[-1] == schema.COMMIT:
                 rows, next_rows = rows[:-1], np.concatenate([rows[-1:], next_rows])
             parts.append(rows)
             min_row_count = max(0, min_row_count - len(rows))
             rows = next_rows
-        return Section(self._node, np.concatenate(parts), first_row)
+        return Section(self._node, np.concatenate(parts), first_row, True, self._follows_failure)
 
     def _read_chunks(self, read_rows: RowReader) -> Iterator[IntArray]:
         """Yield validated records. Unreadable ones are a violation, and an END replaces them."""
         last_row = np.zeros(schema.ROW_WIDTH, np.int64)
         try:
             for batch in read_rows(self._node):
+                if not self.row_count:
+                    self._follows_failure |= _FAILED_PROCESS_FIELDS in batch[:1, 1:4].tolist()
                 batch, host_rows = split_host_rows(batch)
                 self._host_records.add_rows(host_rows)
                 for start in range(0, len(batch), _CHUNK_ROW_COUNT):

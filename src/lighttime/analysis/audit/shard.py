@@ -57,6 +57,8 @@ class Shard:
         self.flows = flows
         self.findings = findings
         self.is_continued = not sections[-1].is_last
+        # These nodes have restarted without a RESTART record.
+        self.early_failures = [section.node for section in sections if section.follows_failure]
         self.carried = carried
         self.carry: Evidence = {}
         self._field_ranges = {

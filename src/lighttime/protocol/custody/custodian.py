@@ -5,8 +5,9 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.ledger.schema import CLIENT_STREAM, MERGE, STATE_NO_ROUTE, STORE, STREAM_KIND_SHIFT
-from lighttime.plan.constants import MINUTE, SECOND
+from lighttime.plan.constants import MINUTE, SECOND, UNLIMITED
 from lighttime.plan.fragments import choose_fragment_size, compute_charge
+from lighttime.plan.model import IntArray
 from lighttime.protocol.bp.block import Entry
 from lighttime.protocol.bp.encoder import BundleEncoder
 from lighttime.protocol.bp.header import Header, pack_header, unpack_header
@@ -33,6 +34,7 @@ class Custodian:
         self._link_policy = LinkPolicy(context.plan, context.node)
         self.encoder = BundleEncoder(context.plan, context.node)
         self.holdings: dict[bytes, Holding] = {}  # by packed header
+        self.fragment_limits: IntArray | None = None  # by flow, after a plan update
         node = context.plan.nodes[context.node]
         is_relay = node.transit and len(context.plan.get_neighbors(context.node)) > 1
         self.budget = StorageBudget(node.bundle_capacity, 0, is_relay)
@@ -44,9 +46,15 @@ class Custodian:
     def choose_fragment_size(self, header: Header) -> int:
         plan = self.context.plan
         max_bundle_size = self.context.settings.max_bundle_size
+        limit = self.get_fragment_limit(header.stream)
         return choose_fragment_size(
-            plan, max_bundle_size, header.source, header.destination, header.total_length
+            plan, max_bundle_size, header.source, header.destination, header.total_length, limit
         )
+
+    def get_fragment_limit(self, stream: int) -> int:
+        """Return the fragment size that suits the routes of a flow after the latest plan update."""
+        limits = self.fragment_limits
+        return UNLIMITED if limits is None or stream >= len(limits) else int(limits[stream])
 
     def compute_required_charge(self, holding: Holding, node: int) -> int:
         """Return the charge of a bundle or, if `node` is its destination, of its submission."""

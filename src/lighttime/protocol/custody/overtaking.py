@@ -5,11 +5,15 @@ session that was unconfirmed when it started, and the receiver declines the bloc
 that session or a later one (journal/priority-overtaking.md).
 """
 
-from lighttime.plan.constants import BULK, EXPEDITED
+from functools import partial
+
+from lighttime.plan.constants import BULK, EXPEDITED, NEVER
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.custody.journal import Journal
+from lighttime.protocol.custody.signaling import SignalAggregator
 from lighttime.protocol.ltp.span import Span
+from lighttime.protocol.timers import CallbackTimer
 
 
 def record_declined_session(journal: Journal, peer: int, session: int) -> None:
@@ -28,8 +32,9 @@ def is_overtaking(journal: Journal, peer: int, session: int, block: Block) -> bo
 class ExpeditedTransfers:
     """The sender's unconfirmed expedited transfers to the peer of `span`."""
 
-    def __init__(self, span: Span) -> None:
+    def __init__(self, span: Span, signals: SignalAggregator) -> None:
         self._span = span
+        self._signals = signals
         self._sessions: dict[int, None] = {}  # ascending
         self._resend_masks: dict[int, int] = {}  # the link masks of resent refusals, by session
         self._refusal_expiry = -1  # the latest of all refused expedited bundles
@@ -59,6 +64,26 @@ class ExpeditedTransfers:
     def record_arrival(self, session: int) -> None:
         if self._resend_masks and self._resend_masks.pop(session, 0):
             self._span.request_service()
+
+    def limit_wait(self, session: int, start_time: int, signal_time: int) -> None:
+        """If no signal issued at `signal_time` has a route, stop holding bulk for `session`.
+
+        A refusal may be issued from `start_time` on, so the wait lasts until that is overdue.
+        """
+        signals, context = self._signals, self._span.context
+        if session not in self._sessions or signals.find_signal_deadline(signal_time) < NEVER:
+            return
+        deadline = signals.find_signal_deadline(start_time)
+        if deadline >= NEVER:
+            self.close_transfer(session)
+        else:
+            timer = CallbackTimer(partial(self._close_unanswerable, session))
+            context.set_timer(timer, max(context.now, deadline + signal_time - start_time))
+
+    def _close_unanswerable(self, session: int) -> None:
+        """Close `session`, unless a plan update has added a route for signals."""
+        if self._signals.find_signal_deadline(self._span.context.now) >= NEVER:
+            self.close_transfer(session)
 
     def close_transfer(self, session: int) -> None:
         if self._sessions and session in self._sessions:

@@ -15,7 +15,7 @@ from lighttime.ledger.schema import (
     USE_CUSTODY_RESEND,
     USE_FIRST,
 )
-from lighttime.plan.constants import DAY, MINUTE, NEVER
+from lighttime.plan.constants import DAY, EXPEDITED, MINUTE, NEVER
 from lighttime.protocol.bp.block import Block, Entry, SignalBundle
 from lighttime.protocol.bp.block_offsets import find_intact_bundles
 from lighttime.protocol.bp.encoder import FIRST_CUSTODY_ID, get_trailer_size
@@ -162,6 +162,8 @@ class Transfer(Timer):
         if not self._has_fixed_deadline:
             # A lower bound of the deadline: most signals arrive before it needs computing.
             table.context.set_timer(self, table.context.now + table.signal_delay + MINUTE)
+        if export.priority == EXPEDITED and not table.span.can_answer(table.context.now):
+            table.expedited.limit_wait(self.session, self.start_time, arrival + table.signal_delay)
 
     def handle_cancelled(self, reason: int) -> None:
         if self.export is None:  # this transfer has ended the session itself
@@ -223,6 +225,9 @@ class Transfer(Timer):
                 )
                 self.query_count += 1
                 deadline = table.signals.send_query()
+            if deadline >= NEVER:
+                signal_time = self._arrival + table.signal_delay
+                table.expedited.limit_wait(self.session, self.start_time, signal_time)
             if self._is_urgent(deadline):
                 self._resend_unsignalled()
             else:
@@ -415,7 +420,7 @@ class TransferTable:
         self.signals = signals
         self.back_pressure = back_pressure
         self.signal_delay: int = self.context.settings.custody_signal_delay
-        self.expedited = ExpeditedTransfers(span)
+        self.expedited = ExpeditedTransfers(span, signals)
         self.transfers: list[Transfer] = []
         self._custody_ids: list[int] = []
         self._closed_count = 0  # among `transfers`

@@ -80,7 +80,7 @@ class CancellationTable:
     def receive_ack(self, session: int) -> None:
         cancellation = self.requests.pop(session, None)
         if cancellation is not None:
-            cancellation.close()
+            cancellation.close_answered()
             self.hop.prober.record_answer(cancellation.departure)
             self.hop.prober.resend_lost()
 

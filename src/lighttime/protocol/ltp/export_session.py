@@ -170,6 +170,13 @@ class ExportSession(DataSender):
             checkpoint.retry_count or not checkpoint.is_waiting for checkpoint in self._checkpoints
         )
 
+    def get_probe_departure(self) -> int:
+        """Return when a resent checkpoint that awaits its answer left, or 0 if there is none."""
+        for checkpoint in self._checkpoints:
+            if checkpoint.retry_count and checkpoint.is_waiting:
+                return checkpoint.departure
+        return 0
+
     def queue_data(
         self, ranges: list[int], use: int, tail: Segment, is_buffered: bool
     ) -> DataTransmission:
@@ -198,6 +205,7 @@ class ExportSession(DataSender):
             for checkpoint in self._checkpoints:
                 if checkpoint.transmission is transmission:
                     checkpoint.answer_delay = transmission.tail.reorder_time
+                    checkpoint.link = self.link
                     checkpoint.start_timer(departure)
                     break
             is_finished = not self._red_length or not self.hop.round_trip.can_answer(departure - 1)
@@ -303,7 +311,7 @@ class ExportSession(DataSender):
     def _close_checkpoint(self, serial: int) -> bool:
         for index, checkpoint in enumerate(self._checkpoints):
             if checkpoint.serial == serial:
-                self._checkpoints.pop(index).close()
+                self._checkpoints.pop(index).close_answered()
                 return True
         return False
 

@@ -126,6 +126,7 @@ class ImportSession(Timer):
         self._is_reserved = reservation.size > 0
         self.is_delivered = False
         self.is_closed = False
+        self.answers_probes = False  # once closed
         self.reports: list[Report] = []  # unacknowledged
         self.tail_count = 0
         self._received = received
@@ -187,7 +188,7 @@ class ImportSession(Timer):
     def receive_report_ack(self, serial: int) -> None:
         for index, report in enumerate(self.reports):
             if report.serial == serial:
-                self.reports.pop(index).close()
+                self.reports.pop(index).close_answered()
                 self.hop.prober.record_answer(report.departure)
                 if self.is_delivered and not self.reports:
                     self.close()

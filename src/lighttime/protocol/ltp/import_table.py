@@ -13,7 +13,12 @@ from lighttime.protocol.ltp.events import (
 )
 from lighttime.protocol.ltp.hop import Hop
 from lighttime.protocol.ltp.import_session import ImportOwner, ImportSession, merge_data
-from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, REASON_SYSTEM, Batch
+from lighttime.protocol.ltp.messages import (
+    GREEN_END_OF_BLOCK,
+    REASON_RETRY_LIMIT,
+    REASON_SYSTEM,
+    Batch,
+)
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.protocol.timers import Timer
 
@@ -44,7 +49,7 @@ class ImportTable(ImportOwner):
         self.buffered: dict[int, BufferedData] = {}
         self._buffer_size: int = hop.context.plan.nodes[hop.context.node].input_buffer_size
         self._buffer_session = 0  # whose data is in the input buffer, if it is in `buffered`
-        # A delivered session whose report was never acknowledged is kept, to answer a late probe.
+        # A delivered session is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
         self._max_closed_session = 0  # a cancelled session is closed too
 
@@ -100,10 +105,12 @@ class ImportTable(ImportOwner):
 
     def remove_session(self, session: ImportSession) -> None:
         del self.sessions[session.session]
-        if session.is_delivered and session.reports:
-            self._add_closed(session.session, session)
-        elif not session.is_delivered or session.tail_count > 1 or self._can_reorder():
+        if not session.is_delivered:
             self._add_closed(session.session, None)
+        elif session.reports or session.tail_count > 1 or self._can_reorder():
+            # A sender with fixed timers does not wait for the answer to a probe.
+            session.answers_probes = len(session.reports) > 0 or self.hop.policy.uses_probes
+            self._add_closed(session.session, session)
 
     def _open_session(self, session: int, batch: Batch, has_storage: bool) -> ImportSession | None:
         """Return the new session, or None if its block is refused or needs no session."""
@@ -133,9 +140,9 @@ class ImportTable(ImportOwner):
         """Return whether a repeated checkpoint may follow the acknowledgement of its report."""
         return self.hop.round_trip.inbound.has_parallel_links or not self.hop.policy.uses_probes
 
-    def _add_closed(self, session: int, unacknowledged: ImportSession | None) -> None:
+    def _add_closed(self, session: int, delivered: ImportSession | None) -> None:
         self._max_closed_session = max(self._max_closed_session, session)
-        self._closed[session] = unacknowledged
+        self._closed[session] = delivered
         if len(self._closed) > CLOSED_SESSION_LIMIT:
             del self._closed[next(iter(self._closed))]
 
@@ -161,9 +168,14 @@ class ImportTable(ImportOwner):
             if batch.tail is not None and not cancellation.is_waiting:
                 cancellation.resend()
             return 0
-        unacknowledged = self._closed[batch.session]
-        if unacknowledged is not None and batch.tail is not None:
-            self.sessions[batch.session] = unacknowledged
-            unacknowledged.reopen()
-            unacknowledged.record_activity(arrival, batch.tail, batch.ranges[-1])
+        hop, tail, delivered = self.hop, batch.tail, self._closed[batch.session]
+        if tail is None or hop.context.now >= hop.round_trip.outbound.last_end:
+            return measure_ranges(batch.ranges)
+        if delivered is None:
+            if tail.type != GREEN_END_OF_BLOCK:  # the sender has missed every cancellation
+                self.cancellations.send_cancellation(batch.session, REASON_RETRY_LIMIT)
+        elif delivered.answers_probes:
+            self.sessions[batch.session] = delivered
+            delivered.reopen()
+            delivered.record_activity(arrival, tail, batch.ranges[-1])
         return measure_ranges(batch.ranges)

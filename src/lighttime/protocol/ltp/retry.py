@@ -8,6 +8,7 @@ from typing import Final
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.events import SilenceDetected, SilenceEnded
+from lighttime.protocol.ltp.link_health import LinkHealth
 from lighttime.protocol.ltp.timer_policy import TimerPolicy
 from lighttime.protocol.timers import Timer
 
@@ -27,6 +28,7 @@ class Request(Timer):
         self.timer_kind = timer_kind
         self.retry_count = 0
         self.departure = 0
+        self.link: LinkHealth | None = None  # that carried it, if there are parallel links
         self.answer_delay = 0  # how long the peer may defer its answer
         self.is_waiting = False  # it has left, and its answer is not overdue
         self.is_closed = False
@@ -42,6 +44,8 @@ class Request(Timer):
         if not self.is_closed:
             self.departure = departure
             self.is_waiting = True
+            if self.link is not None:
+                self.link.record_request(departure)
             self.prober.context.set_timer(self, self.compute_deadline())
 
     def update_timer(self) -> None:
@@ -58,9 +62,16 @@ class Request(Timer):
         self.is_waiting = False
         self.cancel()
 
+    def close_answered(self) -> None:
+        if self.link is not None:
+            self.link.record_answer()
+        self.close()
+
     def fire(self) -> None:
         if self.postpone():
             return
+        if self.link is not None:
+            self.link.failure_time = self.prober.context.now
         if self.prober.policy.uses_probes:
             self.prober.add_overdue(self)
         else:
@@ -89,7 +100,10 @@ class Request(Timer):
 
 
 class Prober(Timer):
-    """Resends one overdue request per round trip, until an answer proves the others lost."""
+    """Resends one overdue request per round trip, until an answer proves the others lost.
+
+    If that answer could not arrive within the pass, it resends all of them.
+    """
 
     def __init__(self, context: Context, peer: int, policy: TimerPolicy) -> None:
         super().__init__()
@@ -114,9 +128,12 @@ class Prober(Timer):
             return
         if self._probe_count and not self.is_probing():
             self.resend_lost()
-        if self._overdue is None:
-            self._overdue = deque()
-        self._overdue.append(request)
+        if self.is_probing() and request.departure < self._probe_time and self._misses_pass():
+            request.retry()
+        else:
+            if self._overdue is None:
+                self._overdue = deque()
+            self._overdue.append(request)
         if self.deadline == NEVER:
             # While answers keep arriving, this one may be queued behind them.
             self.context.set_timer(self, self._answer_time + 2 * self.policy.parameters.margin)
@@ -160,8 +177,17 @@ class Prober(Timer):
                 deadline = self.policy.round_trip.find_reply_deadline(now)
                 self.context.set_timer(self, (deadline if deadline < NEVER else now) + backoff)
                 request.retry()
+                while overdue and self._misses_pass():
+                    request = overdue.popleft()
+                    if not request.is_closed and not request.postpone():
+                        request.retry()
                 return
         self._end_silence()
+
+    def _misses_pass(self) -> bool:
+        """Return whether a probe's answer is due after the end of the pass that carries it."""
+        round_trip, now = self.policy.round_trip, self.context.now
+        return round_trip.outbound.find_window(now)[1] < round_trip.find_reply_deadline(now) < NEVER
 
     def _end_silence(self) -> None:
         if not self._overdue:

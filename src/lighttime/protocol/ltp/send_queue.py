@@ -5,6 +5,7 @@ from librt import vecs
 from lighttime.plan.constants import CONTROL
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import DataTransmission, Transmission
+from lighttime.protocol.ltp.link_health import LinkHealth
 from lighttime.protocol.ltp.messages import Segment
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.timers import Timer
@@ -30,6 +31,8 @@ class DataSender(Timer):
         self.key = key
         self.link_mask = link_mask
         self.pending: list[DataTransmission] = []
+        self.link: LinkHealth | None = None  # of its latest burst, if there are parallel links
+        self.has_tested_link = False  # a link that had failed has carried some of its data
 
     def handle_burst_start(self, arrival: int) -> None:
         """Prepare a burst of `pending[0]` whose last bit is planned to arrive at `arrival`."""

@@ -144,8 +144,13 @@ class Span(Hop):
         elif segment_type == CANCEL_BY_RECEIVER:
             size = measure_header(self.engine, session)
             self._send_ack(session, Segment(CANCEL_BY_RECEIVER_ACK), size, True)
-            if session in self.exports.sessions:
-                self.exports.sessions[session].handle_cancellation(segment.serial)
+            export = self.exports.sessions.get(session)
+            if export is not None:
+                departure = export.get_probe_departure()
+                export.handle_cancellation(segment.serial)
+                if departure:
+                    self.prober.record_answer(departure)
+                    self.prober.resend_lost()
         elif segment_type == CANCEL_BY_SENDER_ACK:
             self.exports.cancellations.receive_ack(session)
         else:

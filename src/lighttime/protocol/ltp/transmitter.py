@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.plan.constants import MINUTE
+from lighttime.plan.constants import MINUTE, NEVER, UNLIMITED
 from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, Transmission
+from lighttime.protocol.ltp.link_health import LinkHealth
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.round_trip import RoundTripModel
 from lighttime.protocol.ltp.send_queue import ControlTransmission, DataSender, SendQueue
@@ -36,17 +37,52 @@ class Transmitter(Timer):
         self._burst: Burst | None = None
         self._burst_delay = 0
         self.sender: DataSender | None = None
+        self.health = LinkHealth(round_trip) if round_trip.outbound.has_parallel_links else None
 
     def fire(self) -> None:
         if self._burst is not None:
             self._finish_burst(self._burst)
         self._queue.request_service()
 
-    def get_speed_key(self) -> tuple[int, int]:
-        """Return a sort key of the current or next contact, which is least for the fastest."""
+    def get_failure_time(self) -> int:
+        return 0 if self.health is None else self.health.failure_time
+
+    def get_service_key(self) -> tuple[int, int, int]:
+        """Return a sort key that is least for the fastest of the links that have not failed."""
         schedule = self.radio.schedule
         schedule.seek(self._context.now)
-        return -schedule.rate, schedule.delay
+        return self.get_failure_time(), -schedule.rate, schedule.delay
+
+    def find_segment_rate(self, size: int) -> int:
+        """Return the rate of a segment of `size` bytes that starts now, or 0 if it must wait.
+
+        It may span adjacent contacts, at the least of their rates, unless it would end sooner if it
+        started with the next one.
+        """
+        now, schedule = self._context.now, self.radio.schedule
+        schedule.seek(now)
+        rate, next_start = schedule.rate, schedule.end
+        if now + compute_airtime(size, rate) <= next_start:
+            return rate
+        rate, end = self._fit_segment(size, now)
+        if rate and self._fit_segment(size, next_start)[1] < end:
+            rate = 0
+        schedule.seek(now)
+        return rate
+
+    def _fit_segment(self, size: int, start: int) -> tuple[int, int]:
+        """Return the rate and end of a segment from `start`, or (0, NEVER) if a gap precedes it."""
+        schedule = self.radio.schedule
+        time, rate = start, UNLIMITED
+        while True:
+            schedule.seek(time)
+            if schedule.start > time:
+                return 0, NEVER
+            rate = min(rate, schedule.rate)
+            end = start + compute_airtime(size, rate)
+            if end <= schedule.end:
+                return rate, end
+            time = schedule.end
 
     def is_slower_than(self, other: Transmitter) -> bool:
         """Return whether the rest of this burst's transmission would arrive sooner on `other`."""
@@ -75,6 +111,7 @@ class Transmitter(Timer):
             return False
         self._queue.remove_first_control(transmission)
         if transmission.request is not None:
+            transmission.request.link = self.health
             transmission.request.start_timer(self.radio.busy_until)
         return True
 
@@ -93,13 +130,20 @@ class Transmitter(Timer):
                 min(limit, burst.find_segment(min(schedule.end, burst.end_time)))
             )
             if burst.end == burst.first:
-                return False
+                size = transmission.get_size_before(burst.first + 1)
+                rate = self.find_segment_rate(size - transmission.get_size_before(burst.first))
+                if not rate:
+                    return False
+                burst = Burst(transmission, now, rate)
+                burst.truncate_segments(burst.first + 1)
+                schedule.seek(burst.end_time - 1)
         end_time = burst.end_time
         transmission.tail.departure = end_time
         transmission.tail.excess_delay = self._round_trip.inbound.excess_delay
         self.sender = sender
         if sender is not None:
             self._queue.remove_sender(sender)
+            sender.link = self.health
             self._burst_delay = schedule.delay
             sender.handle_burst_start(end_time + schedule.delay)
         if burst.end == burst.first + 1:
