@@ -15,7 +15,7 @@ from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.local_host import LocalHost
-from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, read_manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.emulator import context
 from lighttime.ledger.export import export_ledgers
@@ -139,3 +139,17 @@ def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
     with closing(Deployment(LAYOUT, hosts)) as deployment:
         monitor.Monitor(tmp_path, deployment, threading.Event(), Mock()).watch_run()
     assert [node.pid for node in read_manifest(tmp_path).closed_nodes] == [1000, 1001]
+
+
+def test_stop_ends_although_a_node_never_closes(tmp_path, hosts, monkeypatch):
+    monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 0)
+    write_record(tmp_path / MANIFEST_NAME, MANIFEST)
+    get_row(hosts[0])[context.STATUS_PHASE] = context.PHASE_CLOSED
+    stop_requested = threading.Event()
+    stop_requested.set()
+    on_status = Mock(side_effect=[None, None, None, AssertionError("still waiting")])
+    with (
+        closing(Deployment(LAYOUT, hosts)) as deployment,
+        pytest.raises(RunError, match="still open: 1 node, such as node station on b"),
+    ):
+        monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()

@@ -23,17 +23,20 @@ from lighttime.cluster.manifest import (
 )
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.file_system import sync_tree
+from lighttime.plan.units import format_count
 from lighttime.store.errors import DiskFullError
 from lighttime.store.file_io import create_entry
 from lighttime.transport.retry_log import RetryLog
 
 STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
+CLOSE_TIMEOUT_S: Final = 90.0  # and for nodes without progress; they wait 60 s for a full disk
 _POLL_INTERVAL_S: Final = 0.05
 _PACED_POLL_INTERVAL_S: Final = 0.2
 _POLL_INTERVAL_PER_NODE_S: Final = 0.0003
 _STALLED_POLL_INTERVAL_S: Final = 0.5  # each such poll makes every daemon probe all others
 _SNAPSHOT_INTERVAL_S: Final = 1.0
 _MAX_EXPORT_FAILURE_COUNT: Final = 5
+_MAX_NAMED_NODE_COUNT: Final = 3
 
 StatusCallback = Callable[[RunStatus], None]
 
@@ -59,6 +62,7 @@ class Monitor:
         self._progress: list[tuple[int, int]] = []
         self._progress_time = time.monotonic()
         self._snapshot_time = 0.0
+        self._stop_time: float | None = None  # when `stop_requested` was first seen
         self._export_failure_count = 0
         self._collection_log = RetryLog("collecting the ledgers")
 
@@ -110,6 +114,7 @@ class Monitor:
         self._direct_hosts(manifest, statuses)
         self._record_progress(nodes)
         self._report_status(manifest, statuses, is_inspected)
+        self._check_close_timeout(nodes)
         if is_inspected and _are_nodes_closed(nodes):
             nodes = self._poll_nodes()  # inspection clears the pids, which reveal a restart
         return _are_nodes_closed(nodes) and self._collect_results(nodes)
@@ -182,6 +187,19 @@ class Monitor:
         ):
             raise RunError(f"the nodes cannot close without {'; '.join(status.waiting_for)}")
 
+    def _check_close_timeout(self, nodes: list[NodeStatus]) -> None:
+        if not self._stop_requested.is_set():
+            return
+        self._stop_time = self._stop_time or time.monotonic()
+        open_nodes = [node.node for node in nodes if node.phase != PHASE_CLOSED]
+        wait_time = min(self._get_stall_time(), time.monotonic() - self._stop_time)
+        if open_nodes and wait_time > CLOSE_TIMEOUT_S:
+            names = map(self.deployment.layout.describe_node, open_nodes[:_MAX_NAMED_NODE_COUNT])
+            raise RunError(
+                f"no node has advanced for {CLOSE_TIMEOUT_S:g} s since the stop; still open: "
+                f"{format_count(len(open_nodes), 'node')}, such as {', '.join(names)}"
+            )
+
     def _have_nodes_stayed_closed(self, nodes: list[NodeStatus]) -> bool:
         """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
         return self._poll_nodes() == nodes
@@ -189,10 +207,9 @@ class Monitor:
     def _transfer_results(self) -> None:
         self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
         if not self.deployment.layout.hosts:  # downloads are synced as they are written
-            for path in filter(
-                Path.exists, map(self._run_directory.joinpath, RESULT_DIRECTORY_NAMES)
-            ):
-                sync_tree(path)
+            for name in RESULT_DIRECTORY_NAMES:
+                if (self._run_directory / name).exists():
+                    sync_tree(self._run_directory / name)
 
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):
