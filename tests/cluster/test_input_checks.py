@@ -7,8 +7,10 @@ import pytest
 import zstandard
 
 from lighttime.cli.main import main
-from lighttime.cluster.launch.preflight import check_resources, estimate_resources
+from lighttime.cluster.launch.preflight import ResourceModel, check_resources, estimate_resources
+from lighttime.cluster.launch.provisioning import check_machines
 from lighttime.cluster.local.resources import Machine
+from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.messages import receive_files
 from lighttime.plan.errors import InputError
@@ -27,6 +29,18 @@ def check_month(first_contact_day, payload_mode="real", **machine_changes):
     plan = make_scenario(both_ways("a", "b", first_contact_day * DAY_S, 31 * DAY_S), [flow]).plan
     machine = msgspec.structs.replace(MACHINE, **machine_changes)
     return check_resources(estimate_resources(plan, payload_mode), machine, "this machine")
+
+
+@pytest.mark.parametrize(
+    "limit", [{"task_limit": 6}, {"memory_bytes": 10**6}, {"disk_bytes": 10**6}]
+)
+def test_host_that_cannot_hold_its_mirrors_is_refused(limit):
+    model = ResourceModel(make_scenario(both_ways("a", "b", 0, 100)).plan, "real")
+    hosts = [HostEntry("127.0.0.1", 1, "nodes"), HostEntry("127.0.0.1", 2, "mirrors")]
+    layout = Layout("0" * 16, ["a", "b"], [0, 0], 1.0, hosts, [1, 1])
+    machines = [MACHINE, msgspec.structs.replace(MACHINE, **limit)]
+    (problem,) = check_machines(model, layout, machines).problems
+    assert problem.startswith("host mirrors ")
 
 
 def test_disk_need_follows_live_data():

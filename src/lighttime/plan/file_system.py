@@ -4,6 +4,20 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Final
+
+from xxhash import xxh3_64_hexdigest
+
+MAX_NAME_SIZE: Final = 255  # bytes of a path component
+
+
+def shorten_name(name: str, max_size: int = MAX_NAME_SIZE) -> str:
+    """Return `name`, with its end replaced by a hash if it exceeds `max_size` bytes."""
+    data = os.fsencode(name)
+    if len(data) <= max_size:
+        return name
+    suffix = f"~{xxh3_64_hexdigest(data)}"
+    return data[: max_size - len(suffix)].decode(errors="ignore") + suffix
 
 
 def sync_path(path: Path) -> None:
@@ -48,7 +62,8 @@ def replace_file(
     With `sync`, the content is durable before the rename; the caller syncs `path.parent`. The
     default `temporary_path` is unique, so it permits concurrent writers.
     """
-    temporary_path = temporary_path or path.with_name(f".{path.name}.{os.urandom(4).hex()}")
+    unique_name = shorten_name(f".{path.name}.{os.urandom(4).hex()}")
+    temporary_path = temporary_path or path.with_name(unique_name)
     try:
         # fsync reports the writeback errors that occur while its descriptor is open.
         with attribute_errors(path), temporary_path.open("wb") as file:

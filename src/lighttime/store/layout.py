@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from lighttime.plan.file_system import sync_path
+from lighttime.plan.file_system import shorten_name, sync_path
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import (
     create_directory,
@@ -46,7 +46,7 @@ class FileRange(msgspec.Struct, array_like=True, tag=True):
 def encode_file_name(node_name: str) -> str:
     """Return `node_name` as a single path component."""
     name = quote(node_name, safe="")
-    return f"%2E{name[1:]}" if name.startswith(".") else name
+    return shorten_name(f"%2E{name[1:]}" if name.startswith(".") else name)
 
 
 def get_store_directory(run_directory: Path, node_name: str) -> Path:

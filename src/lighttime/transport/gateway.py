@@ -10,6 +10,7 @@ import hmac
 import re
 import socket
 import struct
+import threading
 import time
 from pathlib import Path
 from typing import Final
@@ -21,6 +22,8 @@ _MAX_RUN_ID_SIZE: Final = 96
 _ROUTE: Final = struct.Struct(f"<{_MAX_RUN_ID_SIZE}s32s")  # run identifier, service
 _BODY_SIZE: Final = _ROUTE.size + 32  # followed by their HMAC-SHA256
 _ROUTE_HEADER: Final = HEADER.pack(_BODY_SIZE)
+# By service path. Each free slot of a full queue would otherwise wake every waiting thread.
+_sender_locks: Final[dict[Path, threading.Lock]] = {}
 
 
 def create_route(key: bytes, run_id: str, service: str) -> bytes:
@@ -59,10 +62,17 @@ def read_route(stream: socket.socket, key: bytes) -> tuple[str, str] | None:
 def forward_socket(stream: socket.socket, socket_directory: Path, service: str) -> None:
     """Pass `stream` to `service`, or raise OSError. The caller closes it without `shutdown`."""
     descriptors = array.array("i", [stream.fileno()])
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
-        sender.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
-        sender.connect(str(_get_service_path(socket_directory, service)))
-        sender.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, descriptors)])
+    path = _get_service_path(socket_directory, service)
+    lock = _sender_locks.setdefault(path, threading.Lock())
+    if not lock.acquire(timeout=HANDSHAKE_TIMEOUT_SECONDS):
+        raise TimeoutError(f"the queue of service {service} is full")
+    try:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
+            sender.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
+            sender.connect(str(path))
+            sender.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, descriptors)])
+    finally:
+        lock.release()
 
 
 def create_service_listener(socket_directory: Path, service: str) -> socket.socket:

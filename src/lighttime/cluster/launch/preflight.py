@@ -27,6 +27,7 @@ _UNSYNCED_DISK: Final = 1_000_000_000
 _MAX_SMALL_NODE_COUNT: Final = 32
 _MIN_NODE_DISK: Final = 1_500_000
 _MIN_NODE_MEMORY: Final = 2_000_000
+_MIN_MIRROR_MEMORY: Final = 1_000_000
 # The rest is fitted to measured runs (journal/check.md).
 _COPY_COUNT: Final = 2  # a bundle awaiting a custody signal is stored twice
 # Each store keeps the space of its own peak, so bytes occupy disk far longer than they travel.
@@ -39,6 +40,7 @@ _EXPORT_SHARE: Final = 0.75  # of that, added by the export while stores and fra
 _CONTACT_DISK: Final = 220  # in the run's input
 _BASE_MEMORY: Final = 190_000_000
 _NODE_MEMORY: Final = 11_500_000
+_MIRROR_MEMORY: Final = 4_000_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
 # Protocol state, and the audit workers that follow the replay, per byte of ledgers and frame logs.
 _MEMORY_PER_RECORD_BYTE: Final = 0.75
@@ -139,10 +141,11 @@ class ResourceModel:
             unsynced = min(offered * share / 4, _UNSYNCED_DISK * len(nodes))
         return backlog[nodes].sum(axis=0).max(), min(float(live.max()), budget) + unsynced
 
-    def estimate_nodes(self, nodes: Sequence[int]) -> ResourceEstimate:
-        """Estimate the peak needs of `nodes` as processes on one machine."""
+    def estimate_nodes(self, nodes: Sequence[int], mirror_count: int = 0) -> ResourceEstimate:
+        """Estimate the peak needs of `nodes` and `mirror_count` mirrors on one machine."""
         count = len(nodes)
         backlog, live = self._find_payload_peaks(list(nodes))
+        mirror_bytes = int(self._record_bytes * mirror_count / len(self._plan.nodes))
         record_bytes = int(self._record_bytes * count / len(self._plan.nodes))
         worker_count = min(
             record_bytes // _DISK_PER_AUDIT_WORKER,
@@ -154,16 +157,18 @@ class ResourceModel:
         growth += _NEIGHBOR_MEMORY * int(self._neighbor_counts[list(nodes)].sum())
         # Most audit workers start when the nodes have ended.
         memory = max(_NODE_MEMORY * count + growth, _AUDIT_WORKER_MEMORY * worker_count)
+        memory += _MIRROR_MEMORY * mirror_count
         disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
             self._plan.contacts.start
         )
+        disk += _NODE_DISK["virtual"] * mirror_count + mirror_bytes
         neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
-            task_count=2 * count + 3,
-            min_memory_bytes=_MIN_NODE_MEMORY * count,
+            task_count=2 * (count + mirror_count) + 3,
+            min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * mirror_count,
             expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
-            min_disk_bytes=_MIN_NODE_DISK * count + int(backlog),
+            min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=disk + int((1 + _EXPORT_SHARE) * record_bytes + live),
         )
 

@@ -121,8 +121,8 @@ def check_machines(
     model: ResourceModel, layout: Layout, machines: list[Machine]
 ) -> PreflightResult:
     combined = PreflightResult()
-    for index in sorted(set(layout.node_hosts)):
-        estimate = model.estimate_nodes(layout.get_nodes(index))
+    for index in layout.list_replica_hosts():
+        estimate = model.estimate_nodes(layout.get_nodes(index), layout.mirror_hosts.count(index))
         name = f"host {layout.get_host_name(index)}" if layout.hosts else "this machine"
         result = check_resources(estimate, machines[index], name)
         combined.problems.extend(result.problems)

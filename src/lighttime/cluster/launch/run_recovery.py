@@ -83,6 +83,8 @@ def fetch_run(
     layout = msgspec.structs.replace(layout, hosts=hosts)
     return run_config, msgspec.structs.replace(
         create_manifest(run_config, layout, selected.origin, hosts_file),
-        has_started=True,  # so that no later epoch takes a lost store for a new one
+        # Only the hosts can now show that the epoch has not served.
+        has_started=True,
+        is_deployed=True,
         is_stopping=any(r.is_stopping for r, _ in holdings if r.layout.run_id == layout.run_id),
     )

@@ -19,7 +19,7 @@ from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
 from lighttime.plan.errors import InputError
-from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.plan.file_system import MAX_NAME_SIZE, replace_file, shorten_name, sync_path
 from lighttime.store.identity import NO_EPOCH
 from lighttime.store.layout import encode_file_name, get_store_directory
 
@@ -122,7 +122,8 @@ class HostState:
         return get_store_directory(self.directory, node_name)
 
     def get_log_path(self, node_name: str) -> Path:
-        return self.log_directory / f"{encode_file_name(node_name)}.log"
+        stem = shorten_name(encode_file_name(node_name), MAX_NAME_SIZE - len(".log"))
+        return self.log_directory / f"{stem}.log"
 
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment)

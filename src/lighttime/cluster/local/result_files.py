@@ -4,6 +4,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from lighttime.cluster.local.host_state import HostState
+from lighttime.emulator.capture.pcap_file import MAX_CAPTURE_SOURCE_SIZE
+from lighttime.plan.file_system import shorten_name
 from lighttime.store.layout import encode_file_name
 
 
@@ -31,8 +33,9 @@ def list_result_files(state: HostState) -> list[Path]:
     earlier_directory = state.capture_directory / encode_file_name(
         layout.get_host_name(assignment.host)
     )
+    sources = {shorten_name(name, MAX_CAPTURE_SOURCE_SIZE) for name in names}
     for path in list(state.capture_directory.glob("*.pcap")):
-        if path.name.partition(",")[0] in names:
+        if path.name.partition(",")[0] in sources:
             paths.append(path)
         elif layout.speed is not None:
             earlier_directory.mkdir(exist_ok=True)

@@ -1,7 +1,9 @@
 """The bodies of the processes that a supervisor forks."""
 
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from itertools import chain
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.layout import Assignment
@@ -139,8 +141,9 @@ class HostServices:
         replicator = None
         if layout.mirror_hosts:
             assert self._key is not None
+            counts = Counter(chain(layout.mirror_hosts, *layout.previous_mirror_hosts))
             address, *previous_addresses = (
-                MirrorAddress(layout.get_host_name(host), layout.get_address(host))
+                MirrorAddress(layout.get_host_name(host), layout.get_address(host), counts[host])
                 for host in (layout.mirror_hosts[node], *layout.get_previous_mirrors(node))
             )
             replicator = MirrorClient(

@@ -14,7 +14,7 @@ import zstandard
 from xxhash import xxh3_64
 
 from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
-from lighttime.plan.file_system import replace_file, sync_path
+from lighttime.plan.file_system import replace_file, shorten_name, sync_path
 from lighttime.store.file_io import create_directory
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
@@ -180,7 +180,7 @@ def _decompress_chunk(chunk: bytes) -> bytes:
 
 def _receive_file(connection: BlockingConnection, path: Path, sync: bool) -> None:
     # A repeated transfer overwrites the temporary file that a killed one left.
-    partial_path = path.with_name(f".{path.name}.partial")
+    partial_path = path.with_name(shorten_name(f".{path.name}.partial"))
     with (
         replace_file(path, sync=sync, temporary_path=partial_path),
         partial_path.open("wb") as file,

@@ -16,6 +16,7 @@ from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
+from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
 from lighttime.store.layout import encode_file_name
 from lighttime.transport.blocking import BlockingConnection, open_connection
 from lighttime.transport.framing import ProtocolError
@@ -73,7 +74,8 @@ class DaemonClient:
         """Add the host's name to the logs of its services, whose names all hosts share."""
         if not path.match("logs/*.txt"):
             return path
-        return path.with_stem(f"{path.stem}-{encode_file_name(self.entry.name)}")
+        stem = f"{path.stem}-{encode_file_name(self.entry.name)}"
+        return path.with_stem(shorten_name(stem, MAX_NAME_SIZE - len(path.suffix)))
 
     def abort_requests(self) -> None:
         """From any thread, make the current request and all later ones raise OSError."""

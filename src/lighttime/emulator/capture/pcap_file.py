@@ -11,6 +11,7 @@ from lighttime.plan.constants import SECOND
 from lighttime.store.file_io import create_entry, write_range
 
 LTP_PORT: Final = 1113
+MAX_CAPTURE_SOURCE_SIZE: Final = 230  # bytes of the source's name, which starts a file's name
 # The node with index `i` has this address plus `i`, in the range reserved by RFC 2544.
 FIRST_NODE_ADDRESS: Final = IPv4Address("198.18.0.1")
 

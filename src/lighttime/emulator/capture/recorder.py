@@ -6,9 +6,10 @@ from pathlib import Path
 from urllib.parse import quote
 
 from lighttime.emulator.block_layout import BlockLayout
-from lighttime.emulator.capture.pcap_file import CaptureFile
+from lighttime.emulator.capture.pcap_file import MAX_CAPTURE_SOURCE_SIZE, CaptureFile
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.node import EmulatedNode
+from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.encoder import BundleEncoder
@@ -23,7 +24,8 @@ def get_capture_name(plan: Plan, link: int) -> str:
     parts = [plan.nodes[ends[link]].name for ends in (plan.link_source, plan.link_destination)]
     if len(plan.link_types) > 1:
         parts.append(quote(plan.link_types[plan.link_type[link]], safe=""))
-    return ",".join(parts) + ".pcap"
+    source = shorten_name(parts[0], MAX_CAPTURE_SOURCE_SIZE)
+    return shorten_name(",".join([source, *parts[1:]]), MAX_NAME_SIZE - len(".pcap")) + ".pcap"
 
 
 def list_captured_links(run_config: RunConfig, node: int) -> list[int]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import random
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -25,6 +26,10 @@ _MIN_RETRY_SECONDS: Final = 0.02
 _MAX_RETRY_SECONDS: Final = 0.5
 _MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
 _CONNECT_TIMEOUT_SECONDS: Final = 5.0
+# All nodes of a host's mirrors connect at once. Together they retry no faster than this,
+_MAX_ATTEMPTS_PER_SECOND: Final = 200
+# and each waits until a host that serves this many per second would have served them all.
+_MIN_SESSIONS_PER_SECOND: Final = 50
 
 _logger: Final = logging.getLogger(__name__)
 _Reply = TypeVar("_Reply")
@@ -37,6 +42,7 @@ class _ServerError(ConnectionError):
 class MirrorAddress(NamedTuple):
     host: str  # its name in the hosts file
     gateway: tuple[str, int]
+    mirror_count: int = 1  # of all nodes that connect to it
 
 
 class MirrorClient:
@@ -68,6 +74,7 @@ class MirrorClient:
         self._report_error = report_error
         self._retry_log = RetryLog(f"the mirror session of node {node}")
         self._retry_seconds = _MIN_RETRY_SECONDS
+        self._random = random.Random()
         self._closing = threading.Event()
         self._thread: threading.Thread | None = None
         self._connection: BlockingConnection | None = None
@@ -79,7 +86,7 @@ class MirrorClient:
         self._nonce = state.nonce
         for address in (*self._previous_addresses, self._address):
             fetch_if_newer = partial(self._fetch_if_newer, state, address.host)
-            self._retry_session(address.gateway, fetch_if_newer, self._connect_mirror)
+            self._retry_session(address, fetch_if_newer, self._connect_mirror)
             self._record_success()
 
     def start_replication(self, writer: LogWriter) -> None:
@@ -99,7 +106,7 @@ class MirrorClient:
         missing = {piece[0]: piece for piece in pieces}
         # A previous mirror's host must be reachable only until replication has started.
         for address in (self._address, *(() if self._thread else self._previous_addresses)):
-            self._retry_session(address.gateway, fetch_missing, self._open_connection)
+            self._retry_session(address, fetch_missing, self._open_connection)
         _logger.warning(
             "%d payload ranges of node %d are damaged, and its mirror restored %d",
             *(len(pieces), self._node, len(pieces) - len(missing)),
@@ -116,9 +123,9 @@ class MirrorClient:
 
     def _retry_session(
         self,
-        address: tuple[str, int],
+        address: MirrorAddress,
         run_session: Callable[[BlockingConnection], None],
-        connect: Callable[[tuple[str, int]], contextlib.AbstractContextManager[BlockingConnection]],
+        connect: Callable[[MirrorAddress], contextlib.AbstractContextManager[BlockingConnection]],
     ) -> None:
         """Call `run_session` on new connections until it returns or the client is closed."""
         while not self._closing.is_set():
@@ -127,11 +134,13 @@ class MirrorClient:
                     run_session(connection)
                 return
             except OSError as error:
-                reason = f"{address[0]} port {address[1]}: {error}"
+                reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
                 is_server_error = isinstance(error, _ServerError)
             if self._retry_log.record_failure(reason):
                 self._report_error(reason)
-            self._closing.wait(self._retry_seconds)
+            min_seconds = address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
+            self._retry_seconds = max(self._retry_seconds, min_seconds)
+            self._closing.wait(self._retry_seconds * self._random.uniform(0.5, 1.5))
             limit = _MAX_SERVER_ERROR_RETRY_SECONDS if is_server_error else _MAX_RETRY_SECONDS
             self._retry_seconds = min(2 * self._retry_seconds, limit)
 
@@ -141,14 +150,14 @@ class MirrorClient:
         self._report_error("")
 
     @contextlib.contextmanager
-    def _open_connection(self, address: tuple[str, int]) -> Iterator[BlockingConnection]:
-        timeout = _CONNECT_TIMEOUT_SECONDS
-        with open_connection(address, self._key, timeout, self._route) as connection:
+    def _open_connection(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
+        timeout = _CONNECT_TIMEOUT_SECONDS + address.mirror_count / _MIN_SESSIONS_PER_SECOND
+        with open_connection(address.gateway, self._key, timeout, self._route) as connection:
             connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
             yield connection
 
     @contextlib.contextmanager
-    def _connect_mirror(self, address: tuple[str, int]) -> Iterator[BlockingConnection]:
+    def _connect_mirror(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
         """Open the connection on which frames are sent, and which `close` shuts down."""
         with self._open_connection(address) as connection:
             with self._connection_lock:
@@ -189,7 +198,7 @@ class MirrorClient:
     def _run_replication(self, writer: LogWriter) -> None:
         try:
             replicate_frames = partial(self._replicate_frames, writer)
-            self._retry_session(self._address.gateway, replicate_frames, self._connect_mirror)
+            self._retry_session(self._address, replicate_frames, self._connect_mirror)
         except Exception as error:
             writer.report_failure(error)
 

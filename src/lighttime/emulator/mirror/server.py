@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import secrets
+import select
 import signal
 import socket
 import struct
@@ -36,6 +37,9 @@ _OWNER_MAGIC: Final = b"LTOWNR1\n"
 _OWNER: Final = struct.Struct("<8sQQQQ")  # magic, `Owner`, a random number of the session
 _DISK_POLL_SECONDS: Final = 0.2
 _DISCARD_SIZE: Final = 1 << 20
+# More concurrent handshakes would share the cores until all of them time out.
+MAX_HANDSHAKE_COUNT: Final = 8
+_HANDSHAKE_SLOT_TIMEOUT_MS: Final = 1000  # a paused node must not keep its slot
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -53,19 +57,35 @@ def serve_mirrors(
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the children
     get_tls_context(key, is_client=False)
     parent_read_fd, parent_write_fd = os.pipe()
+    handshakes: list[int] = []  # a pipe of each child, which closes it after its handshake
     while True:
+        _wait_for_handshake_slot(handshakes)
         with accept_socket(listener) as stream:
+            read_fd, handshake_fd = os.pipe()
+            handshakes.append(read_fd)
             if os.fork():
+                os.close(handshake_fd)
                 continue
             try:
                 listener.close()
                 os.close(parent_write_fd)
                 threading.Thread(target=_exit_with_parent, args=(parent_read_fd,)).start()
-                _serve_connection(stream, mirror_directory, key, epoch, host)
+                _serve_connection(stream, handshake_fd, mirror_directory, key, epoch, host)
             except Exception as error:
                 _log_failure(mirror_directory, error)
             finally:
                 os._exit(0)
+
+
+def _wait_for_handshake_slot(handshakes: list[int]) -> None:
+    """Close and remove at least one of `handshakes` if there are `MAX_HANDSHAKE_COUNT`."""
+    if len(handshakes) >= MAX_HANDSHAKE_COUNT:
+        poller = select.poll()
+        for fd in handshakes:
+            poller.register(fd)
+        for fd in [fd for fd, _ in poller.poll(_HANDSHAKE_SLOT_TIMEOUT_MS)] or handshakes[:1]:
+            handshakes.remove(fd)
+            os.close(fd)
 
 
 def _exit_with_parent(parent_read_fd: int) -> None:
@@ -74,9 +94,10 @@ def _exit_with_parent(parent_read_fd: int) -> None:
 
 
 def _serve_connection(
-    stream: socket.socket, directory: Path, key: bytes, epoch: int, host: str
+    stream: socket.socket, handshake_fd: int, directory: Path, key: bytes, epoch: int, host: str
 ) -> None:
     with contextlib.suppress(PeerClosedError), BlockingConnection(stream, key) as connection:
+        os.close(handshake_fd)
         connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
         try:
             request = receive_message(connection)

@@ -1,0 +1,24 @@
+# Thousands of mirrors per host never connected
+
+**Found by** a run with 10,000 nodes ([scale-out](../scale-out.md#10000-nodes)); known bug K4.
+
+**Symptom.** With about 2,500 mirrors per host, a paced run never started, and the preflight did not refuse it.
+
+**Cause.** Each node gave up after 5 s and retried within 0.5 s. The server forked a process for every attempt, so the handshakes shared the
+cores until all timed out. Every waiting thread of the daemon woke for each free slot of the server's queue. The preflight ignored mirrors.
+
+**Fix.** Retry delays, with jitter, and the timeout grow with the number of mirrors on the host. The server runs eight handshakes at a time,
+and one daemon thread waits on its queue. The preflight counts each mirror's tasks, memory and disk, also on hosts without nodes.
+
+**Measurements.** 2,500 threads each opened two sessions on one daemon, which had one core of a busy machine.
+
+| Version | Finished threads |
+|---|---|
+| Fixed delays and timeout | 6 in 100 s |
+| Backoff alone, which was not enough | 466 in 200 s |
+
+The complete fix has not been measured at that size, nor has a whole run.
+
+**Cost.** After a failed attempt, a node waits about 5 ms per mirror on that host: 12 s with 2,500.
+
+**Tests.** `tests/emulator/test_mirror_startup.py`, `test_host_that_cannot_hold_its_mirrors_is_refused`.
