@@ -98,18 +98,33 @@ def can_compile() -> bool:
     return shutil.which(compiler.split()[0]) is not None and header.exists()
 
 
-def remove_acyclic_trashcans(path: Path) -> None:
-    """Remove CPython's trashcan from the deallocators of `acyclic` classes in the C file `path`.
+def remove_acyclic_trashcans(paths: list[Path]) -> None:
+    """Remove CPython's trashcan from the deallocators of `acyclic` classes in the C files `paths`.
 
     At a nesting depth of 50, it links the object through its GC header. These objects have none,
     so the code that mypyc 2.5 generates overwrites the preceding 16 bytes of the heap.
     """
+    deallocator = re.compile(r"(?ms)^\w+_dealloc\(.*?^}")
+    acyclic_count = unchecked_count = 0
 
     def patch_deallocator(match: re.Match[str]) -> str:
-        is_tracked = "PyObject_GC_UnTrack" in match[0]
-        return match[0] if is_tracked else re.sub(r".*CPy_TRASHCAN_.*\n", "", match[0])
+        nonlocal acyclic_count, unchecked_count
+        if "PyObject_GC_UnTrack" in match[0]:
+            return match[0]
+        patched = re.sub(r".*CPy_TRASHCAN_.*\n", "", match[0])
+        acyclic_count += 1
+        unchecked_count += patched.lower().count("trashcan")
+        return patched
 
-    path.write_text(re.sub(r"(?ms)^\w+_dealloc\(.*?^}", patch_deallocator, path.read_text()))
+    for path in paths:
+        text = deallocator.sub(patch_deallocator, path.read_text())
+        unchecked_count += deallocator.sub("", text).count("TRASHCAN_BEGIN(self")
+        path.write_text(text)
+    if unchecked_count or not acyclic_count:
+        raise RuntimeError(
+            "the deallocators that this version of mypyc generates cannot be patched; build with "
+            "the mypy of constraints.txt, or set LIGHTTIME_COMPILE=0"
+        )
 
 
 class ParallelBuild(build_ext):
@@ -157,8 +172,7 @@ if is_compiled and can_compile():
         debug_level="0",
         group_name="lighttime_compiled",
     )
-    for source in extensions[0].sources:
-        remove_acyclic_trashcans(Path(source))
+    remove_acyclic_trashcans(list(map(Path, extensions[0].sources)))
     # The first extension has all the code, which `plan/huge_pages.py` remaps in pages of 2 MiB.
     extensions[0].extra_link_args.append("-Wl,-z,max-page-size=0x200000")
 
