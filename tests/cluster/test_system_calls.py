@@ -73,5 +73,5 @@ def test_worker_output_is_read_from_a_descriptor_beyond_fd_setsize(tmp_path):
     with ExitStack() as descriptors:
         for _ in range(FD_SETSIZE):
             descriptors.callback(os.close, os.open(os.devnull, os.O_RDONLY))
-        with pytest.raises(RunError, match="export.lock"):
+        with pytest.raises(RunError, match=r"export.lock"):
             _Session(None, None).run_export(tmp_path, CollectResults("0" * 16))

@@ -202,3 +202,14 @@ def test_tuner_writes_the_files_that_the_manual_names(tmp_path):
         names = [value for key, value in row.items() if key.endswith(("_config", "_directory"))]
         assert [(directory / name).exists() for name in (plan_name, *names)] == [True] * 3
         assert "- Lifetimes" in (tmp_path / target / "report.txt").read_text()
+
+
+def test_hdtn_node_with_a_choice_reroutes_after_each_pass():
+    contacts = [*both_ways("a", "relay", 0, 200), *both_ways("relay", "b", 20, 70)]
+    files = export_files(export_hdtn, contacts=contacts)
+    rows = json.loads(files["contacts.json"])["contacts"]
+    (duct,) = [item for item in read_ducts(files, 2, "outduct") if item["name"] == "rerouting"]
+    events = [
+        (row["source"], row["startTime"]) for row in rows if row["dest"] == duct["nextHopNodeId"]
+    ]
+    assert events == [(2, 71), (2, 201)]

@@ -3,14 +3,18 @@
 import json
 import math
 from collections import defaultdict
-from itertools import count, cycle
+from collections.abc import Iterator
+from itertools import count, cycle, islice
 from typing import Final, NamedTuple
+
+import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MILLISECOND, SECOND
 from lighttime.plan.model import Endpoint, Flow
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.hdtn import format_hdtn
+from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.export.link_timing import HDTN_PING_INTERVAL
 from lighttime.tuner.export.model import (
@@ -42,6 +46,7 @@ _APPLICATION_NUMBER_OFFSET: Final = 1000
 _APPLICATION_PIPELINE_LENGTH: Final = 50
 _MIN_APPLICATION_SIZE: Final = 10**7  # of half a pipeline; `bpsendfile` rejects a smaller one
 _APPLICATION_RATE: Final = 10**9
+_MAX_REROUTING_COUNT: Final = 100_000
 _MAX_INTEGER: Final = 2**31 - 1  # of a node number or a time in a contact plan
 
 _LOSSES: Final = [
@@ -52,8 +57,6 @@ _LOSSES: Final = [
     "expiry, so a flow with a shorter lifetime would delay the others.",
     "Light time: a duct has one value, the maximum over the plan.",
     "A link is down until a ping is answered. The trials omitted the start of every pass for that.",
-    "Routing: a node keeps a route until one of its own links changes, so bundles can loop after a "
-    "later hop's pass ends. The trials rerouted at once, and can be faster than HDTN.",
 ]
 
 # A port by its use and the indexes of its node and, for a hop or endpoint, its receiver or service.
@@ -119,6 +122,32 @@ def _build_application_outduct(model: ExportModel, next_hop: int, port: int) -> 
     }
 
 
+def _has_alternatives(node: ExportedNode) -> bool:
+    return sum(span.outbound_rate > 0 for span in node.spans) > 1
+
+
+def _build_rerouting_outduct(model: ExportModel, port: int) -> JsonObject:
+    return _build_pipeline(model, 1, 0) | {
+        "name": "rerouting",
+        "convergenceLayer": "udp",
+        "nextHopNodeId": _MAX_INTEGER,
+        "remoteHostname": HOST,
+        "remotePort": port,
+    }
+
+
+def _generate_rerouting_contacts(model: ExportModel) -> Iterator[tuple[int, int, int, int]]:
+    """Return the source, destination, start and end of contacts that lead to no node.
+
+    A node recomputes its routes only when one of its own links changes. So each node with a choice
+    gets such a link, which comes up after the end of every pass.
+    """
+    ends = np.unique(find_passes(model.plan.contacts).end // SECOND)
+    starts = (ends[ends * SECOND < model.plan.end] + 1).tolist()
+    numbers = [node.number for node in model.nodes if _has_alternatives(node)]
+    return ((number, _MAX_INTEGER, start, start + 1) for number in numbers for start in starts)
+
+
 def _compute_storage_capacity(model: ExportModel, node: ExportedNode) -> int:
     """Return the disk space for any of the plan's bundles that together fit the node's budget."""
     charges = model.bundles.sizes + BUNDLE_STORAGE_OVERHEAD
@@ -175,6 +204,8 @@ def _build_node(
         _build_application_outduct(model, item.number, ports["receive", node.index, item.service])
         for item in applications
     ]
+    if _has_alternatives(node):
+        outducts.append(_build_rerouting_outduct(model, ports["rerouting", node.index]))
     name = f"node{node.number}"
     return {
         "hdtnConfigName": name,
@@ -255,18 +286,31 @@ def _build_contact_plans(
     plan = model.plan
     text, losses = format_hdtn(list_table_contacts(plan, plan.contacts), plan.nodes)
     contacts = json.loads(text)["contacts"]
-    hops = [(node.number, item.number) for node in model.nodes for item in applications[node.index]]
+    plan_end = math.ceil(plan.end / SECOND)
+    rows = [
+        (node.number, item.number, 0, plan_end)
+        for node in model.nodes
+        for item in applications[node.index]
+    ]
+    rerouting_rows = [*islice(_generate_rerouting_contacts(model), _MAX_REROUTING_COUNT + 1)]
+    if len(rerouting_rows) <= _MAX_REROUTING_COUNT:
+        rows += rerouting_rows
+    else:
+        losses.append(
+            f"rerouting, which would take over {_MAX_REROUTING_COUNT:,} more contacts, so bundles "
+            "can loop after a later hop's pass ends, and arrive later than in the trials"
+        )
     contacts += [
         {
             "contact": index,
             "source": source,
             "dest": destination,
-            "startTime": 0,
-            "endTime": math.ceil(plan.end / SECOND),
+            "startTime": start,
+            "endTime": end,
             "rateBitsPerSec": _APPLICATION_RATE,
             "owlt": 0,
         }
-        for index, (source, destination) in enumerate(hops, len(contacts))
+        for index, (source, destination, start, end) in enumerate(rows, len(contacts))
     ]
     plans: dict[str, JsonObject] = {"contacts.json": {"contacts": contacts}}
     if plan.has_epoch and plan.start_unix_time + plan.end > _MAX_INTEGER * SECOND:
