@@ -5,6 +5,7 @@ import pytest
 
 from lighttime.plan.constants import BULK, SECOND
 from lighttime.plan.errors import InputError
+from lighttime.scenario.formats.csv_plan import CCSDS_HEADER
 from lighttime.scenario.resolve import build_run_config
 from tests.support.input_files import (
     PLAN_TITLES,
@@ -120,6 +121,12 @@ def test_title_may_contain_a_number_sign(tmp_path, separator, title):
     ]
     contacts = load_plan_text(tmp_path, "\n".join(map(separator.join, rows)))
     assert contacts.loss.tolist() == [0.2]
+
+
+@pytest.mark.parametrize("titles", [f"{PLAN_TITLES},band", ",".join(CCSDS_HEADER[:7])])
+def test_comment_does_not_become_part_of_a_link_type(tmp_path, titles):
+    with pytest.raises(InputError, match=r":2: .* may end in a comment"):
+        load_plan_text(tmp_path, f"{titles}\na,b,0,9,8,1,X # backup pass")
 
 
 def test_title_may_have_a_line_break(tmp_path):

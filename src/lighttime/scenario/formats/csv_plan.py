@@ -156,6 +156,11 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     table.reject_empty_cells("source", "destination")
     labels, (source, destination) = table.encode_labels("source", "destination")
     link_types, (link_type,) = table.encode_labels("link_type")
+    table.reject_cells(
+        "link_type",
+        np.isin(link_type, [index for index, name in enumerate(link_types) if " # " in name]),
+        lambda cell: f"{cell!r} may end in a comment; put that on a line of its own",
+    )
     parser = TimeParser(table)
     if "end" in columns:
         start, end = parser.parse_intervals()
