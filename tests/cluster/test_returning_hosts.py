@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import tarfile
 from pathlib import Path
 
@@ -264,3 +265,58 @@ def test_mirrored_fast_forward_of_an_earlier_release_is_recomputed(cluster):
         cluster.testbed.start_daemon(name, port)
     cluster.start_resume("").wait_for_exit()
     assert read_summary(cluster.run_directory)["bundles"]["delivered"] == 200
+
+
+@pytest.mark.parametrize("host_names", ["", "a"])
+def test_paused_launcher_leaves_the_next_run_in_its_path_alone(cluster, tmp_path, host_names):
+    cluster.start_run(host_names)
+    old_launcher = cluster.launcher
+    old_launcher.process.send_signal(signal.SIGSTOP)
+    cluster.run_directory.rename(tmp_path / "previous")
+    shutil.rmtree(tmp_path / "scenario")
+    cluster.daemons.clear()
+    cluster.start_run("")
+    old_launcher.process.terminate()
+    old_launcher.process.send_signal(signal.SIGCONT)
+    assert "holds run" in old_launcher.wait_for_exit(2)
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_run_that_is_restored_under_a_live_daemon_continues(cluster, tmp_path):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    (directory,) = tmp_path.glob("a/runs/*")
+    backup = shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    directory.rename(directory.with_suffix(".bak"))
+    backup.rename(directory)
+    cluster.start_resume("")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_rebuild_uses_and_restores_an_intact_input(cluster, tmp_path):
+    cluster.testbed.expected_exception += "|cannot load the run's input"
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    shutil.rmtree(cluster.run_directory)
+    (path,) = tmp_path.glob("a/runs/*/input/replay.json")
+    path.write_text("{")
+    cluster.start_resume("ab")
+    wait_until((cluster.run_directory / "endpoints.json").exists, "the run is deployed")
+    assert read_manifest(cluster.run_directory).layout.epoch == 1
+    wait_for_status(cluster.run_directory, "running")
+    cluster.check_bundles()
+
+
+def test_same_key_in_another_path_begins_no_epoch(cluster):
+    cluster.start_run("a")
+    testbed = cluster.testbed
+    testbed.key_file = testbed.write_key("copy.key", testbed.key_file.read_text().strip())
+    cluster.start_resume("a")
+    wait_until(
+        lambda: read_manifest(cluster.run_directory).key_file.endswith("copy.key"),
+        "`resume` has recorded the key's path",
+    )
+    assert read_manifest(cluster.run_directory).layout.epoch == 0

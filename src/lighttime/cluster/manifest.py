@@ -44,11 +44,14 @@ def get_lock_path(
     return run_directory / CONTROL_DIRECTORY_NAME / f"{name}.lock"
 
 
-def read_manifest(run_directory: Path) -> Manifest:
+def read_manifest(run_directory: Path, run_id: str | None = None) -> Manifest:
+    """With `run_id`, raise InputError if the directory has been replaced by another run's."""
     path = run_directory / MANIFEST_NAME
     manifest = read_record(path, Manifest)
     if manifest is None:
         raise InputError(f"{run_directory}: not a run directory; it has no {MANIFEST_NAME}")
+    if run_id not in (None, manifest.layout.run_id):
+        raise InputError(f"{run_directory}: holds run {manifest.layout.run_id}, not {run_id!r}")
     if manifest.is_stopping and not manifest.layout.has_identities and not manifest.layout.speed:
         # Release 0.1.0 does not tell the plan's end from a stop. Assuming the end loses nothing.
         has_finished = (read_record(path, dict) or {}).get("has_finished", True)
@@ -56,10 +59,12 @@ def read_manifest(run_directory: Path) -> Manifest:
     return manifest
 
 
-def update_manifest(run_directory: Path, epoch: int | None = None, **changes: object) -> Manifest:
+def update_manifest(
+    run_directory: Path, epoch: int | None = None, run_id: str | None = None, **changes: object
+) -> Manifest:
     """Apply `changes`, unless `epoch` is given and has been superseded."""
     with hold_file_lock(get_lock_path(run_directory, "manifest")):
-        previous = read_manifest(run_directory)
+        previous = read_manifest(run_directory, run_id)
         if epoch not in (None, previous.layout.epoch):
             return previous
         manifest = msgspec.structs.replace(previous, **changes)

@@ -54,16 +54,19 @@ def simulate_run(run_directory: Path, stop_requested: Event, on_status: StatusCa
             simulation.run_until(manifest.plan_end * step // _STEP_COUNT)
         if time.monotonic() >= status_time:
             status_time = time.monotonic() + _STATUS_INTERVAL_S
-            if stop_requested.is_set() or read_manifest(run_directory).is_stopping:
+            if stop_requested.is_set() or read_manifest(run_directory, state.run_id).is_stopping:
                 break
             status = HostStatus(epoch=0, nodes=_read_statuses(simulation, PHASE_RUNNING))
             state.write_snapshot(status.nodes)
             on_status(build_run_status(run_directory, manifest, [status]))
     with defer_interrupts():
         ledgers = {node: [rows] for node, rows in enumerate(simulation.close())}
+    read_manifest(run_directory, state.run_id)
     create_directory(state.ledger_directory)
     retry_on_full_disk(run_directory, lambda: export_ledgers(ledgers, state.ledger_directory))
     if state.capture_directory.exists():
         sync_tree(state.capture_directory)
     closed_nodes = _read_statuses(simulation, PHASE_CLOSED)
-    update_manifest(run_directory, closed_nodes=closed_nodes, plan_time=simulation.now)
+    update_manifest(
+        run_directory, run_id=state.run_id, closed_nodes=closed_nodes, plan_time=simulation.now
+    )

@@ -74,6 +74,7 @@ class Launcher:
     start_time: float = field(default_factory=time.monotonic)  # of the command
     spare_supervisor: subprocess.Popen[bytes] | None = None  # from `spawn_supervisor`
     _stop_requested: threading.Event = field(default_factory=threading.Event, init=False)
+    _run_id: str | None = field(default=None, init=False)  # the path may get another run later
 
     def start_run(
         self,
@@ -117,25 +118,28 @@ class Launcher:
         with contextlib.ExitStack() as resources:
             if not (self.run_directory / MANIFEST_NAME).exists():
                 self._recover_run_directory(resources, hosts_file, run_id)
-            manifest = read_manifest(self.run_directory)
-            if run_id not in (None, manifest.layout.run_id):
-                raise InputError(
-                    f"{self.run_directory}: holds run {manifest.layout.run_id}, not {run_id!r}"
-                )
+            self._run_id = self._run_id or run_id
+            manifest = self._read_manifest()
             if notice := _describe_ended_run(manifest):
                 self.on_warning(f"{self.run_directory}: {notice}")
             self._attach_to_run(hosts_file)
 
     def stop_run(self) -> None:
         """End the run at its current plan time."""
-        if not read_manifest(self.run_directory).closed_nodes:
-            update_manifest(self.run_directory, is_stopping=True)
+        if not self._read_manifest().closed_nodes:
+            update_manifest(self.run_directory, run_id=self._run_id, is_stopping=True)
         self._stop_requested.set()
         self._attach_to_run(None)
+
+    def _read_manifest(self) -> Manifest:
+        manifest = read_manifest(self.run_directory, self._run_id)
+        self._run_id = manifest.layout.run_id
+        return manifest
 
     def _create_run_directory(
         self, resources: contextlib.ExitStack, run_config: RunConfig, manifest: Manifest
     ) -> None:
+        self._run_id = manifest.layout.run_id
         provisioning.claim_run_directory(self.run_directory)
         self._announce_launcher(resources)
         provisioning.write_run_files(self.run_directory, run_config, manifest)
@@ -156,7 +160,7 @@ class Launcher:
         self.on_warning(f"{self.run_directory}: rebuilt from the hosts for {description}")
 
     def _attach_to_run(self, hosts_file: HostsFile | None) -> None:
-        manifest = read_manifest(self.run_directory)
+        manifest = self._read_manifest()
         if hosts_file and not manifest.layout.hosts:
             raise InputError(
                 f"{self.run_directory}: the run was started without a hosts file, so its nodes "
@@ -192,7 +196,7 @@ class Launcher:
     ) -> None:
         monitor = None
         with request_stop_on_signal(self._stop_requested):
-            manifest = read_manifest(self.run_directory)
+            manifest = self._read_manifest()
             if manifest.in_process:
                 self._simulate_run()
             elif not manifest.is_audited:
@@ -202,6 +206,7 @@ class Launcher:
                 )
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
+        manifest = self._read_manifest()
         frame_directory = HostState(self.run_directory, manifest.layout.run_id).frame_directory
         with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
             executor.submit(shutil.rmtree, frame_directory, ignore_errors=True)
@@ -212,7 +217,7 @@ class Launcher:
 
     def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:
         with hold_file_lock(get_lock_path(self.run_directory, "deployment")):
-            manifest = read_manifest(self.run_directory)
+            manifest = self._read_manifest()
             damage = ""
             if manifest.closed_nodes:
                 damage = describe_result_damage(self.run_directory, manifest.layout)
@@ -227,7 +232,7 @@ class Launcher:
                 self.on_warning(f"{damage}; collecting the results again")
                 with hold_file_lock(get_lock_path(self.run_directory, "audit")):
                     manifest = update_manifest(
-                        self.run_directory, closed_nodes=[], is_audited=False
+                        self.run_directory, run_id=self._run_id, closed_nodes=[], is_audited=False
                     )
             deployment = Deployment.open(self.run_directory, manifest, self.spare_supervisor)
             if is_deployable:
@@ -240,13 +245,13 @@ class Launcher:
         from lighttime.cluster.launch.in_process_run import simulate_run  # imports Numba
 
         with hold_file_lock(get_lock_path(self.run_directory, "audit")):
-            if not read_manifest(self.run_directory).closed_nodes:
+            if not self._read_manifest().closed_nodes:
                 simulate_run(self.run_directory, self._stop_requested, self.on_status)
 
     def _audit_run(self) -> bool:
         """Return True if this call audited the run, and found that the stores are not needed."""
         with hold_file_lock(get_lock_path(self.run_directory, "audit")):
-            manifest = read_manifest(self.run_directory)
+            manifest = self._read_manifest()
             if manifest.is_audited:
                 return False
             if not manifest.closed_nodes:
@@ -260,7 +265,9 @@ class Launcher:
                 msgspec.structs.replace(status, stored_bytes=node.final_storage_bytes)
                 for status, node in zip(manifest.closed_nodes, summary.nodes, strict=True)
             ]
-            update_manifest(self.run_directory, is_audited=True, closed_nodes=closed_nodes)
+            update_manifest(
+                self.run_directory, run_id=self._run_id, is_audited=True, closed_nodes=closed_nodes
+            )
         if not manifest.layout.hosts or not summary.has_passed or _has_custody(summary):
             return False
         return not describe_result_damage(self.run_directory, manifest.layout)

@@ -57,6 +57,7 @@ class Monitor:
     ) -> None:
         self.deployment = deployment
         self._run_directory = run_directory
+        self._run_id = deployment.layout.run_id
         self._stop_requested = stop_requested
         self._on_status = on_status
         self._progress: list[tuple[int, int]] = []
@@ -80,6 +81,7 @@ class Monitor:
                 update_manifest(
                     self._run_directory,
                     self.deployment.layout.epoch,
+                    self._run_id,
                     failure=str(error) or "the run was aborted before its nodes had closed",
                 )
             raise
@@ -89,7 +91,7 @@ class Monitor:
         self.deployment.notify_hosts(lambda _, host: host.kill_nodes(self.deployment.layout.epoch))
 
     def _advance_run(self) -> bool:
-        manifest = read_manifest(self._run_directory)
+        manifest = read_manifest(self._run_directory, self._run_id)
         layout = manifest.layout
         if layout.epoch != self.deployment.layout.epoch:
             self.deployment.close()
@@ -104,7 +106,7 @@ class Monitor:
             or describe_takeover(layout, statuses)
             or "\n".join(failures)
         ):
-            latest = read_manifest(self._run_directory)
+            latest = read_manifest(self._run_directory, self._run_id)
             if latest.layout.epoch != layout.epoch or latest.closed_nodes:
                 return False  # another launcher has just fenced or collected this epoch
             raise RunError(failure)
@@ -142,7 +144,7 @@ class Monitor:
         try:
             return create_entry(
                 self._run_directory / MANIFEST_NAME,
-                lambda path: update_manifest(path.parent, None, **changes),
+                lambda path: update_manifest(path.parent, None, self._run_id, **changes),
             )
         except DiskFullError as error:
             raise RunError(str(error)) from error
@@ -213,7 +215,7 @@ class Monitor:
 
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):
-            if read_manifest(self._run_directory).closed_nodes:
+            if read_manifest(self._run_directory, self._run_id).closed_nodes:
                 return True
             try:
                 retry_on_full_disk(self._run_directory, self._transfer_results)
@@ -236,5 +238,7 @@ class Monitor:
                     return False
                 raise RunError(f"cannot collect the results: {damage}")
             plan_time = min(node.plan_time for node in nodes)
-            update_manifest(self._run_directory, closed_nodes=nodes, plan_time=plan_time)
+            update_manifest(
+                self._run_directory, run_id=self._run_id, closed_nodes=nodes, plan_time=plan_time
+            )
         return True

@@ -40,6 +40,7 @@ from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.file_io import create_directory
+from lighttime.transport.cluster_key import read_key
 
 
 def hold_daemons(
@@ -175,15 +176,34 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
         check_host_names(layout, hosts, [status.host_name for status in statuses])
         if (
             {host.get_identity() for host in hosts} == identities
-            and key_file == manifest.key_file
+            and _is_same_key(key_file, manifest.key_file)
             and not manifest.failure
             and _can_continue_epoch(layout, statuses)
+            and not any(deployment.map_hosts(lambda _, host: _has_damaged_input(host)))
         ):
-            return manifest
+            return update_manifest(run_directory, run_id=layout.run_id, key_file=key_file)
         layout = _plan_next_epoch(run_directory, manifest, deployment)
     return update_manifest(
-        run_directory, layout=layout, key_file=key_file, failure="", is_deployed=False
+        run_directory,
+        run_id=layout.run_id,
+        layout=layout,
+        key_file=key_file,
+        failure="",
+        is_deployed=False,
     )
+
+
+def _is_same_key(key_file: str, previous_key_file: str) -> bool:
+    if key_file == previous_key_file:
+        return True
+    try:
+        return read_key(Path(key_file)) == read_key(Path(previous_key_file))
+    except InputError:  # the previous key is lost
+        return False
+
+
+def _has_damaged_input(host: Host) -> bool:
+    return isinstance(host, RemoteHost) and host.has_damaged_input()
 
 
 def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
@@ -228,7 +248,9 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
     layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
 
     def install_assignment(index: int, host: Host) -> None:
-        if isinstance(host, RemoteHost) and host.get_status().epoch < 0:
+        if isinstance(host, RemoteHost) and (
+            host.get_status().epoch < 0 or _has_damaged_input(host)
+        ):
             host.upload_input(run_directory / "input")
         host.install_assignment(Assignment(layout, index, manifest.origin))
         if manifest.is_stopping:
@@ -237,8 +259,8 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
     try:
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
         deployment.map_hosts(install_assignment)
+        update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
         _write_endpoints(run_directory, manifest)
-        update_manifest(run_directory, layout.epoch, is_deployed=True)
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error

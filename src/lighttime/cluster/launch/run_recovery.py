@@ -55,21 +55,34 @@ def select_run(runs: list[StoredRun], run_directory: Path, run_id: str | None) -
     raise InputError("\n".join(lines))
 
 
+def _download_input(
+    resources: contextlib.ExitStack, clients: list[DaemonClient], run_id: str
+) -> RunConfig:
+    """Return the first intact copy of the run's input."""
+    problems = []
+    for client in clients:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
+        try:
+            client.download_input(run_id, directory)
+            return load_run_config(directory)
+        except (InputError, OSError) as error:
+            problems.append(str(error).replace(str(directory), f"host {client.entry.name}"))
+    raise InputError("\n".join([f"no host has an intact input of run {run_id}", *problems]))
+
+
 def fetch_run(
     resources: contextlib.ExitStack, run_directory: Path, hosts_file: HostsFile, run_id: str | None
 ) -> tuple[RunConfig, Manifest]:
     """Download the run that `select_run` returns. The replay is valid until `resources` close."""
     key = read_key(hosts_file.key_file)
-    input_directory = Path(resources.enter_context(tempfile.TemporaryDirectory("", "lighttime-")))
     holdings = []
     for entry in hosts_file.hosts:
         client = resources.enter_context(contextlib.closing(DaemonClient(entry, key)))
         holdings += [(run, client) for run in client.list_runs()]
     selected = select_run([run for run, _ in holdings], run_directory, run_id)
     layout = selected.layout
-    client = next(client for run, client in holdings if run is selected)
-    client.download_input(layout.run_id, input_directory)
-    run_config = load_run_config(input_directory)
+    clients = [client for run, client in holdings if run.layout.run_id == layout.run_id]
+    run_config = _download_input(resources, clients, layout.run_id)
     # OpenSSH arguments are executed, so they come from the hosts file and never from a daemon.
     entries = {entry.name: entry for entry in hosts_file.hosts}
     hosts = [

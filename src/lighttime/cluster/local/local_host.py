@@ -65,7 +65,7 @@ class LocalHost:
     def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
         state = self.state
         assignment = state.read_assignment()
-        if assignment is None:
+        if assignment is None or assignment.layout.run_id != state.run_id:
             return HostStatus()
         supervisor_pid = state.supervisor_lock.get_holder()
         status = HostStatus(
@@ -202,7 +202,8 @@ class LocalHost:
     def kill_nodes(self, epoch: int) -> None:
         with self.lock:
             installed = self.state.read_assignment()
-            if installed is not None and installed.layout.epoch <= epoch:
+            is_same_run = installed is not None and installed.layout.run_id == self.state.run_id
+            if installed is not None and is_same_run and installed.layout.epoch <= epoch:
                 self.state.deactivate()
                 self.kill_processes()
 

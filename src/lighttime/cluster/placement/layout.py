@@ -7,7 +7,9 @@ import msgspec
 
 DEFAULT_PORT: Final = 4600
 
-RunId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]
+RUN_ID_PATTERN: Final = r"^[0-9a-f]{16}\Z"
+
+RunId = Annotated[str, msgspec.Meta(pattern=RUN_ID_PATTERN)]
 
 
 class HostEntry(msgspec.Struct, frozen=True):

@@ -24,6 +24,7 @@ from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
 from lighttime.cluster.remote.worker import EXIT_REFUSED, EXPORT_LOCK_NAME, check_stores_exist
 from lighttime.plan.errors import InputError
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
@@ -105,7 +106,7 @@ class RequestServer:
                 self._serve_trial(session, arguments)
             case messages.UploadInput(run_id):
                 state = self._registry.create_run(run_id).state
-                if state.assignment_path.exists():  # nodes may have mapped the files
+                if state.assignment_path.exists() and not self._has_damaged_input(run_id):
                     raise ProtocolError(f"run {run_id} already has its input")
                 messages.receive_files(session.connection, state.input_directory)
                 session.send_result(lambda: None)
@@ -138,6 +139,8 @@ class RequestServer:
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
+            case messages.CheckInput(run_id):
+                return self._has_damaged_input(run_id)
             case messages.CollectStacks(run_id):
                 return self._get_run(run_id).collect_stacks()
             case messages.InstallAssignment(run_id, assignment):
@@ -162,6 +165,16 @@ class RequestServer:
         if host is None:
             raise RunError(f"{self._registry.directory} has no record of run {run_id}")
         return host
+
+    def _has_damaged_input(self, run_id: str) -> bool:
+        host = self._registry.find_run(run_id)
+        if host is None or not host.state.assignment_path.exists():
+            return False
+        try:
+            load_run_config(host.state.input_directory)
+        except InputError:
+            return True
+        return False
 
     def _export_files(self, session: _Session, request: messages.ExportRequest) -> list[Path]:
         """Return the files to send. A concurrent export replaces them only with equal ones."""

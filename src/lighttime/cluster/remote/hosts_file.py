@@ -84,4 +84,5 @@ def read_hosts_file(path: Path) -> HostsFile:
     key_name = top_level.key_file
     key_file = path.parent / os.path.expanduser(key_name) if key_name else ensure_user_key()
     read_key(key_file)
-    return HostsFile(list(hosts.values()), key_file.absolute(), top_level.mirror)
+    key_file = key_file.parent.resolve() / key_file.name  # the working directory may be renamed
+    return HostsFile(list(hosts.values()), key_file, top_level.mirror)

@@ -76,6 +76,10 @@ class UploadInput(RunRequest, frozen=True):
     """The files of RUN/input follow."""
 
 
+class CheckInput(RunRequest, frozen=True):
+    """The reply is whether the host has an assignment, but cannot load the run's input."""
+
+
 class DownloadInput(RunRequest, frozen=True):
     """The files of RUN/input follow the reply."""
 
@@ -130,6 +134,7 @@ AnyRequest = (
     | GetInventory
     | CollectStacks
     | UploadInput
+    | CheckInput
     | DownloadInput
     | InstallAssignment
     | RecordService

@@ -142,6 +142,10 @@ class RemoteHost(DaemonClient):
         reply = self.send_request(messages.CollectStacks(self._run_id))
         return msgspec.msgpack.decode(reply, type=str)
 
+    def has_damaged_input(self) -> bool:
+        reply = self.send_request(messages.CheckInput(self._run_id))
+        return msgspec.msgpack.decode(reply, type=bool)
+
     def upload_input(self, input_directory: Path) -> None:
         self.send_request(messages.UploadInput(self._run_id), input_directory)
 

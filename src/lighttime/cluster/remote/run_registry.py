@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import re
 import secrets
 import threading
 import time
@@ -11,10 +12,11 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError
+from lighttime.cluster.placement.layout import RUN_ID_PATTERN
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
 from lighttime.plan.errors import InputError
@@ -43,20 +45,32 @@ class RunRegistry:
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._watched_run_ids: set[str] = set()
-        self._hosts = {
-            path.name: LocalHost(path, path.name, key) for path in self._runs_directory.iterdir()
-        }
+        self._hosts: dict[str, LocalHost] = {}
 
     def find_run(self, run_id: str) -> LocalHost | None:
-        return self._hosts.get(run_id)
+        """An operator may restore, replace or delete a run's directory while the daemon runs."""
+        path = self._runs_directory / run_id
+        with self._lock:
+            host = previous = self._hosts.get(run_id)
+            if not (re.fullmatch(RUN_ID_PATTERN, run_id) and path.is_dir()):
+                return host
+            runtime_directory = HostState(path, run_id).runtime_directory
+            if host is None or host.state.runtime_directory != runtime_directory:
+                host = self._hosts[run_id] = LocalHost(path, run_id, self._key)
+        if previous is not None and previous is not host:
+            previous.kill_processes()
+        return host
 
     def create_run(self, run_id: str) -> LocalHost:
-        with self._lock:
-            path = self._runs_directory / run_id
-            if not path.exists() or run_id not in self._hosts:
-                create_directory(path, 0o700)
-                self._hosts[run_id] = LocalHost(path, run_id, self._key)
-            return self._hosts[run_id]
+        create_directory(self._runs_directory / run_id, 0o700)
+        host = self.find_run(run_id)
+        assert host is not None
+        return host
+
+    def _find_runs(self) -> list[LocalHost]:
+        """Directories whose names are not run IDs, such as backups, are ignored."""
+        hosts = (self.find_run(path.name) for path in self._runs_directory.iterdir())
+        return [host for host in hosts if host is not None]
 
     def get_status(self, run_id: str, *, inspect_processes: bool) -> HostStatus:
         host = self.find_run(run_id)
@@ -74,7 +88,7 @@ class RunRegistry:
 
     def list_runs(self) -> list[StoredRun]:
         runs = []
-        for state in [host.state for host in self._hosts.copy().values()]:
+        for state in [host.state for host in self._find_runs()]:
             try:
                 assignment = state.read_assignment()
             except InputError as error:  # one corrupt run must not hide the others
@@ -91,11 +105,11 @@ class RunRegistry:
         return bool(self._watched_run_ids)
 
     def rejoin_runs(self) -> None:
-        for run_id, host in self._hosts.items():
+        for host in self._find_runs():
             if host.state.active_path.exists():
                 with contextlib.suppress(InputError, OSError):  # the supervisor reports both
                     _migrate_stop_file(host.state)
-                self.watch_run(run_id)
+                self.watch_run(host.state.run_id)
 
     def watch_run(self, run_id: str) -> None:
         with self._lock:
@@ -113,8 +127,9 @@ class RunRegistry:
         peer_check_time = 0.0
         is_confirmed = False
         while self._is_active(run_id):
-            host = self._hosts[run_id]
             try:
+                host = self.find_run(run_id)
+                assert host is not None
                 if not is_confirmed:
                     self._confirm_assignment(host)
                     is_confirmed = True
@@ -150,7 +165,7 @@ class RunRegistry:
         with contextlib.closing(Deployment.connect(known, self._key)) as deployment:
             statuses = deployment.poll_hosts()
         own_status = statuses[assignment.host]
-        if any(status.epoch > layout.epoch for status in statuses):
+        if describe_takeover(layout, statuses):
             _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
             host.kill_nodes(layout.epoch)
         elif own_status.epoch == layout.epoch and own_status.daemon_id != self._daemon_id:
@@ -171,7 +186,7 @@ class RunRegistry:
         layout = assignment.layout
         with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
             statuses = deployment.poll_hosts()
-            if any(status.epoch > layout.epoch for status in statuses):
+            if describe_takeover(layout, statuses):
                 _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
                 host.kill_nodes(layout.epoch)
                 return True
