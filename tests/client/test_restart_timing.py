@@ -48,6 +48,19 @@ def test_restarted_node_sends_no_bundle_before_its_creation_time(paused_run):
     wait_for_status(run.directory, "running", lambda status: status.lag_s < PAUSE_S)
 
 
+def test_clock_restarts_after_the_creation_of_every_stored_bundle(paused_run):
+    run, client, _ = paused_run
+    wait_for_status(run.directory, "stalled", lambda status: status.lag_s > 4 * PAUSE_S)
+    expedited = client.submit("rover", "earth", b"abort", priority="expedited")
+    run.command.kill()
+    find_local_hosts(run.directory)[0].kill_processes()
+    run.command = run.testbed.start_command("resume", run.directory)
+    wait_for_status(run.directory, "running")
+    bulk = client.submit("rover", "earth", b"science", priority="bulk")
+    assert bulk.creation_time > expedited.creation_time
+    assert client.open_receiver("earth").receive(TIMEOUT_S).bundle_id == expedited.bundle_id
+
+
 def test_maximum_lag_survives_a_host_restart(paused_run):
     run, client, pids = paused_run
     client.submit("rover", "earth", b"payload")

@@ -121,7 +121,8 @@ class Deployment:
 
         A delayed message can only make a copy late, so they copy the most advanced clock. If no
         host has one, it starts at the nodes' latest plan time once all nodes are running, and
-        every host with a replica has recorded that.
+        every host with a replica has recorded that. It starts no earlier than the creation of a
+        stored bundle, or later submissions would be routed before that bundle.
         """
         speed = self.layout.speed
         current = {
@@ -142,7 +143,7 @@ class Deployment:
             any(node.phase < PHASE_RUNNING for node in nodes) or not self._record_service(current)
         ):
             return
-        initial_time = int(max(node.plan_time for node in nodes) / speed)
+        initial_time = int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)
 
         def set_elapsed_time(index: int, host: Host) -> None:
             if index in outdated:

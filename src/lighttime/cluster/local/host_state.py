@@ -47,6 +47,7 @@ class NodeStatus(msgspec.Struct, array_like=True):
     error_count: int = 0  # exceptions after which the node was restarted
     is_paused: bool = False
     miss_count: int = 0
+    creation_time: int = 0  # the latest of the bundles that the node recovered
 
 
 class StatusTable:
@@ -74,6 +75,7 @@ class StatusTable:
             max_lag=row[context.STATUS_MAX_LAG],
             error_count=row[STATUS_ERROR_COUNT],
             miss_count=row[context.STATUS_MISS_COUNT],
+            creation_time=row[context.STATUS_CREATION_TIME],
         )
 
 
