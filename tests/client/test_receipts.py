@@ -7,11 +7,21 @@ import time
 from pathlib import Path
 from random import Random
 
+import numpy as np
 import pytest
 
 from lighttime.cli import send
-from lighttime.client import Client, ClientError, Receipt, RunEndedError, Submission, upload
+from lighttime.client import (
+    Client,
+    ClientError,
+    InputError,
+    Receipt,
+    RunEndedError,
+    Submission,
+    upload,
+)
 from lighttime.client.connection import NodeConnection
+from lighttime.client.conversion import convert_lifetime
 from lighttime.emulator.client_protocol import CHUNK_SIZE, Accepted, Submitted
 from tests.client.test_send_recv import write_inputs
 from tests.support.cluster import TIMEOUT_S, find_local_hosts
@@ -129,6 +139,20 @@ def test_write_in_progress_is_detected_although_the_modification_time_stays(tmp_
     os.utime(path, ns=(0, modification_time))
     with pytest.raises(upload.UnreadableFileError, match="changed while it was read"):
         next(chunks)
+
+
+@pytest.mark.parametrize("lifetime", [np.int32(3600), np.float16(3600), np.timedelta64(1, "h")])
+def test_numpy_lifetime_keeps_its_value(lifetime):
+    assert convert_lifetime(lifetime) == 3600 * 10**9
+
+
+def test_numpy_integers_are_taken_and_a_float_size_fails_only_its_submission(client, endpoint):
+    submissions = [Submission(endpoint, b"ab", green_size=size) for size in (np.int32(1), 1.0)]
+    assert list(map(type, client.submit_many("earth", submissions))) == [Receipt, InputError]
+    with client.open_receiver(endpoint) as receiver:
+        (bundle,) = receiver.receive_many(np.int64(5), TIMEOUT_S)
+        receiver.acknowledge(np.int64(bundle.number))
+        assert receiver.acknowledged_number == 1
 
 
 def test_stream_yields_all_results_before_the_error_of_its_input(client, endpoint):

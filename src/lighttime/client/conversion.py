@@ -1,11 +1,14 @@
 """Converts between the values of the client API and the messages of the client protocol."""
 
 import math
+import operator
 import os
 import re
 from datetime import timedelta
 from functools import cache
 from typing import Final
+
+import numpy as np
 
 from lighttime.client.model import Bundle, ExpiryReport, Lifetime, Receipt, Submission
 from lighttime.emulator.client_protocol import (
@@ -46,10 +49,12 @@ def convert_lifetime(lifetime: Lifetime | None) -> int:
         return 0
     if isinstance(lifetime, str):
         duration: float = parse_duration(lifetime)
+    elif isinstance(lifetime, timedelta):
+        duration = SECOND * lifetime.total_seconds()
+    elif isinstance(lifetime, np.timedelta64):
+        duration = SECOND * float(lifetime / np.timedelta64(1, "s"))
     else:
-        duration = SECOND * (
-            lifetime.total_seconds() if isinstance(lifetime, timedelta) else lifetime
-        )
+        duration = SECOND * float(lifetime)  # NumPy's narrow types would overflow
     if not 0 < duration < NEVER:
         raise InputError(f"lifetime {lifetime!r} must be positive and less than 36 years")
     return math.ceil(duration)
@@ -92,9 +97,13 @@ class Converter:
             raise InputError(
                 f"priority {submission.priority!r} is not one of {', '.join(PRIORITY_NAMES)}"
             )
-        if not 0 <= submission.green_size <= size:
+        try:
+            green_size = operator.index(submission.green_size)
+        except TypeError:
+            raise InputError(f"green_size {submission.green_size!r} must be an integer") from None
+        if not 0 <= green_size <= size:
             raise InputError(
-                f"green_size {submission.green_size} must be between 0 and the payload size {size}"
+                f"green_size {green_size} must be between 0 and the payload size {size}"
             )
         name = os.fsencode(submission.name)
         if len(name) > MAX_NAME_SIZE:
@@ -115,7 +124,7 @@ class Converter:
             priority=PRIORITY_NAMES.index(submission.priority),
             lifetime=convert_lifetime(submission.lifetime),
             size=size,
-            green_size=submission.green_size,
+            green_size=green_size,
             metadata=encode_metadata(Metadata(name, destination=external)),
         )
 

@@ -12,7 +12,7 @@ from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.plan.file_system import attribute_errors, sync_path
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.mailbox import Mailbox
+from lighttime.protocol.mailbox import Mailbox, register_external_bundle
 from lighttime.protocol.ranges import find_present
 from lighttime.store.file_io import create_directory
 
@@ -40,11 +40,15 @@ class EndedNode(MailboxReader):
             if copy.header.destination == node and copy.header.subject is None:
                 self._copies[copy.header.stream, copy.sequence][copy.header.offset] = copy
         for identity, copies in self._copies.items():
-            if self._is_ready(list(copies.values())):
+            if self._is_ready(list(copies.values())) and self.register_copy(copies[0]):
                 mailbox = self.get_mailbox("bundles", copies[0].header.destination_service)
                 # A lagging node accepts submissions whose creation is ahead of its plan time.
                 time = max(self.held.index.time, copies[0].header.origin)
                 mailbox.append((*identity, time))
+
+    def register_copy(self, copy: HeldCopy) -> bool:
+        """Return False if the first fragment `copy` repeats a registered external bundle."""
+        return register_external_bundle(self._journal, copy.header, copy.sequence)
 
     def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""

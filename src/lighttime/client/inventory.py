@@ -46,6 +46,7 @@ class Inventory:
         copies.sort(key=lambda item: (item[1].header.origin, item[1].header.offset))
         for index, copy in copies:
             self._add_copy(index, copy)
+        self._remove_repetitions()
 
     def number_submissions(self) -> dict[tuple[int, int], dict[int, Identity]]:
         """Return the submissions by destination node and service, and then by number.
@@ -126,6 +127,13 @@ class Inventory:
             if not self._is_acknowledged("reports", identity, header.destination):
                 report = ReportEntry(0, *identity, header.source, header.origin, subject.flags)
                 self.reports.setdefault(identity, report)
+
+    def _remove_repetitions(self) -> None:
+        """Keep one submission of each external bundle, and prefer a complete one."""
+        for identity in sorted(self.submissions, key=lambda i: not self.describe_submission(i, 0)):
+            for _, copy in self.submissions[identity].get(0, [])[:1]:
+                if not self._nodes[copy.header.destination].register_copy(copy):
+                    del self.submissions[identity]
 
     def _is_acknowledged(self, kind: MailboxKind, identity: Identity, node: int) -> bool:
         """What `node` has delivered, and has in no mailbox, was acknowledged during the run."""

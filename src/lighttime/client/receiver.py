@@ -1,6 +1,7 @@
 """Reads and acknowledges the bundles or the expiry reports of one endpoint."""
 
 import math
+import operator
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -83,7 +84,7 @@ class Receiver(Generic[ItemT]):
         """Return 1 to `max_count` items as soon as there is one, or none after `timeout`."""
         if max_count < 1:
             raise InputError(f"max_count must be positive, not {max_count}")
-        max_count = min(max_count, MAX_BATCH_COUNT)
+        max_count = min(operator.index(max_count), MAX_BATCH_COUNT)
         self._is_continuous |= timeout is None
         deadline = math.inf if timeout is None else time.monotonic() + float(timeout)
         while True:
@@ -103,7 +104,7 @@ class Receiver(Generic[ItemT]):
 
     def acknowledge(self, last: ItemT | int) -> None:
         """Let the node delete an item, given itself or by its number, and all earlier items."""
-        number = last if isinstance(last, int) else last.number
+        number = last.number if isinstance(last, Bundle | ExpiryReport) else operator.index(last)
         self._call_node(Acknowledge(*self._mailbox, number))
 
     def close(self) -> None:

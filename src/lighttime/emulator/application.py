@@ -108,7 +108,12 @@ class ApplicationPort(MailboxReader):
         return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
 
     def hand_over(self, service: int) -> bool:
-        return self._node_loop.node.agent.delivery.hand_over(service)
+        agent = self._node_loop.node.agent
+        delivered_count = agent.delivery.delivered_count
+        has_entry = agent.delivery.hand_over(service)
+        if agent.delivery.delivered_count > delivered_count:  # a repeated external bundle
+            self._dispatch.schedule_dispatch(agent)  # advertises its storage
+        return has_entry
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:
         ranges = self._node_loop.node.agent.delivery.list_handed_over(stream, sequence)

@@ -5,6 +5,7 @@ from secrets import randbits
 from time import monotonic_ns, time_ns
 from typing import Final
 
+from lighttime.emulator.client_fragments import FragmentSizer
 from lighttime.emulator.client_protocol import (
     Accepted,
     Failure,
@@ -21,7 +22,7 @@ from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW, REFUSED_STORAGE, 
 from lighttime.plan.constants import SECOND
 from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
-from lighttime.protocol.bp.header import Header, copy_header, make_stream
+from lighttime.protocol.bp.header import Header, copy_header, fragment_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
 from lighttime.protocol.custody.holdings import Holding, RangeList
 
@@ -60,6 +61,7 @@ class ClientSubmissions:
         self._dispatch = dispatch
         self._node_name = self._plan.nodes[context.node].name
         self._last_creation_time = -1
+        self._fragment_sizer = FragmentSizer(context.run_config, context.node)
         self._uploads: dict[object, StagedSubmission] = {}  # by connection
         self._used_streams: set[int] = set()
         # The expiries that wait for an admission time, which comes first, with their agent.
@@ -325,7 +327,11 @@ class ClientSubmissions:
             green_length=offer.green_size,
             metadata=offer.metadata,
         )
-        return self._node_loop.node.agent.admission.fragment_submission(header)
+        node = self._node_loop.node
+        size = node.agent.admission.choose_fragment_size(header)
+        return fragment_header(
+            header, self._fragment_sizer.limit_fragment_size(header, size, node.now)
+        )
 
     def _allocate_creation_time(self) -> int:
         """Return a unique time, so that no two submissions share a header and an expiry timer.

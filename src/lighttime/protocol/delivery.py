@@ -19,7 +19,7 @@ from lighttime.protocol.custody.classes import LOCAL_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.mailbox import Mailbox, get_active_services
+from lighttime.protocol.mailbox import Mailbox, get_active_services, register_external_bundle
 from lighttime.protocol.queues import ReadyQueue
 from lighttime.protocol.ranges import add_range, find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
@@ -204,20 +204,16 @@ class Delivery:
         ready = self._ready.get(service)
         while ready is not None and ready.size:
             head = ready.get_first_range()
-            if head.get_expiry() >= self._context.now:
-                self._hand_over_submission(head)
+            if head.get_expiry() < self._context.now:
+                head.move_to(_AT_DESTINATION)
+            elif self._hand_over_submission(head):
                 return True
-            head.move_to(_AT_DESTINATION)
         return False
 
     def acknowledge_bundles(self, service: int, number: int) -> None:
         """Release the handed-over submissions up to and including mailbox entry `number`."""
         for entry in self.get_mailbox("bundles", service).acknowledge(number):
-            assembly = self._assemblies.pop((entry[0], entry[1]), None)
-            if assembly is not None:
-                self._count_delivered(1, assembly.size)
-                for bundle_range in assembly.list_ranges():
-                    self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
+            self._release_submission(entry[0], entry[1])
 
     def write_snapshot(self) -> None:
         for stream, ranges in self._delivered.items():
@@ -246,16 +242,29 @@ class Delivery:
         if is_ready and service in get_active_services(self._journal):
             self._hand_over_submission(bundle_range)
 
-    def _hand_over_submission(self, head: BundleRange) -> None:
+    def _release_submission(self, stream: int, sequence: int) -> None:
+        assembly = self._assemblies.pop((stream, sequence), None)
+        if assembly is not None:
+            self._count_delivered(1, assembly.size)
+            for bundle_range in assembly.list_ranges():
+                self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
+
+    def _hand_over_submission(self, head: BundleRange) -> bool:
+        """Return False, and release it, if it repeats an external bundle that was handed over."""
         holding = head.holding
         assembly = self._assemblies.get((holding.stream, head.first))
         ranges = (assembly or self._add_fragment(holding, head.first)).list_ranges()
         self._record_delivery(ranges)
         for bundle_range in ranges:
             bundle_range.move_to(_HANDED_OVER)
+        self._journal.request_sync()
+        header = self.list_handed_over(holding.stream, head.first)[0].holding.header
+        if not register_external_bundle(self._journal, header, head.first):
+            self._release_submission(holding.stream, head.first)
+            return False
         mailbox = self.get_mailbox("bundles", holding.header.destination_service)
         mailbox.append((holding.stream, head.first, self._context.now))
-        self._journal.request_sync()
+        return True
 
     def _deliver_ranges(self, fragments: list[BundleRange]) -> None:
         """Give submissions of a flow to the built-in application, which verifies them."""

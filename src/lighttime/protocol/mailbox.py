@@ -1,5 +1,7 @@
 """Durable, numbered queues that a client reads and acknowledges."""
 
+from lighttime.protocol.bp.header import Header
+from lighttime.protocol.bp.metadata import decode_metadata
 from lighttime.protocol.custody.journal import Journal
 
 
@@ -38,6 +40,19 @@ class Mailbox:
             self._journal.set_value(f"{self._name}/acknowledged", (number,))
             self._journal.request_sync()
         return entries
+
+
+def register_external_bundle(journal: Journal, header: Header, sequence: int) -> bool:
+    """Return False if another submission of the same external bundle was registered earlier.
+
+    `header` is that of the first fragment. Only a TCPCL listener, at service 0, sets an identity.
+    """
+    if header.source_service or not (identity := decode_metadata(header.metadata).identity):
+        return True
+    name = f"bundles/external/{identity.hex()}"
+    if name not in journal.values:
+        journal.set_value(name, (header.stream, sequence))
+    return journal.values[name] == (header.stream, sequence)
 
 
 def get_active_services(journal: Journal) -> tuple[int, ...]:

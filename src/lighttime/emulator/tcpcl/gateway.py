@@ -41,6 +41,7 @@ class Gateway:
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
         self._external_nodes = map_external_nodes(run_config)
         self._listener_count = sum(listener.node == node for listener in run_config.tcpcl_listeners)
+        self._has_other_gateways = self._listener_count < len(run_config.tcpcl_listeners)
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
 
     def find_mailbox_service(self, peer_number: int) -> int | None:
@@ -77,12 +78,16 @@ class Gateway:
         metadata = decode_metadata(entry.metadata)
         if metadata.destination is None:
             return payload
+        fragments = self._port.list_fragments(entry.stream, entry.sequence)
         return encode_external_bundle(
             source=(self._plan.nodes[entry.source].number, entry.source_service),
             destination=metadata.destination,
             sequence_number=make_sequence_number(entry.stream, entry.sequence),
             lifetime=entry.lifetime,
             age=max(0, entry.delivered - entry.created),
+            priority=entry.priority,
+            green_length=sum(header.green_length for header, _ in fragments),
+            gaps=entry.gaps,
             payload=payload,
         )
 
@@ -114,9 +119,13 @@ class Gateway:
         identity.update(bundle.payload)
         if bundle.source == NULL_ENDPOINT:
             identity.update(os.urandom(16))  # anonymous bundles have no identity
+        digest = identity.digest()[:16]
+        # The key is known only here, so the destination removes what other nodes have accepted too.
+        is_repeatable = self._has_other_gateways and bundle.source != NULL_ENDPOINT
+        metadata = Metadata(source=bundle.source.uri, identity=digest if is_repeatable else b"")
         report_to = self._find_endpoint(bundle.report_to) or self._own_endpoint
         offer = Offer(
-            key=b"\xfe" + identity.digest()[:16],
+            key=b"\xfe" + digest,
             source_service=LISTENER_SERVICE,
             destination=destination.node,
             destination_service=destination.service,
@@ -126,6 +135,6 @@ class Gateway:
             lifetime=min(max(1, bundle.lifetime_ms * MILLISECOND), self._plan.end + SECOND),
             size=len(payload),
             green_size=0,
-            metadata=encode_metadata(Metadata(source=bundle.source.uri)),
+            metadata=encode_metadata(metadata),
         )
         return offer, payload

@@ -10,7 +10,7 @@ import cbor2
 from crc32c import crc32c
 
 from lighttime.ledger.schema import STREAM_NODE_BITS
-from lighttime.plan.constants import DAY, MILLISECOND
+from lighttime.plan.constants import DAY, MILLISECOND, NORMAL
 from lighttime.plan.model import Plan
 from lighttime.protocol.bp.block import SignalBundle
 from lighttime.protocol.bp.header import Header, get_creation_time
@@ -166,11 +166,15 @@ def encode_external_bundle(
     sequence_number: int,
     lifetime: int,
     age: int,
+    priority: int,
+    green_length: int,
+    gaps: list[int],
     payload: bytes,
 ) -> bytes:
     """Encode a bundle that leaves the emulation, between two (ipn node number, service) pairs.
 
     Plan time is unrelated to the receiver's clock, so it has an age instead of a creation time.
+    A payload with `gaps` in its green part has a block that lists them, and no CRC.
     """
     endpoints = [[2, destination], [2, source], [1, 0]]
     primary: list[object] = [
@@ -181,7 +185,12 @@ def encode_external_bundle(
         [0, sequence_number],
         lifetime // MILLISECOND,
     ]
-    return _assemble_bundle(primary, [(BLOCK_AGE, cbor2.dumps(age // MILLISECOND))], payload, True)
+    extensions = [(BLOCK_AGE, cbor2.dumps(age // MILLISECOND))]
+    if priority != NORMAL:
+        extensions.append((BLOCK_PRIORITY, cbor2.dumps([0, priority, 0, 0])))
+    if gaps:
+        extensions.append((BLOCK_GREEN_GAPS, cbor2.dumps([green_length, *gaps])))
+    return _assemble_bundle(primary, extensions, payload, not gaps)
 
 
 class BundleEncoder:

@@ -12,6 +12,7 @@ class Metadata(msgspec.Struct, frozen=True, omit_defaults=True):
     name: bytes = b""  # a file name
     source: str = ""  # the external endpoint that sent the payload through TCPCL
     destination: tuple[_Number, _Number] | None = None  # an external ipn node and service
+    identity: bytes = b""  # a hash that is equal for all submissions of one external bundle
 
 
 def encode_metadata(metadata: Metadata) -> bytes:
