@@ -44,7 +44,7 @@ def test_new_ancestors_of_a_run_directory_are_synced(tmp_path, synced_entries):
 
 def test_run_directory_of_a_daemon_is_synced(tmp_path, synced_entries):
     RunRegistry(tmp_path, b"key").create_run("0" * 16)
-    assert list_entries(tmp_path, tmp_path / "runs/first") <= synced_entries
+    assert list_entries(tmp_path, tmp_path / "runs" / ("0" * 16)) <= synced_entries
 
 
 def test_new_cluster_key_is_synced(tmp_path, monkeypatch, synced_entries):
