@@ -158,7 +158,8 @@ class FaultyRun:
         """Stop the run while it recovers from a fault."""
         self.inject_faults([name], MAX_FAULT_INTERVAL_S)
         self.launcher.kill()
-        self.launcher = self.testbed.start_command("stop", "run")
+        update_manifest(self.directory, is_stopping=True)
+        self.kill_launcher()  # unlike `stop`, `resume` also moves the nodes of a lost host
         return f"{name} before a stop"
 
     def sleep_randomly(self):

@@ -64,7 +64,7 @@ def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
         return np.int64(value).tobytes()
 
     def complete_round(*post):
-        number = rounds.start_round(len(post), 0).number
+        number = rounds.start_round(Round(0, len(post)), 0).number
         rounds.receive_round(1, Round(number, 0, 0, encode_value(500 * SECOND)))
         rounds.apply_round()
         assert not rounds.can_start_round()
@@ -74,7 +74,7 @@ def test_round_counts_a_frame_in_flight_between_two_other_hosts(tmp_path):
 
     assert complete_round(1, 10 * SECOND) == [10, 12]
     assert complete_round() == [402, 400]
-    assert rounds.start_round(0, 0) is None
+    assert rounds.start_round(Round(0), 0) is None
 
 
 def test_new_coordinator_sends_no_round_until_its_nodes_have_resent_their_frames(tmp_path_factory):
@@ -86,7 +86,8 @@ def test_new_coordinator_sends_no_round_until_its_nodes_have_resent_their_frames
         run_config, 0, [0, 1], table, directory, memoryview(b""), open_mesh
     )
     schedule = create_schedule(table, [0])
-    exchange = HostExchange(context, schedule, loop, Sleeper(table, table.coordinator, loop))
+    sleeper = Sleeper(table, table.coordinator, loop)
+    exchange = HostExchange(context, schedule, loop, sleeper, lambda: True)
     table.header[GENERATION] = 5  # the coordinator begins its generation once the socket exists
     for generation in (4, 5):
         schedule.generations[0] = generation

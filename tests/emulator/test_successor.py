@@ -34,12 +34,10 @@ def test_successor_is_forked_after_the_destructors_of_joined_threads(monkeypatch
 
 
 def test_no_successor_is_forked_beside_a_thread_that_does_not_exit(monkeypatch):
-    monkeypatch.setattr(node_process, "_MAX_THREAD_POLL_COUNT", 3)
     monkeypatch.setattr("os.fork", lambda: pytest.fail("the node forked"))
     may_exit = threading.Event()
     threading.Thread(target=may_exit.wait).start()
     try:
-        with pytest.raises(RuntimeError, match="have not exited"):
-            node_process._continue_in_successor(None)
+        assert not node_process._continue_in_successor(None)
     finally:
         may_exit.set()

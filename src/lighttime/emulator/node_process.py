@@ -5,6 +5,7 @@ import logging
 import os
 import resource
 import signal
+import threading
 import time
 from contextlib import suppress
 from typing import Final
@@ -106,22 +107,28 @@ def _serve_applications(context: NodeContext, node_loop: NodeLoop) -> TcpclServi
     return None
 
 
-def _wait_for_thread_exit() -> None:
-    """Wait until the kernel lists only the calling thread, or raise, so that the node restarts.
+def _wait_for_thread_exit() -> bool:
+    """Wait until the kernel lists only the calling thread. Return False if another one stays.
 
     `Thread.join` can return before the thread has run its native destructors. OpenSSL's holds a
     global lock, which a fork would leave locked in the child (journal/fork-deadlock.md).
     """
-    for _ in range(_MAX_THREAD_POLL_COUNT):
-        if len(thread_ids := os.listdir("/proc/self/task")) == 1:
-            return
+    for _ in range(_MAX_THREAD_POLL_COUNT if threading.active_count() == 1 else 0):
+        if len(os.listdir("/proc/self/task")) == 1:
+            return True
         time.sleep(_THREAD_POLL_SECONDS)
-    raise RuntimeError(f"cannot fork a successor, because threads {thread_ids} have not exited")
+    return False
 
 
-def _continue_in_successor(context: NodeContext) -> None:
-    """Kill this process, and return in a child of it once it is dead."""
-    _wait_for_thread_exit()
+def _continue_in_successor(context: NodeContext) -> bool:
+    """Kill this process, and return True in a child of it once it is dead.
+
+    Return False in this process if it has other threads, such as a plugin's. A child would have
+    their locks and queues, but not the threads.
+    """
+    if not _wait_for_thread_exit():
+        _logger.warning("other threads run, so the node recovers from its crashes in this process")
+        return False
     reader, writer = os.pipe()
     if pid := os.fork():
         context.status[STATUS_PID] = pid
@@ -132,6 +139,7 @@ def _continue_in_successor(context: NodeContext) -> None:
     if context.status[STATUS_PID] != os.getpid():
         # The parent was killed before it named its successor, so the daemon restarts the node.
         os._exit(1)
+    return True
 
 
 def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Synchronizer:
@@ -162,11 +170,12 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
 def _run_incarnations(
     context: NodeContext, sync: Synchronizer, loop: UnpacedLoop | NodeLoop
 ) -> None:
+    can_fork = True
     loop.run_until_stop()
     while sync.node.has_crashed:
         context.status[STATUS_WAITING_FOR] = WAITING_FOR_STORE
         sync.node.committer.store.close()
-        _continue_in_successor(context)
+        can_fork = can_fork and _continue_in_successor(context)
         open_successor(context, sync)
         context.status[STATUS_WAITING_FOR] = -1
         loop.run_until_stop()
