@@ -16,6 +16,7 @@ from lighttime.analysis.text_table import TextTable
 from lighttime.plan.units import describe_size
 from tests.support.cluster import TIMEOUT_S
 from tests.support.finished_runs import add_epoch, create_run, make_lost_contact_run_config
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 MARKUP_NODES = ("<!--<script>", "<b>%{x}&amp;</b>", "<a href='#x'>a</a>")
 MARKUP_NAME = '</script></title><img src=x onerror="window.injected=1">\'$(id) {{7*7}}'
@@ -142,3 +143,50 @@ def test_names_stay_text(browser, failing_run, tmp_path, is_comparison):
             assert name in labels
         command = shlex.split(tab.locator(".callout code").first.inner_text())
         assert command == ["lighttime", "explain", str(run.directory), f"{MARKUP_NAME}:7"]
+
+
+@pytest.mark.parametrize("has_epoch", [False, True])
+def test_cursor_shows_the_drawn_time_after_zooming_out(browser, failing_run, tmp_path, has_epoch):
+    run = failing_run
+    if has_epoch:
+        run = create_run(tmp_path / "run", add_epoch(run.run_config))
+    with open_report(browser, build_run_page(run), tmp_path) as tab:
+        full_ranges = tab.evaluate(GET_TIME_RANGES)
+        figure = tab.locator("figure:has-text('Offered against')")
+
+        def read_cursor():
+            figure.locator(".nsewdrag").hover(position={"x": 100, "y": 100})
+            return figure.locator(".time-cursor").get_attribute("data-time")
+
+        expected = read_cursor()
+        figure.locator("[data-title='Zoom out']").click()
+        assert read_cursor() == expected
+        assert tab.evaluate(GET_TIME_RANGES) == full_ranges
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["-", "500ms", "90", "10min", "33 min", "33 min 20 s", "1h30m", "2h", "1d", "1 week"],
+        ["0 B", "1kB", "1KiB", "1,500 kB", "770 MB", "1.14 GB", "unlimited"],
+        ["-12%", "-3%", "0%", "<0.1%", "0.1%", "+7%", "2e1"],
+        ["relay2", "relay10", "rover"],
+    ],
+)
+def test_any_column_sorts_by_value(browser, failing_run, tmp_path, cells):
+    table = TextTable("Sorted", ("value",), [(cell,) for cell in sorted(cells)])
+    page = replace(build_run_page(failing_run), sections=[Section("Extra", [table])])
+    with open_report(browser, page, tmp_path) as tab:
+        tab.get_by_role("button", name="value").click()
+        assert tab.locator("td").all_inner_texts() == cells
+
+
+def test_whole_run_includes_transmissions_after_the_time_axis(browser, tmp_path):
+    settings = ["timers.policy=fixed", "timers.round_trip=100s", "ltp.max_retries=50"]
+    flows = [make_flow("a", "b", size=100_000)]
+    run_config = make_run_config(both_ways("a", "b", 0, 9000, 1e6, 1000), flows, settings=settings)
+    run = create_run(tmp_path / "run", run_config)
+    with open_report(browser, build_run_page(run), tmp_path) as tab:
+        text = tab.locator(".network aside").inner_text()
+    for link in run.summary.links:
+        assert describe_size(link.sent_bytes) in text

@@ -1,9 +1,12 @@
 from dataclasses import replace
+from itertools import permutations
 
+import pytest
 from msgspec import structs
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.summary import Restart
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
@@ -66,3 +69,49 @@ def test_unscripted_restart_of_a_paced_run_is_a_caveat(passing_run):
     restarted.summary = structs.replace(restarted.summary, restarts=[Restart("relay", 90, False)])
     (caveat,) = Comparison([passing_run, restarted]).list_caveats()
     assert "1 unscripted restart, the first of relay at T+0:01:30" in caveat
+
+
+def compare_flows(directory, *flows):
+    contacts = both_ways("a", "b", 100, 900)
+    return Comparison(
+        [
+            create_run(directory / f"run{index}", make_run_config(contacts, [flow]))
+            for index, flow in enumerate(flows)
+        ]
+    )
+
+
+@pytest.mark.parametrize(
+    ("nodes", "options", "is_ranked"),
+    [
+        ("ba", {}, False),
+        ("ab", {"priority": 2}, False),
+        ("ab", {"start": 90}, False),
+        ("ab", {"count": 1, "size": 2000}, False),
+        ("ab", {"name": "renamed"}, True),
+        ("ab", {"lifetime": 10}, True),
+    ],
+)
+def test_equal_byte_totals_are_not_equal_traffic(tmp_path, nodes, options, is_ranked):
+    defaults = {"count": 2, "size": 1000}
+    flows = make_flow("a", "b", **defaults), make_flow(*nodes, **defaults | options)
+    assert ("not ranked" not in compare_flows(tmp_path, *flows).format_ranking()) == is_ranked
+
+
+def test_late_bundles_are_a_different_result(tmp_path):
+    comparison = compare_flows(tmp_path, make_flow("a", "b"), make_flow("a", "b", deadline=1))
+    assert comparison.format_ranking().startswith("run0 is better.")
+    assert build_comparison_page(comparison).level == "warning"
+
+
+def test_best_runs_do_not_depend_on_the_argument_order(tmp_path):
+    flows = [make_flow("a", "b", priority=2)]
+    runs = [
+        create_run(
+            tmp_path / str(delay), make_run_config(both_ways("a", "b", 0, 7200, 1e6, delay), flows)
+        )
+        for delay in (600, 624, 648)
+    ]
+    for order in permutations(runs):
+        comparison = Comparison(order)
+        assert {comparison.labels[index] for index in comparison.best_indexes} == {"600", "624"}

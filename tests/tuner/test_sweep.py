@@ -4,8 +4,9 @@ import polars as pl
 import pytest
 
 import lighttime
+from lighttime.plan.errors import InputError
 from lighttime.scenario.writer import format_scenario, write_files
-from lighttime.tuner.sweep.output import format_sweep
+from lighttime.tuner.sweep.output import build_sweep_page, format_sweep
 from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -82,3 +83,62 @@ def test_command(tmp_path, capsys, options, expected_status, message):
     assert status == expected_status, output
     assert message in output
     assert (tmp_path / "out" / "sweep.html").exists() == (status == 0)
+
+
+def test_margin_does_not_depend_on_the_job_count(tmp_path):
+    frames = [
+        sweep_inline(
+            make_relay_scenario(0.02),
+            tmp_path / str(job_count),
+            seed_count=1,
+            finds_margin=True,
+            job_count=job_count,
+        ).frame
+        for job_count in (1, 3)
+    ]
+    assert frames[0].equals(frames[1])
+
+
+@pytest.mark.parametrize("seed_count", [1, 5, 6])
+def test_winner_of_a_random_scenario_needs_six_seeds(tmp_path, seed_count):
+    variations = {"flows.science.lifetime": ["10 s", "2 h"]}
+    result = sweep_inline(
+        make_relay_scenario(0.02), tmp_path, seed_count=seed_count, variations=variations
+    )
+    expected = "lifetime=2 h is best." if seed_count == 6 else "use at least 6 seeds."
+    assert format_sweep(result).endswith(expected)
+
+
+def test_load_past_the_fragment_limit_is_refused_before_any_replay(tmp_path):
+    flow = make_flow("a", "b", count=2, size=5_000_000)
+    scenario = make_scenario(both_ways("a", "b", 100, 200), [flow])
+    with pytest.raises(InputError, match="stored fragments"):
+        sweep_inline(scenario, tmp_path / "out", loads=[1, 2e6])
+    assert not (tmp_path / "out").exists()
+
+
+def test_margin_search_ends_at_the_submission_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr("lighttime.plan.submissions.MAX_FLOW_SUBMISSIONS", 100)
+    scenario = make_scenario(both_ways("a", "b", 100, 900), [make_flow("a", "b", count=20)])
+    result = sweep_inline(scenario, tmp_path, seed_count=1, finds_margin=True)
+    assert (result.failure_count, result.margins[0].failing_load) == (0, None)
+    assert 4 <= result.margins[0].load <= 5
+
+
+def test_charts_separate_long_labels_and_omit_the_latency_of_no_delivery(tmp_path):
+    padding = "0" * 30
+    variations = {"flows.science.lifetime": [f"{padding}{n}.{padding} s" for n in (1, 7200)]}
+    result = sweep_inline(make_relay_scenario(), tmp_path, seed_count=1, variations=variations)
+    delivery, latency, _ = build_sweep_page("", result).sections[0].blocks
+    assert [trace["y"] for trace in delivery.data] == [(0,), (100,)]
+    assert len({trace["x"] for trace in delivery.data}) == 2
+    assert [trace["y"][0] is None for trace in latency.data] == [True, False]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"loads": ["1x"]}, {"loads": None}, {"variations": ["a"]}, {"variations": {"a": None}}],
+)
+def test_invalid_options_are_input_errors(options):
+    with pytest.raises(InputError, match="expected"):
+        lighttime.SweepOptions(**options)

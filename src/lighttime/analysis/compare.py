@@ -7,7 +7,7 @@ from typing import Final
 
 from msgspec import structs
 
-from lighttime.analysis.differences import Family, list_differences
+from lighttime.analysis.differences import Family, hash_traffic, list_differences
 from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import format_percent, format_seconds
@@ -17,6 +17,7 @@ from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
 from lighttime.analysis.trial import ranking
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.recorded import measure_run
+from lighttime.analysis.trial.selection import select_best
 from lighttime.plan.constants import NORMAL, SECOND, UNLIMITED
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import Change, RemedyReport
@@ -62,6 +63,25 @@ def _measure_runs(runs: Sequence[FinishedRun]) -> dict[int, Outcome]:
     }
 
 
+def _summarize_traffic(run: FinishedRun) -> tuple[object, ...]:
+    """Return a value that is equal for runs whose flows and clients offered the same traffic."""
+    plan = run.plan
+    checksums = [
+        hash_traffic(plan, flow) for flow in plan.flows if flow.count_submissions(plan.end)
+    ]
+    client_offers = [
+        (flow.name, flow.bundles.offered, flow.bytes.offered)
+        for flow in run.summary.flows
+        if flow.stream >= len(plan.flows)
+    ]
+    return run.summary.bytes.offered, *sorted(checksums), *sorted(client_offers)
+
+
+def _summarize_result(summary: Summary) -> tuple[object, ...]:
+    """The digest covers neither deadlines nor the audit's verdict."""
+    return summary.digest, summary.has_passed, *(flow.late for flow in summary.flows)
+
+
 class Comparison:
     def __init__(self, runs: Sequence[FinishedRun]) -> None:
         self.runs = runs
@@ -78,9 +98,12 @@ class Comparison:
         self.priorities = [*dict.fromkeys(name for item in self.summaries for name in item.latency)]
         self._outcomes = _measure_runs(runs)
         self.best_indexes = list(self._outcomes or range(len(runs)))
-        self._has_equal_traffic = len({item.offered_bytes for item in self._outcomes.values()}) < 2
+        self._has_equal_traffic = (
+            len({_summarize_traffic(runs[index]) for index in self._outcomes}) < 2
+        )
         if self._outcomes and self._has_equal_traffic:
-            winners = ranking.select_best([[outcome] for outcome in self._outcomes.values()])
+            candidates = [[outcome] for outcome in self._outcomes.values()]
+            winners = select_best(candidates, is_random=False)
             self.best_indexes = [self.best_indexes[index] for index in winners]
         self.replays: RemedyReport | None = None  # of `list_changes` on `replayed_run`
 
@@ -123,10 +146,10 @@ class Comparison:
 
     def format_ranking(self) -> str:
         """Name the best runs, and the gains and costs of the first against each other run."""
-        if len({summary.digest for summary in self.summaries}) == 1:
-            return "The runs have the same result."
         if not self._has_equal_traffic:
             return "The runs are not ranked, because they offer different traffic."
+        if len(set(map(_summarize_result, self.summaries))) == 1:
+            return "The runs have the same result."
         verdict = "No run is clearly better."
         if len(self.best_indexes) < len(self.runs):
             verb = "is" if len(self.best_indexes) == 1 else "are"

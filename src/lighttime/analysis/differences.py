@@ -6,13 +6,14 @@ from dataclasses import dataclass
 from typing import Any, Final, NamedTuple
 
 import msgspec
+import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.link_activity import compute_busy_time
 from lighttime.analysis.text_table import NO_VALUE
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND, UNLIMITED
-from lighttime.plan.model import ContactTable
+from lighttime.plan.model import ContactTable, Flow, Plan
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import (
     describe_duration,
@@ -151,6 +152,19 @@ def _hash_contacts(run: FinishedRun) -> tuple[str, ...]:
     return (*names, *(xxh3_64_hexdigest(array.tobytes()) for array in arrays))
 
 
+def hash_traffic(plan: Plan, flow: Flow) -> str:
+    """Return a checksum of what `flow` submits, without its name, lifetime and deadline."""
+    count = flow.count_submissions(plan.end)
+    endpoints = flow.source, flow.bundle_source, flow.destination
+    names = [plan.nodes[endpoint.node].name for endpoint in endpoints]
+    details = repr((names, flow.priority, count, flow.green_size, flow.retry)).encode()
+    # Two submissions define a periodic flow.
+    rows = np.arange(count if flow.submissions else min(count, 2))
+    return xxh3_64_hexdigest(
+        details + flow.get_times(rows).tobytes() + flow.get_sizes(rows).tobytes()
+    )
+
+
 def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
     plan, run_config = run.plan, run.run_config
     yield _Value("seed", "", str(run_config.seed), _GLOBAL_WEIGHT)
@@ -162,12 +176,9 @@ def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
         route = plan.format_hop(flow.source.node, flow.destination.node)
         text = f"{describe_size(size)} in {format_count(count, 'submission')}"
         text += f", {PRIORITY_NAMES[flow.priority]}, {route}"
-        details = repr((size, flow.start, flow.interval, flow.green_size, flow.retry)).encode()
-        if flow.submissions:
-            details += flow.submissions.times.tobytes() + flow.submissions.sizes.tobytes()
         counts = run.flow_summaries[stream].bundles
         weight = _INPUT_WEIGHT + 1 - counts.delivered / (counts.offered or 1)
-        yield _Value("traffic of *", flow.name, text, weight, xxh3_64_hexdigest(details))
+        yield _Value("traffic of *", flow.name, text, weight, hash_traffic(plan, flow))
         deadline = format_duration(flow.deadline) if flow.deadline < NEVER else "none"
         yield _Value("deadline of *", flow.name, deadline, _MINOR_WEIGHT)
     updates = [

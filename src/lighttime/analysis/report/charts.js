@@ -26,8 +26,14 @@ function formatTime(time) {
   return `T+${Math.floor(milliseconds / 3.6e6)}${new Date(milliseconds).toISOString().slice(13, 19)}`;
 }
 
+// Returns the drawn x range. `chart.layout` has the requested one, which can exceed `minallowed`
+// and `maxallowed`.
+function getAxisRange(chart) {
+  return chart._fullLayout.xaxis.range;
+}
+
 function getTimeRange(chart) {
-  return chart.layout.xaxis.range.map((value) => {
+  return getAxisRange(chart).map((value) => {
     if (!hasEpoch) return value;
     const [date, clock = "00:00"] = value.split(/[ T]/);
     return (Date.parse(`${date}T${clock}Z`) - timeAxis.epoch_ms) / timeAxis.unit_ms;
@@ -44,8 +50,8 @@ function chooseTickStep({ range, ticksuffix }) {
 
 // Copies the x range of `source` to all time charts. Equal axes end the recursion.
 function propagateRange(source) {
-  const { range } = source.layout.xaxis;
-  const step = chooseTickStep(source.layout.xaxis);
+  const range = [...getAxisRange(source)];
+  const step = chooseTickStep({ ...source.layout.xaxis, range });
   for (const target of timeCharts) {
     const axis = target.layout.xaxis;
     if (String(axis.range) !== String(range) || (axis.dtick ?? null) !== step) {

@@ -63,6 +63,8 @@ def build_comparison_page(comparison: Comparison) -> Page:
             callouts.append(replace(callout, title=f"{label}: {callout.title}"))
     levels = {metric.level for metric in metrics}
     level: Level = levels.pop() if len(levels) == 1 else "warning"
+    if level == "ok" and any(flow.late for item in comparison.summaries for flow in item.flows):
+        level = "warning"
     scale = TimeScale(max(map(compute_axis_end, comparison.runs)))
     differences, flows = comparison.tabulate_differences(), comparison.tabulate_flows()
     return Page(

@@ -32,6 +32,14 @@ def escape_label(text: str) -> str:
     return html.escape(text, quote=False).replace("%", "&#37;")
 
 
+def escape_distinct_labels(texts: Sequence[str]) -> list[str]:
+    """Like `escape_label`, but number the labels if shortening makes two of them equal."""
+    labels = list(map(escape_label, texts))
+    if len(set(labels)) == len(labels):
+        return labels
+    return [f"{number}: {label}" for number, label in enumerate(labels, 1)]
+
+
 def round_values(values: ArrayLike, decimals: int) -> list[Any]:
     """Return `values` as nested lists whose JSON is short."""
     return list(np.round(np.asarray(values, np.float64), decimals).tolist())

@@ -36,6 +36,7 @@ class NetworkView {
       source: this.nodes[data.sources[index]],
       destination: this.nodes[data.destinations[index]],
       sizes,
+      totalSize: data.totalSizes[index],
       outageBins: data.outageBins[index],
     }));
     // All time bins share one scale, so that widths are comparable as the slider moves.
@@ -51,7 +52,7 @@ class NetworkView {
   sumTraffic(bin) {
     for (const node of this.nodes) node.sent = node.received = 0;
     for (const link of this.links) {
-      link.size = bin < 0 ? link.sizes.reduce((sum, size) => sum + size) : link.sizes[bin];
+      link.size = bin < 0 ? link.totalSize : link.sizes[bin];
       link.isDown = link.outageBins.includes(bin);
       link.source.sent += link.size;
       link.destination.received += link.size;

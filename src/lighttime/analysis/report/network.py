@@ -110,6 +110,7 @@ def build_network_view(
         "sources": plan.link_source.tolist(),
         "destinations": plan.link_destination.tolist(),
         "sizes": activity.sum_sizes(bin_count).astype(np.int64).tolist(),
+        "totalSizes": [link.sent_bytes for link in summary.links],  # also after the time axis ends
         "outageBins": _list_outage_bins(run, bin_duration, bin_count),
     }
     caption = (

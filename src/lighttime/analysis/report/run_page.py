@@ -26,6 +26,8 @@ from lighttime.analysis.report.timeline import build_timeline
 from lighttime.analysis.report.volumes import build_delivery_chart, build_storage_chart
 from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.analysis.summary import Airtime, Summary, format_verdict
+from lighttime.ledger import schema
+from lighttime.plan.model import Flow
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import describe_size, format_count
 from lighttime.scenario.changes import RemedyReport
@@ -171,11 +173,12 @@ def _select_airtime_links(summary: Summary) -> list[int]:
 
 def _format_subtitle(run: FinishedRun) -> str:
     summary = run.summary
+    duration_s = summary.plan_time_s if summary.is_stopped else summary.end_time_s
     parts = [
         f"run {run.directory.resolve().name}",
         format_count(len(summary.nodes), "node"),
         format_count(len(run.plan.contacts.start), "contact"),
-        f"{format_seconds(summary.end_time_s)} from {run.format_time(0)}",
+        f"{format_seconds(duration_s)} from {run.format_time(0)}",
         f"{run.run_config.settings.routing.algorithm} routing",
         f"{run.run_config.settings.timers.policy} timers",
         f"{summary.payload_mode} payloads",
@@ -184,18 +187,30 @@ def _format_subtitle(run: FinishedRun) -> str:
     return " \u00b7 ".join(parts)
 
 
+def _list_offered_flows(run: FinishedRun) -> list[Flow]:
+    """Return the flows of a stopped run, each up to the last plan time of its source."""
+    end_times = {
+        node: int(run.read_records(schema.END, node).time.max(initial=-1))
+        for node in {flow.source.node for flow in run.plan.flows}
+    }
+    return [flow.select_period(0, end_times[flow.source.node] + 1) for flow in run.plan.flows]
+
+
 def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Page:
     summary, plan = run.summary, run.plan
     findings = list_findings(run, _MAX_CAUSE_COUNT)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
-    capacity = assess_capacity(plan, run.run_config.actual, run.run_config.settings)
+    capacity = bound = assess_capacity(plan, run.run_config.actual, run.run_config.settings)
+    if summary.is_stopped:
+        offered_plan = replace(plan, flows=_list_offered_flows(run))
+        bound = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
     activity = LinkActivity(run)
-    caption = f"Capacity bound of the flows: {capacity.describe_bound()}."
+    caption = f"Capacity bound of the flows: {bound.describe_bound()}."
     scale = TimeScale(compute_axis_end(run))
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
     time_charts = [
-        build_delivery_chart(run, scale, capacity.actual_bytes, caption if plan.flows else ""),
+        build_delivery_chart(run, scale, bound.actual_bytes, caption if plan.flows else ""),
         build_storage_chart(run, summary_blocks.rank_nodes(summary), full_nodes, scale),
     ]
     if links := _select_timeline_links(run, findings):

@@ -5,18 +5,31 @@
 
 const ROWS_PER_STEP = 100;
 const MIN_FILTERED_ROW_COUNT = 8;
-const UNIT_FACTORS = {
-  kB: 1e3, MB: 1e6, GB: 1e9, TB: 1e12, PB: 1e15, "kbit/s": 1e3, "Mbit/s": 1e6, "Gbit/s": 1e9,
-  ns: 1e-9, us: 1e-6, ms: 1e-3, min: 60, h: 3600, d: 86400,
-};
+// A varied setting is shown as it was typed, so these are the spellings of plan/units.py.
+const DURATION_UNITS = [
+  [/^ns$/, 1e-9], [/^[u\u00b5\u03bc]s$/, 1e-6], [/^(ms|msec|milliseconds?)$/, 1e-3],
+  [/^(s|secs?|seconds?)$/, 1], [/^(m|mins?|minutes?)$/, 60], [/^(h|hrs?|hours?)$/, 3600],
+  [/^(d|days?)$/, 86400], [/^(w|weeks?)$/, 604800],
+];
+const NUMBER = String.raw`(?:\d[\d,_]*\.?\d*|\.\d+)(?:e[+-]?\d+)?`;
+const TERM = new RegExp(String.raw` *(${NUMBER}) *([a-z\u00b5\u03bc/]*)`, "gy");
 const collator = new Intl.Collator("en", { numeric: true });
 
+// Returns the value of the number, size, rate or duration with which `text` starts, such as "1h30m".
 function parseQuantity(text) {
   if (text === "unlimited") return Number.MAX_VALUE;
-  const match = /^([<>]?)([+-]?\d[\d,.]*) ?(.*)$/.exec(text);
-  if (!match) return -Number.MAX_VALUE;
-  const offset = { "<": -1e-9, ">": 1e-9 }[match[1]] ?? 0;
-  return Number(match[2].replaceAll(",", "")) * (UNIT_FACTORS[match[3]] ?? 1) + offset;
+  const [, bound, sign, rest] = /^([<>]?)([+-]?)(.*)$/s.exec(text.toLowerCase());
+  let total = null;
+  for (const [, digits, unit] of rest.matchAll(TERM)) {
+    const seconds = DURATION_UNITS.find(([pattern]) => pattern.test(unit))?.[1];
+    if (total !== null && !seconds) break;
+    const [, prefix, binary] = /^([kmgtp])(i?)b/.exec(unit) ?? [];
+    const factor = seconds ?? (binary ? 1024 : 1000) ** ("kmgtp".indexOf(prefix) + 1);
+    total += Number(digits.replace(/[,_]/g, "")) * factor;
+    if (!seconds) break;
+  }
+  if (total === null) return -Number.MAX_VALUE;
+  return (sign === "-" ? -total : total) + ({ "<": -1e-9, ">": 1e-9 }[bound] ?? 0);
 }
 
 function activateTable(figure) {
@@ -58,9 +71,10 @@ function activateTable(figure) {
     const isDescending = header.ariaSort ? header.ariaSort === "ascending" : isNumeric;
     for (const other of headers) other.ariaSort = null;
     header.ariaSort = isDescending ? "descending" : "ascending";
-    for (const row of rows) row.key = isNumeric ? parseQuantity(row.cells[column]) : row.cells[column];
-    const compareKeys = isNumeric ? (left, right) => left - right : collator.compare;
-    rows.sort((left, right) => compareKeys(left.key, right.key) * (isDescending ? -1 : 1));
+    for (const row of rows) row.key = parseQuantity(row.cells[column]);
+    const compareRows = (left, right) =>
+      left.key - right.key || collator.compare(left.cells[column], right.cells[column]);
+    rows.sort((left, right) => compareRows(left, right) * (isDescending ? -1 : 1));
     applyFilter();
   }
 

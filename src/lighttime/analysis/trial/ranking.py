@@ -160,13 +160,16 @@ class Comparison:
     def reliably_delivers_more(self) -> bool:
         return self.delivers_more and self._passes_sign_test("delivers_more")
 
-    def _passes_sign_test(self, property_name: str) -> bool:
+    def count_wins(self, property_name: str) -> tuple[int, int]:
+        """Count the samples in which the property holds, and those in which its reverse does."""
         pairs = [Comparison([old], [new]) for old, new in zip(*self._sides, strict=True)]
         criterion = attrgetter(property_name)
-        win_count = sum(map(criterion, pairs))
-        loss_count = sum(criterion(pair.reverse) for pair in pairs)
+        return sum(map(criterion, pairs)), sum(criterion(pair.reverse) for pair in pairs)
+
+    def _passes_sign_test(self, property_name: str) -> bool:
+        win_count, loss_count = self.count_wins(property_name)
         min_lead = MIN_SIGN_DEVIATIONS * math.sqrt(max(1, win_count + loss_count))
-        return bool(win_count - loss_count >= min(min_lead, len(pairs)))
+        return bool(win_count - loss_count >= min(min_lead, len(self.before)))
 
     @property
     def ends_storm_without_proved_cost(self) -> bool:
@@ -194,16 +197,3 @@ class Comparison:
         gains = [text.format("fewer", "less") for value, least, text in effects if value < -least]
         costs = [text.format("more", "more") for value, least, text in effects if value > least]
         return ", ".join(gains), ", ".join(costs)
-
-
-def select_best(candidates: Sequence[Sequence[Outcome]]) -> list[int]:
-    """Return the indexes of the best of `candidates`, and of those that are not reliably worse."""
-    best = candidates[0]
-    for outcomes in candidates[1:]:
-        if Comparison(best, outcomes).is_better:
-            best = outcomes
-    return [
-        index
-        for index, outcomes in enumerate(candidates)
-        if not Comparison(outcomes, best).is_reliably_better
-    ]

@@ -13,8 +13,9 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.changes import Change
-from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
+from lighttime.scenario.resolve import build_run_config, resolve_contacts
+from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
 from lighttime.tuner.sweep.result import Margin, SweepOptions, SweepResult, Variant
 from lighttime.tuner.trials.bracket import Bracket
@@ -35,8 +36,25 @@ MARGIN_LOADS: Final = [  # 1/64 to 4,096
 Point = tuple[Variant, float]  # with a load
 
 
+def _check_load(scenario: Scenario, settings: Settings, load: float) -> None:
+    """Raise the `InputError` with which `run` would refuse `settings` and `load`, if any."""
+    if may_exceed_traffic_limit(scale_traffic(scenario.plan, load)):
+        build_run_config(scenario, settings, load=load)
+
+
+def _uses_seed(scenario: Scenario, variants: Iterable[Settings]) -> bool:
+    """Return whether the seed can change a replay of `scenario` with one of `variants`."""
+    losses = resolve_contacts(scenario, scenario.seed)[1].loss
+    return (
+        scenario.error_model != ErrorModel()
+        or bool(((losses > 0) & (losses < 1)).any())
+        or any(settings.loss_model != Settings().loss_model for settings in variants)
+    )
+
+
 @dataclass
 class _Grid:
+    scenario: Scenario
     runner: TrialRunner
     variants: dict[Variant, Settings]
     samples: list[Sample]
@@ -55,12 +73,19 @@ class _Grid:
                 sample.seed: outcome for sample in self.samples if (outcome := next(outcomes))
             }
 
+    def _is_within_limits(self, variant: Variant, step: int) -> bool:
+        try:
+            _check_load(self.scenario, self.variants[variant], MARGIN_LOADS[step])
+        except InputError:
+            return False
+        return True
+
     def find_margins(self) -> list[Margin]:
+        """Probe one load per variant and round, so that no margin depends on the worker count."""
         brackets = {
             variant: Bracket(len(MARGIN_LOADS), _UNIT_STEP, STEPS_PER_DOUBLING)
             for variant in self.variants
         }
-        count = max(1, self.runner.worker_count // len(brackets) // len(self.samples))
         batch = [(variant, _UNIT_STEP) for variant in brackets]
         while batch:
             points = [(variant, MARGIN_LOADS[step]) for variant, step in batch]
@@ -70,8 +95,9 @@ class _Grid:
                 has_miss = not all(item.is_on_time for item in self.outcomes[point].values())
                 if has_miss or len(self.outcomes[point]) == len(self.samples):
                     brackets[variant].results[step] = has_miss
-                    open_variants[variant] = brackets[variant].list_next_steps(count)
+                    open_variants[variant] = brackets[variant].list_next_steps(1)
             batch = [(variant, step) for variant, steps in open_variants.items() for step in steps]
+            batch = [item for item in batch if self._is_within_limits(*item)]
         loads = dict(enumerate(MARGIN_LOADS))
         return [
             Margin(variant, loads.get(bracket.lower_step), loads.get(bracket.upper_step))
@@ -115,8 +141,8 @@ def sweep_scenario(
     for warning in describe_unused_patterns(next(iter(variants.values())), scenario.plan):
         if warning not in old_warnings:
             observer.show_message(f"warning: {warning}")
-    for load in loads:
-        scale_traffic(scenario.plan, load)  # refuses an invalid load before any trial starts
+    for settings, load in product(variants.values(), loads):
+        _check_load(scenario, settings, load)
     for settings in variants.values() if scenario.backlog_lines else ():
         build_run_config(scenario, settings)  # refuses a storage budget below the backlog
     seeds = range(scenario.seed, scenario.seed + options.seed_count)
@@ -124,7 +150,7 @@ def sweep_scenario(
     workers = options.job_count, options.hosts_path, options.executor
     with claim_directory(directory, "sweep", OUTPUT_NAMES):
         with open_runner(SampleModel(scenario), directory, observer, *workers) as runner:
-            grid = _Grid(runner, variants, samples)
+            grid = _Grid(scenario, runner, variants, samples)
             grid.replay_points("Replaying", product(variants, loads))
             margins = grid.find_margins() if options.finds_margin else []
         ranks = {variant: rank for rank, variant in enumerate(variants)}
@@ -132,6 +158,7 @@ def sweep_scenario(
         finished = {point: grid.outcomes[point] for point in points if grid.outcomes[point]}
         outcomes = {point: list(by_seed.values()) for point, by_seed in finished.items()}
         counts = runner.error_count, runner.replay_count
-        result = SweepResult(build_frame(finished), margins, outcomes, *counts)
+        uses_seed = _uses_seed(scenario, variants.values())
+        result = SweepResult(build_frame(finished), margins, outcomes, *counts, uses_seed)
         write_outputs(directory, scenario.name, result)
     return result

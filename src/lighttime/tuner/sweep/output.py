@@ -13,12 +13,12 @@ from lighttime.analysis.formatting import join_names
 from lighttime.analysis.report.figures import (
     SERIES_COLORS,
     build_layout,
-    escape_label,
+    escape_distinct_labels,
 )
 from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section, render_page
 from lighttime.analysis.text_table import TextTable, escape_controls
 from lighttime.analysis.trial.outcome import Outcome
-from lighttime.analysis.trial.ranking import select_best
+from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT, select_best
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.file_system import replace_file
 from lighttime.scenario.writer import write_files
@@ -83,9 +83,17 @@ def _describe_winners(result: SweepResult) -> Iterator[str]:
     loads = sorted({load for _, load in result.outcomes})
     for load in loads if len(variants) > 1 else ():
         outcomes = {variant: result.outcomes.get((variant, load), []) for variant in variants}
-        if len(set(map(len, outcomes.values()))) > 1:
+        seed_count, *other_counts = set(map(len, outcomes.values()))
+        if other_counts:
             continue
-        names = [describe_variant(variants[index]) for index in select_best([*outcomes.values()])]
+        if result.uses_seed and seed_count < MIN_RANDOM_SAMPLE_COUNT:
+            yield (
+                f"At load {load:g}, chance can explain any ranking of the variants; use at least "
+                f"{MIN_RANDOM_SAMPLE_COUNT} seeds."
+            )
+            continue
+        indexes = select_best([*outcomes.values()], is_random=result.uses_seed)
+        names = [describe_variant(variants[index]) for index in indexes]
         verdict = f"{names[0]} is best" if len(names) == 1 else f"{join_names(names)} tie"
         yield f"At load {load:g}, {verdict}."
 
@@ -111,17 +119,23 @@ def format_sweep(result: SweepResult) -> str:
 
 
 def _plot_measure(
-    result: SweepResult, title: str, unit: str, get_value: Callable[[Outcome], float]
+    result: SweepResult, title: str, unit: str, get_value: Callable[[Outcome], float | None]
 ) -> Chart:
     """Plot the mean and range over the seeds, against the load or, with one load, the variant."""
     has_loads = len({load for _, load in result.outcomes}) > 1
+    texts = {
+        variant: ", ".join(value for _, value in variant) or "all seeds"
+        for variant, _ in result.outcomes
+    }
+    labels = dict(zip(texts, escape_distinct_labels([*texts.values()]), strict=True))
     series = defaultdict(list)
     for (variant, load), outcomes in result.outcomes.items():
-        label = escape_label(", ".join(value for _, value in variant) or "all seeds")
-        values = list(map(get_value, outcomes))
-        mean = fmean(values)
-        point = load if has_loads else label, mean, max(values) - mean, mean - min(values)
-        series[label].append(point)
+        label = labels[variant]
+        mean = error_above = error_below = None
+        if values := [value for value in map(get_value, outcomes) if value is not None]:
+            mean = fmean(values)
+            error_above, error_below = max(values) - mean, mean - min(values)
+        series[label].append((load if has_loads else label, mean, error_above, error_below))
     data = []
     for label, points in series.items():
         x, y, above, below = zip(*points, strict=True)
@@ -133,7 +147,7 @@ def _plot_measure(
     return Chart(title, data, layout, "Mean and range over the seeds.", is_half_width=True)
 
 
-def _build_page(name: str, result: SweepResult) -> Page:
+def build_sweep_page(name: str, result: SweepResult) -> Page:
     outcomes = [outcome for items in result.outcomes.values() for outcome in items]
     on_time_count = sum(outcome.is_on_time for outcome in outcomes)
     charts = [
@@ -143,7 +157,12 @@ def _build_page(name: str, result: SweepResult) -> Page:
             "%",
             lambda item: 100 - 100 * item.missed_bytes / item.offered_bytes,
         ),
-        _plot_measure(result, "Worst latency", " min", lambda item: item.max_latency / MINUTE),
+        _plot_measure(
+            result,
+            "Worst latency",
+            " min",
+            lambda item: item.max_latency / MINUTE if item.delivered_bytes else None,
+        ),
     ]
     texts: list[tuple[str, list[str], Level]] = [
         ("Ranking", list(_describe_winners(result)), "neutral"),
@@ -166,7 +185,7 @@ def write_outputs(directory: Path, name: str, result: SweepResult) -> None:
         result.frame.write_parquet(file)  # Polars would expand "~" in a path, and needs UTF-8
     files = {
         TABLE_NAME: format_sweep(result) + "\n",
-        PAGE_NAME: render_page(_build_page(name, result)),
+        PAGE_NAME: render_page(build_sweep_page(name, result)),
     }
     if result.margins:
         files[MARGINS_NAME] = msgspec.json.encode(result.margins).decode() + "\n"

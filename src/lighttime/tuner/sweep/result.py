@@ -1,6 +1,6 @@
 """The options and the result of a sweep."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Sized
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -32,9 +32,15 @@ class SweepOptions:
     def __post_init__(self) -> None:
         if not (isinstance(self.seed_count, int) and self.seed_count > 0):
             raise InputError(f"seed_count must be an integer above 0: {self.seed_count!r}")
+        if not isinstance(self.variations, Mapping):
+            raise InputError(f"variations: expected values by key, got {self.variations!r}")
         for name, values in ("loads", self.loads), *self.variations.items():
-            if isinstance(values, str | int | float) or not len(values):
+            if isinstance(values, str) or not isinstance(values, Sized) or not len(values):
                 raise InputError(f"{name}: expected a non-empty list of values, got {values!r}")
+        try:
+            list(map(float, self.loads))
+        except (TypeError, ValueError) as error:
+            raise InputError(f"loads: expected numbers, got {self.loads!r}") from error
         check_worker_options(self.job_count, self.hosts_path, self.executor)
 
 
@@ -54,3 +60,4 @@ class SweepResult:
     outcomes: dict[tuple[Variant, float], list[Outcome]]  # by variant and load
     failure_count: int  # of the trials that raised an error
     replay_count: int  # excludes trials that were read from the log
+    uses_seed: bool = True  # False if the scenario has no random input

@@ -1,0 +1,42 @@
+"""Selects the best of several settings or runs, whatever their order."""
+
+import math
+from collections.abc import Sequence
+from typing import Final
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.ranking import Comparison
+
+_SIGNIFICANCE_LEVEL: Final = 0.05
+MIN_RANDOM_SAMPLE_COUNT: Final = math.ceil(math.log2(2 / _SIGNIFICANCE_LEVEL))
+
+
+def _compute_p_value(win_count: int, loss_count: int) -> float:
+    """Return the two-sided probability that chance gives so few losses."""
+    count = win_count + loss_count
+    return 2 * sum(math.comb(count, losses) for losses in range(loss_count + 1)) / (1 << count)
+
+
+def _is_winner(comparison: Comparison, is_random: bool) -> bool:
+    """Return whether `comparison.after` is better and, if `is_random`, passes a sign test."""
+    if not is_random:
+        return comparison.is_reliably_better
+    return any(
+        getattr(comparison, name)
+        and _compute_p_value(*comparison.count_wins(name)) <= _SIGNIFICANCE_LEVEL
+        for name in ("delivers_more", "is_better")
+    )
+
+
+def select_best(candidates: Sequence[Sequence[Outcome]], is_random: bool) -> list[int]:
+    """Return the indexes of the `candidates` that no other beats or, in a cycle, the fewest others.
+
+    `Comparison` has thresholds, so it is not transitive. `is_random` says that the outcomes of a
+    candidate are random samples, and not its only possible result.
+    """
+    defeat_counts = [
+        sum(_is_winner(Comparison(outcomes, other), is_random) for other in candidates)
+        for outcomes in candidates
+    ]
+    min_count = min(defeat_counts)
+    return [index for index, count in enumerate(defeat_counts) if count == min_count]
