@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 from lighttime.analysis.backlog import find_backlog
+from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.submission_table import read_submissions
 from lighttime.plan.constants import HOUR, NEVER, SECOND
 from lighttime.plan.errors import InputError
@@ -80,6 +81,9 @@ def test_every_spelling_gives_the_same_backlog(load_backlog, text):
         ("node,time,destination,size\nrelay,5 h,earth,1\n", r":2: time: .*after the run's start"),
         ("node,time,age,destination,size\nrelay,0,0,earth,1\n", ":1: expected a time column or"),
         ("source,age,destination,size\nrelay,0,earth,1\n", ":1: no node column"),
+        ("node,destination,size,green_size\nrelay,earth,1,2\n", ":2: green_size: '2' is not 0 B"),
+        ("node,destination,size,report_to\nrelay,earth,1,erth\n", ":2: report_to: .*'earth'"),
+        ("node,destination,size,part_of\nrelay,earth,1,a\nrelay,rover,1,a\n", ":3: part_of: an ea"),
     ],
 )
 def test_invalid_backlog_is_refused_with_its_line(load_backlog, text, message):
@@ -259,3 +263,69 @@ def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_
         status, output = capture_command(capsys, "report", run, *invalid_options)
         assert status == 2
         assert message in output
+
+
+def test_source_of_a_backlog_row_is_not_its_custodian(load_backlog, tmp_path):
+    scenario = load_backlog(HEADER + "relay,1 h,rover,earth,1 kB,,,data,pan\n")
+    run = replay_scenario(scenario, tmp_path / "run")
+    assert read_submissions(run)["source"].to_list() == ["rover"]
+    assert "from rover to earth" in explain_bundle(run, "pan").description
+
+
+@pytest.mark.parametrize(("lifetime", "expected_size"), [(1250, 0), (7000, 3_000_000)])
+@pytest.mark.parametrize("fault", ["", CRASH.format(1170).replace("relay", "earth")])
+def test_continuation_delivers_all_parts_of_a_submission_or_none(
+    load_backlog, tmp_path, lifetime, expected_size, fault
+):
+    tables = FLOW + f'size = "3 MB"\ncount = 1\nlifetime = {lifetime}\n{fault}'
+    tables += '[settings]\nmax_bundle_size = "100 kB"\n'
+    run = replay_scenario(load_backlog(tables=tables), tmp_path / "run")
+    assert run.summary.bytes.delivered == expected_size
+    for start, offset in (1150, 1150), (1160, 10):  # the second continues the first
+        rows = find_backlog(run, offset * SECOND).rows
+        assert set(rows["node"]) == {"relay", "earth"}
+        assert set(rows["part_of"]) == {1}
+        scenario = load_backlog(rows.write_csv(), f"start = {start}", tables)
+        run = replay_scenario(scenario, tmp_path / f"rest-{start}")
+        assert run.summary.bytes.delivered == expected_size
+        assert read_submissions(run)["delivered"].n_unique() == 1
+
+
+@pytest.mark.xfail(strict=True)
+def test_parts_that_fill_the_destination_are_evicted(load_backlog, tmp_path):
+    rows = "".join(
+        f"earth,rover,earth,400 kB,{name}\nrelay,rover,earth,400 kB,{name}\n" for name in "ab"
+    )
+    scenario = load_backlog("node,source,destination,size,part_of\n" + rows)
+    settings = load_settings(assignments=["nodes.earth.storage=1.1MB"])
+    run = replay_scenario(scenario, tmp_path / "run", settings=settings)
+    assert run.summary.bytes.delivered == 1_600_000
+
+
+def test_backlog_keeps_green_size_and_report_to(load_backlog, tmp_path):
+    tables = FLOW + 'size = "3 MB"\ninterval = 1000\ncount = 2\ngreen_size = "250 kB"\n'
+    tables += 'report_to = "earth:7"\n[settings]\nmax_bundle_size = "100 kB"\n'
+    run = replay_scenario(load_backlog(tables=tables), tmp_path / "run")
+    rows = find_backlog(run, 1150 * SECOND).rows
+    scenario = load_backlog(rows.write_csv(), "start = 1150", tables)
+    write_files(tmp_path / "copy", format_scenario(scenario))
+    for plan in (scenario.plan, load_scenario(tmp_path / "copy").plan):
+        assert {
+            flow.name: (flow.green_size, plan.describe_endpoint(flow.report_to))
+            for flow in plan.flows
+            if flow.is_backlog
+        } == {
+            "data@earth": (0, "earth:7"),
+            "data@relay": (250_000, "earth:7"),
+            "data@rover": (250_000, "earth:7"),
+        }
+    assert replay_scenario(scenario, tmp_path / "rest").summary.bytes.delivered == 6_000_000
+
+
+def test_report_replaces_a_backlog_file_without_the_newer_columns(load_backlog, tmp_path, capsys):
+    run = replay_scenario(load_backlog(tables=PERIODIC_FLOW), tmp_path / "run")
+    rows, path = find_backlog(run, 60 * SECOND).rows, tmp_path / "held.parquet"
+    rows.drop("green_size (B)", "report_to", "part_of").write_parquet(path)
+    options = ("--backlog-at", "1min", "--backlog-out", path)
+    assert capture_command(capsys, "report", run.directory, *options)[0] == 0
+    assert pl.read_parquet(path).equals(rows)

@@ -18,6 +18,7 @@ from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.backlog import measure_charges
@@ -48,7 +49,9 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
         source=flows.find_endpoints(items.stream)[0],
     )
     backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
-    return frame.filter(
+    green_sizes = {index: flow.green_size for index, flow in enumerate(run.plan.flows)}
+    green_size = pl.col("stream").replace_strict(green_sizes, default=0, return_dtype=pl.Int64)
+    return frame.with_columns(green_size=green_size).filter(
         (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams),
         pl.col("created") + pl.col("lifetime") >= time,
     )
@@ -79,23 +82,44 @@ def _read_receipts(run: FinishedRun, submissions: pl.DataFrame, time: int) -> pl
 
 
 def _locate_parts(submissions: pl.DataFrame, receipts: pl.DataFrame) -> pl.DataFrame:
-    """Return a row per submission and custodian, with the `size` of its fragments there.
+    """Return a row per submission and custodian, with the `size` and `green_size` there.
 
     A fragment's custodian is its destination if that has a copy, and otherwise the node with the
     greatest custody depth, which no signal can have released. A source may record a submission
     after it has accepted it, so one without a receipt is at its source.
     """
+    red_size = pl.col("size") - pl.col("green_size")
+    targets = submissions.select(*_SUBMISSION_KEY, "destination", red_size=red_size)
+    green_length = (pl.col("offset") + pl.col("length") - pl.col("red_size")).clip(0, "length")
     parts = (
-        receipts.join(submissions.select(*_SUBMISSION_KEY, "destination"), _SUBMISSION_KEY)
+        receipts.join(targets, _SUBMISSION_KEY)
         .sort(pl.col("node") == pl.col("destination"), "depth", "node")
         .unique((*_SUBMISSION_KEY, "offset"), keep="last")
         .group_by(*_SUBMISSION_KEY, "node")
-        .agg(pl.col("length").sum())
+        .agg(pl.col("length").sum(), green_length=green_length.sum())
     )
     return submissions.join(parts, _SUBMISSION_KEY, "left").with_columns(
         is_recorded=pl.col("node").is_not_null(),
         node=pl.coalesce("node", "source"),
         size=pl.coalesce("length", "size").clip(1),  # a client may submit an empty payload
+        green_size=pl.coalesce("green_length", "green_size"),
+    )
+
+
+def _assign_part_groups(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
+    """Add `SubmissionList.part_groups` as `part_group`. A backlog's groups are kept."""
+    identities = [
+        (stream, sequence, *group[0])
+        for stream, groups in get_flow_table(run.plan).parts.items()
+        for sequence, group in groups.items()
+    ]
+    names = (*_SUBMISSION_KEY, "first_stream", "first_sequence")
+    first_parts = pl.DataFrame(identities, dict.fromkeys(names, pl.Int64), orient="row")
+    whole = pl.struct(pl.coalesce(f"first_{name}", name) for name in _SUBMISSION_KEY)
+    return (
+        parts.join(first_parts, _SUBMISSION_KEY, "left")
+        .with_columns(part_group=whole.rank("dense").cast(pl.Int64))
+        .with_columns(pl.col("part_group") * (pl.len().over("part_group") > 1))
     )
 
 
@@ -132,16 +156,17 @@ def _omit_pending_retries(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame
 
 def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flow:
     flow = _get_flow(run, parts)
-    sequences, created, sizes, lifetimes = (
-        parts[name].to_numpy() for name in ("sequence", "created", "size", "lifetime")
-    )
+    names = ("sequence", "created", "size", "lifetime", "part_group")
+    sequences, created, sizes, lifetimes, part_groups = (parts[name].to_numpy() for name in names)
     rows = flow.submissions.select_rows(sequences) if flow.submissions else None
     rows = structs.replace(
         rows or SubmissionList(created, sizes),
         times=created - time,
         sizes=sizes,
         lifetimes=lifetimes,
+        part_groups=part_groups,
     )
+    flow = structs.replace(flow, green_size=parts["green_size"][0])
     return convert_to_backlog(attach_submissions(flow, rows), parts["node"][0])
 
 
@@ -152,9 +177,10 @@ def find_backlog(run: FinishedRun, time: int) -> Backlog:
         raise InputError(f"{run.format_time(time)} is after the run's end, {run.format_time(end)}")
     submissions = _list_live_submissions(run, time)
     parts = _locate_parts(submissions, _read_receipts(run, submissions, time))
+    parts = _assign_part_groups(run, parts)
     stored = _omit_pending_retries(run, parts).sort("node", "stream", "created", "sequence")
-    groups = stored.partition_by("node", "stream")
+    groups = stored.partition_by("node", "stream", "green_size")
     flows = [_build_backlog_flow(run, group, time) for group in groups]
     rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
-    split_count = len(parts.group_by(_SUBMISSION_KEY).len().filter(pl.col("len") > 1))
+    split_count = parts.filter(pl.col("part_group") > 0)["part_group"].n_unique()
     return Backlog(rows, split_count, len(parts) - len(stored))

@@ -16,7 +16,7 @@ from lighttime.analysis.explain.paths import (
     find_previous_receipts,
     mark_hops,
 )
-from lighttime.analysis.explain.trace import get_source
+from lighttime.analysis.explain.trace import get_bundle_source
 from lighttime.analysis.explain.undelivered import classify_submissions
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
@@ -108,7 +108,7 @@ def _tabulate_batch(
     def select_names(names: Sequence[str], indexes: IntArray) -> pl.Series:
         return pl.Series(names, dtype=pl.String).gather(indexes)
 
-    sources = [run.get_name(get_source(plan, stream)) for stream in distinct.tolist()]
+    sources = [run.get_name(get_bundle_source(plan, stream)) for stream in distinct.tolist()]
     frame = pl.DataFrame(
         {
             "flow": select_names([format_stream(plan, item) for item in distinct.tolist()], ranks),
@@ -179,11 +179,11 @@ def _has_last_columns(path: Path, titles: list[str]) -> bool:
         return False
 
 
-def check_table_path(path: Path, last_titles: list[str]) -> None:
-    """Refuse `path` unless it is new, or a table whose columns end with `last_titles`."""
+def check_table_path(path: Path, *last_titles: list[str]) -> None:
+    """Refuse `path` unless it is new, or a table whose columns end with one of `last_titles`."""
     if path.suffix.lower() not in _SUFFIXES:
         raise InputError(f"{path}: expected a file name that ends in {' or '.join(_SUFFIXES)}")
-    if path.exists() and not _has_last_columns(path, last_titles):
+    if path.exists() and not any(_has_last_columns(path, titles) for titles in last_titles):
         raise InputError(f"{path}: the file exists and was not written by `lighttime report`")
 
 

@@ -10,6 +10,7 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.submission_table import check_table_path, write_table
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import describe_size, format_count
+from lighttime.scenario.backlog_table import ADDED_COLUMN_COUNT
 from lighttime.scenario.formats.times import describe_plan_time, parse_plan_time
 
 
@@ -20,7 +21,7 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
     except InputError as error:
         raise InputError(f"--backlog-at: {error}") from error
     rows, split_count, omitted_count = find_backlog(run, time)
-    check_table_path(path, rows.columns)
+    check_table_path(path, rows.columns, rows.columns[:-ADDED_COLUMN_COUNT])
     content = io.BytesIO()
     if path.suffix.lower() == ".csv":
         rows.write_csv(content)

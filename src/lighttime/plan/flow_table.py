@@ -10,6 +10,22 @@ import numpy as np
 
 from lighttime.plan.model import Flow, IntArray, Plan
 
+# The (stream, sequence) of all parts of a submission, by the stream and sequence of each part.
+PartIndex = dict[int, dict[int, list[tuple[int, int]]]]
+
+
+def _index_parts(flows: list[Flow]) -> PartIndex:
+    index: PartIndex = {}
+    groups: dict[int, list[tuple[int, int]]] = {}
+    for stream, flow in enumerate(flows):
+        if flow.is_backlog:
+            part_groups = flow.get_part_groups(np.arange(flow.count_submissions(flow.end)))
+            for sequence in np.flatnonzero(part_groups).tolist():
+                parts = groups.setdefault(part_groups.item(sequence), [])
+                parts.append((stream, sequence))
+                index.setdefault(stream, {})[sequence] = parts
+    return index
+
 
 class FlowTable:
     def __init__(self, flows: list[Flow]) -> None:
@@ -18,6 +34,7 @@ class FlowTable:
         self.destinations: IntArray = np.array([flow.destination.node for flow in flows], np.int64)
         self.priorities: IntArray = np.array([flow.priority for flow in flows], np.int64)
         self.max_sizes: IntArray = np.array([flow.max_size for flow in flows], np.int64)
+        self.parts = _index_parts(flows)
 
     def list_source_flows(self, source: int) -> list[int]:
         """Return the indexes of the flows that start at the node `source`."""

@@ -55,14 +55,17 @@ class SubmissionList(msgspec.Struct, frozen=True, eq=False):
     deadlines: IntArray | None = None  # None if `Flow.deadline` applies to every row
     name_bounds: IntArray | None = None  # one (start, end) in `name_text` per row
     name_text: NDArray[np.uint8] | None = None  # UTF-8
+    # Backlog rows of a plan with an equal value other than 0 are the parts of one submission.
+    part_groups: IntArray | None = None
 
     def select_rows(self, rows: IntArray | slice) -> "SubmissionList":
-        lifetimes, deadlines, name_bounds = (
+        lifetimes, deadlines, name_bounds, part_groups = (
             None if column is None else column[rows]
-            for column in (self.lifetimes, self.deadlines, self.name_bounds)
+            for column in (self.lifetimes, self.deadlines, self.name_bounds, self.part_groups)
         )
+        times, sizes = self.times[rows], self.sizes[rows]
         return SubmissionList(
-            self.times[rows], self.sizes[rows], lifetimes, deadlines, name_bounds, self.name_text
+            times, sizes, lifetimes, deadlines, name_bounds, self.name_text, part_groups
         )
 
 
@@ -185,6 +188,10 @@ class Flow(msgspec.Struct, frozen=True):
     def get_deadlines(self, sequence_numbers: IntArray) -> IntArray:
         column = self.submissions.deadlines if self.submissions else None
         return _select_values(column, self.deadline, sequence_numbers)
+
+    def get_part_groups(self, sequence_numbers: IntArray) -> IntArray:
+        column = self.submissions.part_groups if self.submissions else None
+        return _select_values(column, 0, sequence_numbers)
 
     def replace_lifetime(self, lifetime: int) -> "Flow":
         """Return this flow with `lifetime` for every submission."""

@@ -12,6 +12,7 @@ from lighttime.ledger.schema import (
     STATE_HANDED_OVER,
 )
 from lighttime.plan.constants import EXPEDITED
+from lighttime.plan.flow_table import PartIndex, get_flow_table
 from lighttime.protocol.bp.header import Header, get_stream_kind, measure_payloads
 from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.context import Context
@@ -82,6 +83,7 @@ class Delivery:
         self._delivered = delivered
         # Fragmented and handed-over submissions, by (stream, sequence).
         self._assemblies: dict[tuple[int, int], Assembly] = {}
+        self._parts: PartIndex = get_flow_table(context.plan).parts
         self._ready: dict[int, ReadyQueue] = {}  # by service number
         self.client_arrival_count = 0  # increases whenever a client has something new to read
         totals = journal.values.get("delivered", (0, 0))
@@ -147,7 +149,7 @@ class Delivery:
         first = max(bundle_range.first, holding.find_first_alive(self._context.now))
         if first >= end:
             return
-        if holding.length == header.total_length:
+        if holding.length == header.total_length and holding.stream not in self._parts:
             if is_client:
                 self.queue_submission(bundle_range)
             else:
@@ -165,7 +167,7 @@ class Delivery:
             if is_client:
                 self.queue_submission(bundle_range)
             else:
-                self._deliver_ranges(self._assemblies.pop((holding.stream, sequence)).list_ranges())
+                self._deliver_assembly(holding.stream, sequence)
 
     def queue_submission(self, bundle_range: BundleRange) -> None:
         """Offer receivers the client submission that the range completes, or a placeholder's."""
@@ -222,8 +224,23 @@ class Delivery:
                 self._journal.record_delivery(stream, first, ranges[index + 1] - first)
 
     def _list_incomplete(self) -> list[Assembly]:
-        assemblies = self._assemblies.values()
-        return [assembly for assembly in assemblies if assembly.size < assembly.header.total_length]
+        return [
+            assembly
+            for assembly in self._assemblies.values()
+            if assembly.size < assembly.header.total_length or assembly.header.stream in self._parts
+        ]
+
+    def _deliver_assembly(self, stream: int, sequence: int) -> None:
+        """Deliver a complete assembly. The parts of a submission in a backlog wait for the last."""
+        identities = [(stream, sequence)]
+        if stream in self._parts:
+            identities = self._parts[stream].get(sequence, identities)
+        for identity in identities:
+            assembly = self._assemblies.get(identity)
+            if assembly is None or assembly.size < assembly.header.total_length:
+                return
+        for identity in identities:
+            self._deliver_ranges(self._assemblies.pop(identity).list_ranges())
 
     def _add_fragment(self, holding: Holding, sequence: int) -> Assembly:
         identity = (holding.stream, sequence)

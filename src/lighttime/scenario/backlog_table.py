@@ -1,6 +1,7 @@
 """The rows of a backlog file, from a plan's flows."""
 
 from collections.abc import Callable
+from typing import Final
 
 import numpy as np
 import polars as pl
@@ -12,6 +13,8 @@ from lighttime.plan.model import Endpoint, Flow, Plan
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
 from lighttime.scenario.nodes import format_endpoint
+
+ADDED_COLUMN_COUNT: Final = 3  # the last columns, which the files of version 0.3.0 lack
 
 
 def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
@@ -32,6 +35,15 @@ def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
         escape_formula(flows[index].get_submission_name(sequence)) or None
         for index, sequence in zip(indexes.tolist(), sequences.tolist(), strict=True)
     ]
+    group_columns = [
+        flow.get_part_groups(np.arange(count)) for flow, count in zip(flows, counts, strict=True)
+    ]
+    numbers: dict[int, int] = {}  # in order of first occurrence
+    part_numbers = [
+        numbers.setdefault(group, len(numbers) + 1) if group else None
+        for column in group_columns
+        for group in column.tolist()
+    ]
     has_lifetime = (deadlines < NEVER) | (times + lifetimes <= plan.end)
     # An empty deadline equals a stated lifetime, so MAX_PLAN_TIME stands for no deadline.
     has_deadline = has_lifetime & (deadlines != lifetimes)
@@ -46,5 +58,8 @@ def tabulate_backlog(plan: Plan, flows: list[Flow]) -> pl.DataFrame:
         "deadline (s)": np.where(has_deadline, deadlines.clip(max=MAX_PLAN_TIME) / SECOND, np.nan),
         "flow": repeat_labels(lambda flow: escape_formula(flow.class_name)),
         "name": pl.Series(names, dtype=pl.String),
+        "green_size (B)": np.array([flow.green_size for flow in flows], np.int64)[indexes],
+        "report_to": repeat_labels(lambda flow: format_cell(flow.report_to)),
+        "part_of": pl.Series(part_numbers, dtype=pl.Int64),
     }
     return pl.DataFrame(columns).fill_nan(None)

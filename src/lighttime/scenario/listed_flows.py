@@ -1,6 +1,6 @@
 """Conversion of a submissions list to flows: one per class, source, destination and priority.
 
-A backlog also has one per node.
+A backlog also has one per node, `green_size` and `report_to`.
 """
 
 import unicodedata
@@ -84,6 +84,27 @@ def _parse_rows(table: CsvTable, plan: Plan, first_day: int | None, start: int) 
     )
 
 
+def _parse_green_sizes(table: CsvTable, sizes: IntArray) -> IntArray:
+    green_sizes = table.parse_column("green_size", "size")
+    is_invalid = table.is_valid & ((green_sizes < 0) | (green_sizes > sizes))
+    table.reject_cells("green_size", is_invalid, lambda cell: f"{cell!r} is not 0 B to the size")
+    return green_sizes
+
+
+def _parse_part_groups(table: CsvTable, shared_columns: list[IntArray]) -> IntArray:
+    """Return `SubmissionList.part_groups`. The rows of a group must agree in `shared_columns`."""
+    labels = table.cells["part_of"]
+    groups = (labels.rank("dense").cast(pl.Int64) * (labels != "")).to_numpy() * table.is_valid
+    _, first_rows, ranks = np.unique(groups, return_index=True, return_inverse=True)
+    differs = np.any([column != column[first_rows[ranks]] for column in shared_columns], axis=0)
+    table.reject_cells(
+        "part_of",
+        differs & (groups > 0),
+        lambda cell: f"an earlier part of {cell!r} has another flow, destination, age or lifetime",
+    )
+    return np.asarray(groups)
+
+
 class _NameTable:
     """Encoded names, from which each flow takes only the text of its own rows."""
 
@@ -114,7 +135,12 @@ def _name_shared_classes(flows: list[Flow], plan: Plan) -> list[Flow]:
 
     def rename_flow(flow: Flow) -> Flow:
         route = "->".join(map(plan.describe_endpoint, (flow.bundle_source, flow.destination)))
-        name = f"{flow.name} ({route}, {PRIORITY_NAMES[flow.priority]})"
+        details = [route, PRIORITY_NAMES[flow.priority]]
+        if flow.green_size:
+            details.append(f"{flow.green_size} B green")
+        if flow.report_to != flow.bundle_source:
+            details.append(f"reports to {plan.describe_endpoint(flow.report_to)}")
+        name = f"{flow.name} ({', '.join(details)})"
         return structs.replace(flow, name=name, shared_class=flow.class_name)
 
     counts = Counter(flow.name for flow in (*plan.flows, *flows))
@@ -133,6 +159,14 @@ def _group_rows(
     sources, source_indexes = _parse_labels(table, "source", resolver.find_endpoint)
     destinations, destination_indexes = _parse_labels(table, "destination", resolver.find_endpoint)
     priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)
+    report_tos, report_to_indexes, green_sizes = sources, source_indexes, np.zeros_like(rows.times)
+    if "node" in table.cells:
+        green_sizes = _parse_green_sizes(table, rows.sizes)
+    if "report_to" in table.header.columns:
+        report_tos, report_to_indexes = _parse_labels(table, "report_to", resolver.find_endpoint)
+    if "part_of" in table.header.columns and rows.lifetimes is not None:
+        shared_columns = [class_indexes, destination_indexes, rows.times, rows.lifetimes]
+        rows = structs.replace(rows, part_groups=_parse_part_groups(table, shared_columns))
     warnings += _list_warnings(table, rows.times, plan)
 
     if "" in classes:
@@ -147,9 +181,8 @@ def _group_rows(
         classes, class_indexes = list(indexes), class_indexes.copy()
         class_indexes[is_derived] = np.take(derived_indexes, pair_indexes)
 
-    keys = pl.DataFrame(
-        [class_indexes, source_indexes, destination_indexes, priority_indexes, node_indexes]
-    )
+    indexes_by_key = class_indexes, source_indexes, destination_indexes, priority_indexes
+    keys = pl.DataFrame([*indexes_by_key, node_indexes, report_to_indexes, green_sizes])
     groups = (
         keys.with_columns(time=rows.times, is_valid=table.is_valid)
         .with_row_index("row")
@@ -165,8 +198,8 @@ def _group_rows(
     flows, first_row = [], 0
     for *key, row_count in groups.with_columns(pl.col("row").list.len()).iter_rows():
         source, destination = sources[key[1]], destinations[key[2]]
-        name = classes[key[0]]
-        flow = Flow(name, source, destination, source, 0, 0, 0, 0, 0, priorities[key[3]])
+        name, report_to = classes[key[0]], report_tos[key[5]]
+        flow = Flow(name, source, destination, report_to, 0, 0, 0, 0, 0, priorities[key[3]], key[6])
         flow_rows = rows.select_rows(slice(first_row, first_row + row_count))
         if names:
             flow_rows = names.add_names(flow_rows, first_row)
@@ -202,4 +235,6 @@ def build_backlog_flows(
 
 
 def _get_sort_key(flow: Flow) -> tuple[object, ...]:
-    return flow.name, *map(structs.astuple, (flow.bundle_source, flow.destination)), flow.priority
+    endpoints = flow.bundle_source, flow.destination, flow.report_to
+    source, destination, report_to = map(structs.astuple, endpoints)
+    return flow.name, source, destination, flow.priority, flow.green_size, report_to

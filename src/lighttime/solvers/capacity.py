@@ -181,11 +181,15 @@ def compute_capacity_bound(
     return CapacityBound(offered, deliverable, max_load, overloaded or limiting)
 
 
+def _remove_green_bytes(flow: Flow) -> Flow:
+    rows = flow.submissions
+    rows = rows and msgspec.structs.replace(rows, sizes=rows.sizes - flow.green_size)
+    return msgspec.structs.replace(flow, size=flow.size - flow.green_size, submissions=rows)
+
+
 def compute_submission_bound(plan: Plan, settings: Settings) -> CapacityBound:
     """Bound the total size of the delivered submissions, whose green bytes need not arrive."""
-    red_flows = [
-        msgspec.structs.replace(flow, size=flow.size - flow.green_size) for flow in plan.flows
-    ]
+    red_flows = list(map(_remove_green_bytes, plan.flows))
     bound = compute_capacity_bound(replace(plan, flows=red_flows), settings)
     green_bytes = sum(flow.green_size * flow.count_submissions(plan.end) for flow in plan.flows)
     return msgspec.structs.replace(

@@ -16,6 +16,7 @@ from lighttime.analysis.explain.trace import (
     Record,
     filter_fragment,
     filter_records,
+    get_bundle_source,
     parse_bundle_id,
     trace_bundle,
 )
@@ -133,7 +134,8 @@ def _describe_offer(run: RecordedRun, offer: Record) -> str:
         text += f" ({name})"
     text += (
         f": {describe_size(offer['size'])}, {PRIORITY_NAMES[offer['priority']]}, from "
-        f"{run.get_name(offer['node'])} to {run.get_name(offer['destination'])}"
+        f"{run.get_name(get_bundle_source(run.plan, stream))} to "
+        f"{run.get_name(offer['destination'])}"
     )
     if offer["lifetime"] and offer["created"] + offer["lifetime"] < run.plan.end:
         text += f", lifetime {describe_duration(offer['lifetime'])}"

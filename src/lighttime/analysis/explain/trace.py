@@ -29,6 +29,13 @@ def get_source(plan: Plan, stream: int) -> int:
     return (stream >> schema.STREAM_NODE_BITS) % (1 << schema.STREAM_NODE_BITS)
 
 
+def get_bundle_source(plan: Plan, stream: int) -> int:
+    """Return the node that created `stream`. For a backlog, `get_source` is its first custodian."""
+    if stream < len(plan.flows):
+        return plan.flows[stream].bundle_source.node
+    return get_source(plan, stream)
+
+
 def find_streams(plan: Plan, name: str) -> list[int]:
     """Return the streams of the flow, class of flows or "client/SOURCE/DESTINATION" `name`."""
     streams = [

@@ -43,6 +43,9 @@ _BACKLOG_FIELDS: Final = {
     ),
     "age": Field(r"age", "duration"),
     **_FIELDS,
+    "green_size": Field(r"greensize", "size"),
+    "report_to": Field(r"reportto(node|endpoint|eid)?", "label"),
+    "part_of": Field(r"partof", "text"),
 }
 
 
@@ -114,7 +117,13 @@ def read_submission_table(path: Path) -> CsvTable:
 
 
 def read_backlog_table(path: Path) -> CsvTable:
-    defaults = _DEFAULTS | {"age": "0", "source": ""}
+    defaults = _DEFAULTS | {
+        "age": "0",
+        "source": "",
+        "green_size": "0",
+        "report_to": "",
+        "part_of": "",
+    }
     required_meanings = ("node", "destination", "size")
     table = _read_table(path, _BACKLOG_FIELDS, _BACKLOG_TITLES, required_meanings, defaults)
     columns, location = table.header.columns, f"{path}:{table.header.line}"
@@ -125,4 +134,8 @@ def read_backlog_table(path: Path) -> CsvTable:
     source, node = (pl.col(meaning).cast(pl.String) for meaning in ("source", "node"))
     node = node.str.replace(r"(?i)^(ipn:\d+)\.\d+$", "${1}")  # means the default service
     table.cells = table.cells.with_columns(pl.when(source != "").then(source).otherwise(node))
+    report_to = pl.col("report_to").cast(pl.String)
+    table.cells = table.cells.with_columns(
+        pl.when(report_to != "").then(report_to).otherwise(source)
+    )
     return table
