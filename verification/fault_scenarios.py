@@ -41,6 +41,7 @@ class FaultCase:
     deaths: list[tuple[float, int]]  # unscripted, as (time, node index)
     parameters: dict  # the arguments of `make_scenario`
     has_clients: bool = False
+    one_way_nodes: tuple[int, ...] = ()  # no custody signal can release their last bundles
 
 
 def _draw_links(random: Random, names: list[str]) -> tuple[list[tuple], list[tuple]]:

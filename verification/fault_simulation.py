@@ -28,7 +28,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
 from lighttime.store.memory import MemoryStore
 from tests.support.scenarios import to_nanoseconds
-from verification.congested_scenarios import generate_congested_case
+from verification.congested_scenarios import generate_congested_case, generate_distant_case
 from verification.fault_scenarios import (
     FAULT_PHASE_END,
     FaultCase,
@@ -36,6 +36,7 @@ from verification.fault_scenarios import (
     generate_listed_case,
 )
 from verification.leaks import find_accounting_errors, find_residual_state
+from verification.progress import find_stalls
 from verification.simulated_clients import drive_clients
 
 MAX_EVENT_COUNT = 2_000_000
@@ -121,12 +122,16 @@ def find_safety_failures(simulation: Simulation, summary: Summary) -> Iterator[s
             yield f"accounting error in {name}: node {node.index}"
 
 
-def find_liveness_failures(plan: Plan, simulation: Simulation, summary: Summary) -> Iterator[str]:
+def find_liveness_failures(
+    case: FaultCase, plan: Plan, simulation: Simulation, summary: Summary
+) -> Iterator[str]:
     for flow, result in zip(plan.flows, summary.flows[: len(plan.flows)], strict=True):
         expected_count = result.bundles.offered if flow.retry else result.bundles.accepted
         if flow.lifetime > plan.end and result.bundles.delivered != expected_count:
             yield f"incomplete delivery: {flow.name}, {result.bundles}"
     for node in simulation.nodes:
+        if node.index in case.one_way_nodes:
+            continue
         for name in find_residual_state(node):
             yield f"leak of {name}: node {node.index}"
 
@@ -144,7 +149,7 @@ def check_determinism(case: FaultCase, run_config: RunConfig, result: SeedResult
         result.failures.append("ledgers differ with one-segment batches")
 
 
-def check_case(case: FaultCase, is_verbose: bool) -> SeedResult:
+def check_case(case: FaultCase, is_verbose: bool, checks_progress: bool = False) -> SeedResult:
     run_config = build_run_config(case.scenario)
     simulation = simulate_case(case, run_config)
     if is_verbose:
@@ -161,9 +166,11 @@ def check_case(case: FaultCase, is_verbose: bool) -> SeedResult:
             "unscripted deaths": len(case.deaths),
         }
     )
+    if checks_progress:
+        result.failures += find_stalls(run_config, merge_ledgers(simulation))
     if case.has_recovery_phase:
         result.counts["seeds with a recovery phase"] = 1
-        result.failures += find_liveness_failures(run_config.plan, simulation, summary)
+        result.failures += find_liveness_failures(case, run_config.plan, simulation, summary)
     if run_config.seed % COMPARISON_PERIOD == 0:
         check_determinism(case, run_config, result)
     return result
@@ -179,10 +186,13 @@ def check_seed(
     is_congested: bool = False,
     has_clients: bool = False,
     is_listed: bool = False,
+    is_distant: bool = False,
     is_verbose: bool = False,
 ) -> SeedResult:
     """Run the scenario of `seed`. An exception or a timeout is returned as a failure."""
-    if is_congested or has_clients:
+    if is_distant:
+        case = generate_distant_case(seed)
+    elif is_congested or has_clients:
         case = generate_congested_case(seed)
     else:
         case = generate_listed_case(seed) if is_listed else generate_case(seed)
@@ -195,7 +205,7 @@ def check_seed(
     signal.setitimer(signal.ITIMER_VIRTUAL, CPU_TIMEOUT_S)
     try:
         with patch.object(backlog_table, "MIN_BACKLOG_COUNT", min_backlog_count):
-            return check_case(case, is_verbose)
+            return check_case(case, is_verbose, is_distant)
     except Exception as error:
         return SeedResult([f"{type(error).__name__}: {error}\n{traceback.format_exc()}"])
     finally:
@@ -213,12 +223,16 @@ def main() -> int:
         "--clients", action="store_true", help="like --congested, with clients and lazy recovery"
     )
     parser.add_argument("--listed", action="store_true", help="add flows of distinct submissions")
+    parser.add_argument(
+        "--distant", action="store_true", help="like --congested, with long delays and short passes"
+    )
     options = parser.parse_args()
     run_seed = partial(
         check_seed,
         is_congested=options.congested,
         has_clients=options.clients,
         is_listed=options.listed,
+        is_distant=options.distant,
     )
     if options.seed is not None:
         result = run_seed(options.seed, is_verbose=True)

@@ -16,6 +16,7 @@ indexes follow `nodes`, then first appearance; the node with index `i` is ipn:(i
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.plan.constants import NEVER, NORMAL, SECOND, UNLIMITED
 from lighttime.plan.model import Endpoint, Flow, Node, SubmissionList
@@ -83,6 +84,7 @@ def _build_flow(
     name=None,
     deadline=None,
     submissions=None,
+    is_backlog=False,
 ):
     """`submissions`, a list of (time, size) or of (time, size, lifetime), makes a listed flow."""
     deadline = to_nanoseconds(deadline or lifetime)
@@ -95,6 +97,8 @@ def _build_flow(
     timing = (start, start + count * interval, interval)
     name = name or f"flow{index}"
     flow = Flow(name, *endpoints, *timing, size, lifetime, priority, green_size, retry, deadline)
+    if is_backlog:
+        flow = structs.replace(flow, original_source=flow.source)
     if submissions is None:
         return flow
     times, sizes, *lifetimes = zip(*submissions, strict=True)
