@@ -170,7 +170,7 @@ def list_local_evictions(simulation):
 def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
     def abandon_evictions(simulation):
         abandoned_count = 0
-        for time in range(1000 * SECOND, 5000 * SECOND, SECOND):
+        for time in range(100 * SECOND, 5000 * SECOND, SECOND):
             simulation.run_until(time)
             for transfer in list_local_evictions(simulation):
                 transfer._abandon(schema.QUEUED_CUSTODY_TIMEOUT)

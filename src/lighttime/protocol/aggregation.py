@@ -178,7 +178,8 @@ class Aggregator:
             assignment.take_range(now, bundle_range)
             selected.append(bundle_range)
             charge = bundle_range.get_charge()
-            credit.add_in_flight(holding.traffic_class, charge)
+            if not is_duplicate_check:
+                credit.add_in_flight(holding.traffic_class, charge)
             remaining_size -= bundle_range.get_size()
             remaining_charge -= charge
             if is_alone:

@@ -24,7 +24,9 @@ from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.timers import CallbackTimer
 
 # Bundles that wait for a full neighbor cause a query after this long without an advertisement.
+# Timeouts that await an answer also last at least one planned round trip.
 ADVERTISEMENT_TIMEOUT: Final = 15 * MINUTE
+EXPEDITED_TIMEOUT: Final = MINUTE  # replaces it while an expedited bundle waits, until overdue
 
 
 class RefusedRanges(RangeList):
@@ -89,7 +91,8 @@ class BackPressure:
         self._preemption_timer = CallbackTimer(self._cancel_paused_blocks)
         self._blocked_since = NEVER  # a bundle did not fit, and none was accepted since
         self.refusal_count = 0
-        self.is_overdue = False  # so it still was after `ADVERTISEMENT_TIMEOUT`
+        self.is_overdue = False  # so it still was after the timeout and a planned round trip
+        self._peak_free_size = 0  # advertised since the latest acceptance or timed retry
 
     def is_full(self, holding: Holding) -> bool:
         return len(self._full) > 0 and holding.traffic_class in self._full
@@ -136,9 +139,15 @@ class BackPressure:
     def apply_plan_update(self) -> None:
         self._retry_all_refused()
         if self._blocked_since < NEVER:
-            self._context.advance_timer(
-                self._query_timer, self._context.now + ADVERTISEMENT_TIMEOUT
-            )
+            self._schedule_query()
+
+    def is_unreachable(self) -> bool:
+        """Return whether the plan has no route for any further signal of the neighbor."""
+        now = self._context.now
+        return (
+            now >= self._span.round_trip.inbound.last_end
+            and self._signals.find_signal_deadline(now) >= NEVER
+        )
 
     def has_refused_expedited(self, type_bit: int) -> bool:
         if self._refused:
@@ -205,11 +214,20 @@ class BackPressure:
         for bundle_range in self.list_refused():
             if self._is_retry_due(bundle_range):
                 self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
+        free_size = self.credit.get_advertised_free_size()
+        self._peak_free_size = free_size if has_progressed else max(free_size, self._peak_free_size)
         if has_progressed:
             self._blocked_since = now if self.is_blocking() else NEVER
             self.is_overdue = False
-        elif not has_resumed and now - self._blocked_since >= ADVERTISEMENT_TIMEOUT:
-            self.is_overdue = True
+        elif not (has_resumed or self.is_overdue):
+            self.is_overdue = (
+                now >= self._blocked_since + self._get_timeout()
+                and now >= self._signals.find_answer_deadline(self._blocked_since)
+            )
+
+    def _get_timeout(self) -> int:
+        is_urgent = not self.is_overdue and self.has_expedited(ALL_LINK_TYPES)
+        return EXPEDITED_TIMEOUT if is_urgent else ADVERTISEMENT_TIMEOUT
 
     def _resume_classes(self) -> bool:
         """Offer the classes that have credit to the link; return whether any had bundles."""
@@ -238,6 +256,7 @@ class BackPressure:
         return has_resumed
 
     def _retry_all_refused(self) -> None:
+        self._peak_free_size = self.credit.get_advertised_free_size()
         for bundle_range in self.list_refused():
             self._forwarder.submit_range(bundle_range, QUEUED_RETRY)
 
@@ -246,27 +265,46 @@ class BackPressure:
         credit = self.credit
         holding = refused.holding
         needs_reassembly = holding.is_fragment and holding.destination == self._span.peer
-        is_informed = credit.growth != 0 or refused.attempt <= 1
-        if credit.growth > 0 or (is_informed and not needs_reassembly):
-            return True
+        if not needs_reassembly:
+            if credit.growth != 0 or refused.attempt <= 1:
+                return True
+        elif credit.growth > 0:
+            # The open blocks of other senders make the free size fall and rise again.
+            charge = self._custodian.compute_required_charge(holding, self._span.peer)
+            if credit.get_advertised_free_size() > min(self._peak_free_size, charge - 1):
+                return True
         return not credit.has_advertised_space(holding.traffic_class, holding.charge)
 
     def _await_credit(self, holding: Holding) -> None:
         context = self._context
         self._blocked_since = min(self._blocked_since, context.now)
-        context.advance_timer(self._query_timer, context.now + ADVERTISEMENT_TIMEOUT)
+        self._schedule_query()
         if holding.traffic_class not in self._requested_classes:
             self._requested_classes.add(holding.traffic_class)
             self._signals.request_signal(0)
         if holding.priority == EXPEDITED:
             context.advance_timer(self._preemption_timer, context.now)
 
+    def _schedule_query(self) -> None:
+        timeout = 0 if self.is_unreachable() else self._get_timeout()
+        self._context.advance_timer(self._query_timer, self._context.now + timeout)
+
+    def _discard_credit(self) -> None:
+        """Send as on a one-way link, since no signal can replace the latest advertisement."""
+        self.credit.is_suspended = False
+        self.credit.apply_advertisement(None)
+        self._custodian.budget.full_peers.discard(self._span.peer)
+        self._resume_classes()
+        self._retry_all_refused()
+
     def _request_advertisement(self) -> None:
         context = self._context
+        if self.is_unreachable():
+            self._discard_credit()
         # A refused bundle can alternate between several full neighbors.
         is_refusing = self._blocked_since < NEVER and self._custodian.budget.used > 0
         if self.is_blocking() or (is_refusing and self.credit.is_limited()):
-            deadline = max(self._signals.send_query(), context.now + ADVERTISEMENT_TIMEOUT)
+            deadline = max(self._signals.send_query(), context.now + self._get_timeout())
             context.set_timer(self._query_timer, deadline)
             return
         if self.is_overdue or any(is_expedited_class(key) for key in self._requested_classes):

@@ -65,7 +65,7 @@ class BacklogSlice(Holding):
         bundle_range.rank = get_recovery_rank(self._first_origin)
         self.insert_range(bundle_range)
         self._backlog.custodian.budget.add_usage(self.storage_class, self.stored_size)
-        self._backlog.custodian.budget.grow_headroom(self._max_charge)
+        self._backlog.custodian.update_headroom(self.stream, self._max_charge, 1)
         self._context.advance_timer(self, self.first_expiry - self.expiry_spread)
         self.record_recovery(0, bundle_range.count, bundle_range.depth)
         return bundle_range
@@ -113,6 +113,7 @@ class BacklogSlice(Holding):
         custodian = self._backlog.custodian
         holds = self._backlog.take_holds(self.rows)
         custodian.budget.add_usage(self.storage_class, -self.stored_size)
+        custodian.update_headroom(self.stream, self._max_charge, -1)
         expanded: list[BundleRange] = []
         placeholders, self.ranges = self.ranges, []
         for placeholder in placeholders:

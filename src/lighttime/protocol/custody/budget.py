@@ -14,6 +14,7 @@ LENDING_DIVISOR: Final = 4  # 1/n of an unused share is kept, unless the share i
 LENT_HEADROOM_FACTOR: Final = 3
 MAX_HEADROOM_DIVISOR: Final = 4
 MAX_PLANNED_DIVISOR: Final = 8  # a bundle that has not arrived yet keeps at most 1/n of the store
+SMALL_BUNDLE_DIVISOR: Final = 200  # three headrooms of 1/n of the store fit in the reserve
 
 
 def find_largest_bundle(plan: Plan, max_bundle_size: int) -> int:
@@ -56,7 +57,10 @@ class StorageBudget:
         self._is_relay = is_relay
         self.headroom = 0  # for one more bundle, which only a delivery or an eviction may use
         self.reserve = capacity // RESERVE_DIVISOR  # for classes that have no floor yet
-        self._min_reserve = 0
+        # The charges that size the headroom and the reserve: for good, and while they are needed.
+        self._expected_charge = self._small_client_charge = 0
+        self._requested_charge = self._granted_charge = 0
+        self._client_counts: dict[int, int] = {}  # of the stored large client bundles, by charge
         # What open blocks and a backlog of deliveries leave for expedited bundles.
         self._expedited_margin = capacity // (2 * RESERVE_DIVISOR)
         self.shared_limit = capacity - self.reserve  # the storage that is divided into shares
@@ -82,15 +86,35 @@ class StorageBudget:
         self._expedited_margin = max(0, min(self._expedited_margin, self.capacity - charge))
 
     def grow_headroom(self, charge: int) -> None:
-        if charge > self.headroom:
-            self.headroom = min(charge, self.capacity // MAX_HEADROOM_DIVISOR)
+        if charge > self._expected_charge:
+            self._expected_charge = charge
             self._update_limit()
 
-    def grow_reserve(self, charge: int) -> None:
-        """Let a relay admit one bundle of `charge` bytes in a class that has no floor."""
-        if charge > self._min_reserve and self._is_relay:
-            self._min_reserve = min(charge, self.capacity // MAX_PLANNED_DIVISOR)
+    def add_client_bundles(self, charge: int, count: int) -> None:
+        """Change the number of stored client bundles of `charge` bytes by `count`.
+
+        No forecast has them, so a relay's reserve admits one in a class that has no floor.
+        """
+        if charge > self.capacity // SMALL_BUNDLE_DIVISOR:
+            count += self._client_counts.pop(charge, 0)
+            if count:
+                self._client_counts[charge] = count
             self._update_limit()
+        elif charge > self._small_client_charge:
+            self._small_client_charge = charge
+            self._update_limit()
+
+    def set_requested_charge(self, charge: int) -> None:
+        """Keep headroom for the largest bundle in transit that a neighbor holds."""
+        self._requested_charge = charge
+        self._update_limit()
+
+    def set_granted_charge(self, charge: int) -> None:
+        self._granted_charge = charge
+        self._update_limit()
+
+    def has_requested_storage(self) -> bool:
+        return self.expedited_reserve > 0 or self._requested_charge > self._expected_charge
 
     def set_floors(self, floors: dict[int, int], source_share: int = 0) -> None:
         """Also raise the source's floor to the part of `source_share` that it may use already.
@@ -217,7 +241,13 @@ class StorageBudget:
         self._expedited_floors.add_usage(storage_class, usage, size)
 
     def _update_limit(self) -> None:
-        self.reserve = max(self._min_reserve, self.capacity // RESERVE_DIVISOR - self.headroom)
+        client_charge = max([self._small_client_charge, *self._client_counts])
+        charge = max(self._expected_charge, self._requested_charge, self._granted_charge)
+        self.headroom = min(max(charge, client_charge), self.capacity // MAX_HEADROOM_DIVISOR)
+        self.reserve = max(0, self.capacity // RESERVE_DIVISOR - self.headroom)
+        if self._is_relay:
+            max_reserve = self.capacity // MAX_PLANNED_DIVISOR
+            self.reserve = max(self.reserve, min(client_charge, max_reserve))
         self.shared_limit = self.capacity - self.headroom - self.reserve
 
     def _add_used(self, size: int) -> None:

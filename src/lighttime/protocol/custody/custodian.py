@@ -149,6 +149,7 @@ class Custodian:
         bundle_range.move_to(None)
         holding.remove_range(bundle_range)
         self.budget.add_usage(holding.storage_class, -size)
+        self.update_headroom(holding.stream, holding.charge, -bundle_range.count)
         self.context.payloads.release_bundles(
             holding.header, bundle_range.first, bundle_range.count
         )
@@ -161,6 +162,13 @@ class Custodian:
         if not holding.ranges:
             holding.cancel()
             self.discard_if_empty(holding)
+
+    def update_headroom(self, stream: int, charge: int, count: int) -> None:
+        """Account for a change of `count` bundles. A flow's size recurs; a client's may not."""
+        if stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:
+            self.budget.add_client_bundles(charge, count)
+        elif count > 0:
+            self.budget.grow_headroom(charge)
 
     def schedule_expiry(self, bundle_range: BundleRange) -> None:
         expiry = bundle_range.get_expiry()
@@ -214,7 +222,5 @@ class Custodian:
             )
         holding.insert_range(bundle_range)
         self.budget.add_usage(holding.storage_class, bundle_range.get_charge())
-        self.budget.grow_headroom(holding.charge)
-        if holding.stream >> STREAM_KIND_SHIFT == CLIENT_STREAM:  # which no forecast has
-            self.budget.grow_reserve(holding.charge)
+        self.update_headroom(holding.stream, holding.charge, bundle_range.count)
         self.schedule_expiry(bundle_range)

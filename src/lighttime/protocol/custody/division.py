@@ -151,7 +151,7 @@ class StorageDivision:
             self._division_time = 0
         if requests:
             self._scarce_until = self._context.now + self._get_request_timeout()
-        if requests or self._budget.expedited_reserve:
+        if requests or self._budget.has_requested_storage():
             self._update_expedited_reserve()
 
     def update_shares(self) -> None:
@@ -213,7 +213,7 @@ class StorageDivision:
     def _update_expedited_reserve(self) -> None:
         """End an outdated reserve, which would otherwise refuse submissions at an idle node."""
         self.update_shares()
-        if self._budget.expedited_reserve:
+        if self._budget.has_requested_storage():
             self._context.advance_timer(
                 self._reserve_timer, max(self._division_time, self._min_division_time)
             )
@@ -239,7 +239,7 @@ class StorageDivision:
                 else:
                     sizes[key] = size + sizes.get(key, 0)
                     charges[key] = max(charge, charges.get(key, 0))
-                    budget.grow_headroom(charge)
+        budget.set_requested_charge(max(charges.values(), default=0))
         budget.expedited_charge = expedited_charge
         for peer, (charge, timeout) in list(self._refusals.items()):
             if now < timeout:

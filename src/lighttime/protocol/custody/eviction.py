@@ -33,6 +33,7 @@ from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.delivery import Delivery
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.forwarder import Forwarder
+from lighttime.protocol.ltp.messages import REASON_RETRY_LIMIT
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.timers import CallbackTimer, Timer
 
@@ -42,6 +43,7 @@ ITEMS_PER_MINUTE: Final = 100
 # A node can progress if at least 1/n of its store waits for no full neighbor.
 MIN_PROGRESS_DIVISOR: Final = 200
 RETRY_DELAY: Final = MINUTE  # after a neighbor has refused bundles despite its grant
+EVICTION_ROUND_TRIPS: Final = 3  # for the claim, the evicted bundles and the claimant's next one
 
 
 def get_precedence(holding: Holding, sequence: int) -> Precedence:
@@ -83,6 +85,7 @@ class EvictionPeer:
         self.requests: list[CreditRequest] = []
         self.sent: Stall | None = None  # in the latest signal to it
         self.current: Stall | None = None  # for the next signal
+        self.has_declined_fragment = False  # for lack of space to reassemble, and stored none since
 
     def list_ranges(self) -> list[BundleRange]:
         """Return the refused, queued, held and unconfirmed ranges for the peer."""
@@ -118,6 +121,18 @@ class EvictionPeer:
         is_transit: bool = self.span.context.plan.nodes[peer].transit
         return is_transit or peer in (holding.source, holding.destination)
 
+    def can_answer(self, time: int) -> bool:
+        return self.signals.find_answer_deadline(time) < NEVER
+
+    def cancel_interrupted_imports(self) -> None:
+        """Free the reservations of the blocks that could continue only in a later contact."""
+        inbound = self.span.round_trip.inbound
+        departure = self.span.context.now - inbound.get_delay()
+        if self.advertiser.reserved_size and inbound.find_window(departure)[0] > departure:
+            for session in list(self.span.imports.sessions.values()):
+                if session.reservation.size:
+                    session.cancel_session(REASON_RETRY_LIMIT)
+
     def find_link_types(self) -> int:
         """Return the mask of the link types to the peer, or 0 after the last planned contact."""
         span = self.span
@@ -126,7 +141,18 @@ class EvictionPeer:
         return sum([transmitter.type_bit for transmitter in span.transmitters])
 
     def get_distance(self) -> int:
-        return 0 if self.received is None else self.received.distance
+        """Return the peer's distance from progress, which is 0 while it accepts bundles."""
+        if self.received is None or not self.back_pressure.is_overdue:
+            return 0
+        return self.received.distance
+
+    def find_duplicate_check_time(self) -> int:
+        """Return when an eviction to the peer that starts now is overdue."""
+        time = now = self.span.context.now
+        for _ in range(EVICTION_ROUND_TRIPS):
+            deadline = self.signals.find_answer_deadline(time)
+            time = deadline if deadline < NEVER else time
+        return max(time, now + ADVERTISEMENT_TIMEOUT)
 
 
 class Evictor(Timer):
@@ -177,6 +203,9 @@ class Evictor(Timer):
                 self._context.set_timer(self, time)
 
     def fire(self) -> None:
+        for peer in self.peers:
+            if peer.received is not None and peer.back_pressure.is_unreachable():
+                peer.received = None  # it could not withdraw its claim or its grant
         self._waiting = {
             peer: self._list_waiting(peer)
             for peer in self.peers
@@ -191,17 +220,24 @@ class Evictor(Timer):
         distances = self._measure_distances(ranges)
         grantee, grant = self._choose_grant(distances)
         self._grant = grant
+        self._budget.set_granted_charge(0 if grant is None else grant.charge)
         shortage = self._measure_shortage(grantee, grant)
         if shortage is None:
             self._duplicate_check_time = NEVER
         else:
             for node in self._context.plan.get_neighbors(self._context.node):
                 self._forwarder.get_hop(node).mark_changed()  # adds it to `peers`
+            for peer in self.peers:
+                if peer is not grantee:
+                    peer.cancel_interrupted_imports()
             ranges.sort(key=_get_range_precedence, reverse=True)
-            check_time = self._context.now + ADVERTISEMENT_TIMEOUT
-            self._duplicate_check_time = min(self._duplicate_check_time, check_time)
+            if self._duplicate_check_time == NEVER:
+                self._duplicate_check_time = max(
+                    [peer.find_duplicate_check_time() for peer in self._waiting]
+                )
         for peer in self.peers:
-            claim = self._advance_claim(peer, ranges, shortage)
+            is_target = shortage is not None and self._can_evict_to(peer, grantee)
+            claim = self._advance_claim(peer, ranges, shortage if is_target else None)
             is_overdue = peer.back_pressure.is_overdue
             peer.current = None
             if (
@@ -261,7 +297,7 @@ class Evictor(Timer):
         used = self._budget.used
         is_ample = used <= self._budget.scarcity_level
         for peer in self._waiting:
-            distances[peer] = 0 if is_ample else node_distance
+            distances[peer] = 0 if is_ample and not peer.has_declined_fragment else node_distance
             if peer.has_standing_claim():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
@@ -312,11 +348,21 @@ class Evictor(Timer):
         """Return the claim to pass on, if the next bundle of `grant` does not fit."""
         if grantee is None or grant is None:
             return None
-        self._budget.grow_headroom(grant.charge)
         free_size = self._budget.get_free_size() + grantee.advertiser.reserved_size
         if free_size >= grant.charge or grant.depth >= self.deadlock_distance:
             return None
         return Claim(grant.precedence, grant.depth + 1, grant.size - free_size, 0)
+
+    def _can_evict_to(self, peer: EvictionPeer, grantee: EvictionPeer | None) -> bool:
+        """Return False if the links of `peer` end long before those of `grantee`.
+
+        Evicted bundles could then not return, or only without credit and custody signals.
+        """
+        if grantee is None or peer is grantee:
+            return True
+        now = self._context.now
+        last_end = min(grantee.span.round_trip.inbound.last_end, self._context.plan_end)
+        return peer.can_answer(max(now, (now + last_end) // 2))
 
     def _advance_claim(
         self, peer: EvictionPeer, ranges: list[BundleRange], shortage: Claim | None

@@ -150,6 +150,9 @@ class BlockReception:
             if first < end:
                 self._store_admissible(part, first, end)
             return
+        if needs_reassembly:  # a client's submission is in no forecast
+            charge = services.custodian.compute_required_charge(holding, holding.destination)
+            services.custodian.budget.expect_delivery(charge)
         for sequence in range(first, end):
             if (
                 not needs_reassembly
@@ -161,6 +164,7 @@ class BlockReception:
             ):
                 self._store_admissible(part, sequence, sequence + 1)
             else:
+                self._sender.has_declined_fragment = True
                 self._skip_bundles(DECLINE, part, sequence, sequence + 1)
 
     def _count_admissible(self, holding: Holding, first: int, end: int) -> int:
@@ -191,6 +195,7 @@ class BlockReception:
             services.custodian.store_range(bundle_range, part.custody_offset + first)
             self._signals.add_disposition(part.custody_offset + first, count, True)
             services.division.record_arrival(peer, holding.traffic_class, bundle_range.get_charge())
+            self._sender.has_declined_fragment = False
             if self._sender.is_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
                 bundle_range.previous_hop = -1

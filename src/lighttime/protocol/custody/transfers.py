@@ -123,6 +123,7 @@ class Transfer(Timer):
         use = USE_CUSTODY_RESEND if ranges[0].attempt else USE_FIRST
         if not needs_storage:
             charge = 0
+            self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
         for bundle_range in ranges:
             bundle_range.attempt += 1

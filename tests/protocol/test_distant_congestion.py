@@ -1,0 +1,139 @@
+"""Flow control with minutes of light time, passes that are hours apart, and links that end."""
+
+import pytest
+
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED, SECOND
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+from verification.fault_simulation import check_seed, merge_ledgers
+from verification.progress import find_stalls
+
+HOUR_S = 3600
+DAY_S = 24 * HOUR_S
+
+
+def run_scenario(contacts, flows, **options):
+    return RecordedRun(make_run_config(contacts, flows, payload_mode="virtual", **options))
+
+
+def count_exchanged(run):
+    return run.sum_field(schema.QUEUE, reason=schema.QUEUED_EXCHANGE)
+
+
+@pytest.mark.parametrize("delay", [240, 600, 1080])
+def test_hop_that_accepts_bundles_in_every_round_trip_is_not_claimed(delay):
+    contacts = []
+    for start in range(HOUR_S, 7 * DAY_S, 2 * HOUR_S):
+        contacts += both_ways("earth", "relay", start - 1200, start + HOUR_S, 256_000, 1100)
+        contacts += both_ways("relay", "probe", start, start + 600, 256_000, delay)
+    run = run_scenario(
+        contacts,
+        [
+            make_flow("earth", "probe", count=150, size=8000, priority=EXPEDITED),
+            make_flow("probe", "earth", count=75, size=16_000),
+        ],
+        storage={"relay": 1_000_000, "probe": 1_000_000},
+    )
+    assert run.sum_field(schema.DELIVER) == run.sum_field(schema.ACCEPT) > 200
+    assert not count_exchanged(run)
+
+
+@pytest.mark.parametrize("delay", [240, 420, 1320])
+@pytest.mark.parametrize("upload_size", [40_000, 46_000])
+def test_node_that_is_under_half_full_grants_a_claim_for_a_reassembly(delay, upload_size):
+    run = run_scenario(
+        both_ways("orbiter", "earth", 0, DAY_S, 2e6, delay),
+        [
+            make_flow("orbiter", "earth", size=66_000),
+            make_flow("earth", "orbiter", size=upload_size, priority=BULK),
+        ],
+        storage={"orbiter": 100_000, "earth": 100_000},
+    )
+    assert run.sum_field(schema.DELIVER) == 2
+
+
+def test_duplicate_checks_leave_the_credit_for_an_eviction():
+    contacts = [
+        ("rover", "orbiter", 1634, 2 * DAY_S, 2e6, 0.01),
+        ("orbiter", "rover", 1634, 2 * DAY_S, 256_000, 0.01),
+        ("orbiter", "earth", 1397, 2 * DAY_S, 2e6, 1320),
+        ("earth", "orbiter", 1397, 2 * DAY_S, 256_000, 1320),
+    ]
+    alarms = {"size": 1_926_914, "count": 5, "start": 2415, "priority": EXPEDITED}
+    flows = [
+        make_flow("rover", "earth", interval=60, **alarms),
+        make_flow("earth", "rover", size=1_452_719, start=1178, priority=BULK),
+        make_flow("earth", "rover", size=714_502, count=10, interval=60),
+    ]
+    run = run_scenario(contacts, flows, storage={"orbiter": 10_000_000, "earth": 10_000_000})
+    assert run.sum_field(schema.DELIVER) == 16
+
+
+def test_declined_fragments_wait_for_space_for_their_submission():
+    stations = ["station1", "station2", "station3"]
+    contacts = [
+        ("rover", "center", 0, 3, 2e6),
+        ("rover", "center", 1500, 1600, 2e6),
+        ("center", "rover", 0, 4 * HOUR_S, 2e6),
+    ]
+    options = {"size": 3_000_000, "priority": EXPEDITED}
+    flows = [make_flow("rover", "center", **options)]
+    for station in stations:
+        contacts += both_ways(station, "center", 0, 4 * HOUR_S, 1e8, 0.05)
+        flows.append(make_flow(station, "center", start=100, count=4, **options))
+    run = run_scenario(contacts, flows, storage={"center": 3_300_000})
+    assert run.sum_field(schema.DELIVER) == 13
+    assert run.sum_field(schema.TRANSMIT, "size") < 20 * 13 * options["size"]
+
+
+def test_expedited_submission_displaces_incomplete_bulk_within_its_lifetime():
+    run_config = make_run_config(
+        [*both_ways("a", "earth", 0, 2000, 8e6), *both_ways("b", "earth", 100, 180)],
+        [
+            make_flow("b", "earth", size=8_000_000, priority=BULK),
+            make_flow("a", "earth", size=8_000_000, priority=EXPEDITED, start=500, lifetime=600),
+        ],
+        actual=[*both_ways("a", "earth", 0, 2000, 8e6), *both_ways("b", "earth", 100, 160)],
+        storage={"a": 8_500_000, "earth": 8_500_000},
+        payload_mode="virtual",
+    )
+    run_config.routing_tables.pop("reservations", None)  # they would withhold the bulk
+    run = RecordedRun(run_config)
+    assert count_exchanged(run)
+    assert run.sum_field(schema.DELIVER, stream=1) == 1
+
+
+@pytest.mark.parametrize("algorithm", ["cgr", "sabr", "balanced"])
+def test_credit_ends_with_the_last_return_contact(algorithm):
+    contacts = [
+        ("rover", "orbiter", 0, DAY_S, 2e6, 0.01),
+        ("orbiter", "rover", 0, 1800, 256_000, 0.01),
+        *both_ways("orbiter", "earth", HOUR_S, DAY_S, 2e6, 240),
+    ]
+    options = {"size": 64_000, "lifetime": 6 * HOUR_S}
+    flows = [
+        make_flow("rover", "earth", count=240, interval=5, **options),
+        make_flow("rover", "earth", count=24, start=8 * HOUR_S, interval=600, **options),
+    ]
+    run = run_scenario(
+        contacts,
+        flows,
+        storage={"orbiter": 10_000_000},
+        settings=[f"routing.algorithm={algorithm}"],
+    )
+    assert run.sum_field(schema.DELIVER, stream=1) == 24
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_distant_congested_network_drains(seed):
+    assert check_seed(seed, is_distant=True).failures == []
+
+
+def test_progress_check_detects_a_sender_that_stops():
+    run_config = make_run_config(
+        both_ways("a", "b", 100, 5 * DAY_S, 1e6, 600), [make_flow("a", "b")]
+    )
+    rows = merge_ledgers(RecordedRun(run_config).simulation)
+    assert not list(find_stalls(run_config, rows))
+    assert list(find_stalls(run_config, [row for row in rows if row[1] <= 100 * SECOND]))
