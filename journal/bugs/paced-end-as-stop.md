@@ -9,4 +9,4 @@
 - **Fix:** A node stores the plan's end before it reports that it has finished.
 - **Failed attempts:** None.
 - **Cost:** None.
-- **Test:** `test_paced_run_that_is_killed_at_the_end_is_not_stopped`.
+- **Test:** `test_paced_node_that_has_finished_restarts_at_the_end_of_the_plan`.

@@ -13,13 +13,13 @@ from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.capture.selection import select_capture
 from lighttime.emulator.checkpoint_period import PERIOD_VARIABLE, read_period_variable
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
-from lighttime.plan.constants import DAY, SECOND
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
+from lighttime.plan.constants import DAY
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.cluster import read_summary, wait_for_phase, wait_for_status, wait_until
+from tests.support.cluster import read_summary, wait_for_phase, wait_until
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 from verification.exact_recovery import FaultyRun, compute_expected_result
 
@@ -88,25 +88,6 @@ def test_run_that_release_0_1_0_has_told_to_close_reaches_the_end_again(
     wait_for_phase(host, PHASE_CLOSED)
     testbed.run_command("resume", "run")
     assert read_summary(run.directory)["digest"] == expected_digest
-
-
-def test_paced_run_that_is_killed_at_the_end_is_not_stopped(testbed, scenario_directory):
-    options = ("--payload", "virtual", "--speed", 10_000)
-    run = FaultyRun(testbed, scenario_directory, 1, Random(1), *options)
-    run.detach_launcher()
-    (host,) = run.list_hosts()
-    wait_until(
-        lambda: min(node.phase for node in host.get_status().nodes) >= PHASE_RUNNING,
-        "the nodes run",
-    )
-    host.set_elapsed_time(0, 10 * SECOND)  # the plan's end is due
-    wait_for_phase(host, PHASE_FINISHED)
-    run.daemons[0].cut_power()
-    update_manifest(run.directory, is_stopping=True)
-    host.stop_nodes(has_finished=False)
-    run.restart_daemon(0)
-    testbed.run_command("resume", "run")
-    assert wait_for_status(run.directory, "finished").plan_time_s == 36_000
 
 
 def test_resumed_in_process_run_writes_each_packet_once(tmp_path, scenario_directory):

@@ -4,6 +4,7 @@ import numpy as np
 
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.recomputation import replay_frame_log
+from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
 from lighttime.plan.constants import EXPEDITED, NEVER
@@ -63,7 +64,9 @@ def test_replay_keeps_a_release_in_the_queue_while_the_next_hop_has_not_synced()
             sync.collect_frames()
             for message in sync.take_messages():
                 descriptor = memoryview(sync.number_message(message).descriptor)
-                host.syncs[message.receiver].inbox.receive_message(None, descriptor)
+                inbox, header = host.syncs[message.receiver].inbox, MessageHeader(descriptor)
+                inbox.accept_message(header, descriptor)
+                inbox.log.append_descriptor(header.descriptor, header.latest_time)
         log.write_chunk(run_config.plan.end)
 
         restarted = host.start_node(0)

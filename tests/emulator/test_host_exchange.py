@@ -16,6 +16,7 @@ from lighttime.emulator.sync.frame_log import LostFramesError
 from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader, OutboundMessage
 from lighttime.emulator.sync.host_exchange import Acknowledgement, Hello
 from lighttime.emulator.sync.node_clock import NodeClock
+from lighttime.emulator.sync.outbox import Outbox
 from lighttime.emulator.sync.rounds import Round
 from lighttime.emulator.sync.table import IS_CLOSING, SyncTable
 from lighttime.plan.constants import BULK, NEVER, SECOND
@@ -52,7 +53,7 @@ class Hosts:
             )
         )
         self.exchange = self.coordinator._exchange
-        self._clock = NodeClock(self.table, 0, EventLoop())
+        self.clock = NodeClock(self.table, 0, EventLoop())
         self.report_time(0)
         self.connect_host(b"first")
 
@@ -70,10 +71,10 @@ class Hosts:
         self.coordinator._serve_hosts(self.exchange)
 
     def report_time(self, time):
-        self._clock.wait_for_wake(0, 0)
-        self._clock.take_generation()
-        self._clock.take_grant()
-        assert self._clock.write_report(time, NEVER, [])
+        self.clock.wait_for_wake(0, 0)
+        self.clock.take_generation()
+        self.clock.take_grant()
+        assert self.clock.write_report(time, NEVER, [])
         self.serve_hosts()
 
     def receive_record(self, record, message=b""):
@@ -145,11 +146,12 @@ def test_host_is_behind_until_its_nodes_have_passed_the_reached_time(directory):
 
 def test_new_connection_resends_the_paced_frames_that_the_same_coordinator_lacks(directory):
     hosts = Hosts(directory, 1.0)
+    outbox = Outbox(hosts.clock, EventLoop(), [0, hosts.table.coordinator])
 
     def send_frames(*times_s):
         for time_s in times_s:
-            message = memoryview(encode_message(0, UNNUMBERED, time_s))
-            hosts.exchange._relay.add_outbound_message(None, message)
+            outbox.send_message(1, time_s * SECOND, (encode_message(0, UNNUMBERED, time_s),))
+        hosts.exchange._receiver.receive_messages()
 
     send_frames(1, 2, 3)
     hosts.receive_record(Acknowledgement(1))

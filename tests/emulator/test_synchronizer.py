@@ -9,9 +9,11 @@ from dataclasses import replace
 import pytest
 
 from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.context import PHASE_FINISHED
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.frame import Frame
 from lighttime.emulator.ledger_prefix import LedgerMismatchError, LedgerPrefix, OutdatedStoreError
+from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
@@ -104,6 +106,16 @@ def test_node_that_restarts_from_its_store_causes_no_frame_in_the_past_of_anothe
             report_times(host, None, 500, 500)
         run_until_output(node)
         assert safe_time <= node.outbox[0][1].time + LATENCY < safe_time + SECOND
+
+
+def test_paced_node_that_has_finished_restarts_at_the_end_of_the_plan():
+    with start_line(speed=1.0) as host:
+        context, node = host.contexts[0], host.syncs[0].node
+        node.run_event(0)
+        create_paced_loop(host)._set_phase(PHASE_FINISHED)
+        node.committer.store.close()
+        restarted = EmulatedNode(host.run_config, 0, context.open_store())
+        assert restarted.now == host.run_config.plan.end
 
 
 def test_in_a_paced_run_only_a_custody_signal_waits_for_the_commit_of_an_acceptance(monkeypatch):
