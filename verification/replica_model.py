@@ -304,6 +304,8 @@ class Cluster:
         epoch = self.layout.epoch
         while self.launcher and self.layout.epoch == epoch:
             self.run_step()
+        if self.layout.epoch == epoch:  # refused, so a host may still mirror itself
+            return False
         counts = list(map(len, self.acknowledged))
         for _ in range(SETTLING_STEP_COUNT * 5):
             self.run_step()

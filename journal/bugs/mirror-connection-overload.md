@@ -16,8 +16,10 @@ and one daemon thread waits on its queue. The preflight counts each mirror's tas
 |---|---|
 | Fixed delays and timeout | 6 in 100 s |
 | Backoff alone, which was not enough | 466 in 200 s |
+| The complete fix | 433 in 91 s, at a steady rate; the run was ended there |
 
-The complete fix has not been measured at that size, nor has a whole run.
+Eight threads alone finished at about 7 per second on that core, so the server now works at about two thirds of its capacity under
+the burst. A whole run of that size has not been repeated.
 
 **Cost.** After a failed attempt, a node waits about 5 ms per mirror on that host: 12 s with 2,500.
 

@@ -23,7 +23,8 @@ version let an outdated hosts file rename a disk to another known host, after wh
 clock starts. A restarted daemon waits up to 6 s for a silent peer. A host that is lost before any other host can disprove
 service makes the run fail, although it may have had no client. Frames have two more fields; the format version is unchanged.
 
-**Remaining.** A backup from the required epoch, together with the loss of the other replica, cannot be detected.
+**Remaining.** A backup from the required epoch, together with the loss or rollback of the other replica, cannot be detected. The search
+therefore injects such a backup only beside an intact replica on another host.
 
 **Tests.** `tests/cluster/test_returning_hosts.py`, `tests/emulator/test_mirror_ownership.py`,
 `tests/verification/test_replica_model.py`.

@@ -320,3 +320,17 @@ def test_same_key_in_another_path_begins_no_epoch(cluster):
         "`resume` has recorded the key's path",
     )
     assert read_manifest(cluster.run_directory).layout.epoch == 0
+
+
+def test_stop_stays_final_for_an_older_run_directory_and_a_replaced_host(cluster, tmp_path):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    backup = shutil.copytree(cluster.run_directory, tmp_path / "backup")
+    cluster.testbed.run_command("stop", "run")
+    shutil.rmtree(cluster.run_directory)
+    backup.rename(cluster.run_directory)
+    cluster.replace_disk("a")
+    cluster.begin_epoch("ab")
+    assert read_manifest(cluster.run_directory).is_stopping
+    cluster.launcher.wait_for_exit()
+    cluster.check_bundles()

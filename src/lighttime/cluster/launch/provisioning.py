@@ -174,6 +174,9 @@ def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile |
         if takeover := describe_takeover(layout, statuses):
             raise InputError(f"{run_directory}: {takeover}")
         check_host_names(layout, hosts, [status.host_name for status in statuses])
+        if layout.speed is not None and any(status.is_stopping for status in statuses):
+            # The directory may be a backup from before the stop, which a replaced host must learn.
+            update_manifest(run_directory, run_id=layout.run_id, is_stopping=True)
         if (
             {host.get_identity() for host in hosts} == identities
             and _is_same_key(key_file, manifest.key_file)
