@@ -143,6 +143,9 @@ class Transfer(Timer):
             holding.link_mask,
             self,
         )
+        if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
+            deadline = table.signals.find_signal_deadline(self.start_time)
+            self.export.is_unconfirmable = deadline >= NEVER
         self.export.start(use)
 
     def start_fixed_timer(self, deadline: int) -> None:

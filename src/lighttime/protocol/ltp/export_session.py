@@ -10,7 +10,15 @@ from lighttime.ledger.schema import (
     USE_CONTROL_RESEND,
     USE_REPAIR,
 )
-from lighttime.plan.constants import CONTROL, MAX_SHORT_DELAY, MILLISECOND, MINUTE, NEVER
+from lighttime.plan.constants import (
+    BULK,
+    CONTROL,
+    EXPEDITED,
+    MAX_SHORT_DELAY,
+    MILLISECOND,
+    MINUTE,
+    NEVER,
+)
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
 from lighttime.protocol.ltp.control import CancellationTable
@@ -38,6 +46,10 @@ from lighttime.protocol.ranges import add_range, covers_prefix, find_missing, me
 from lighttime.protocol.timers import round_up
 
 INACTIVITY_TIMEOUT: Final = MINUTE
+# The receiver keeps an incomplete block longer than this, and recognizes more closed sessions.
+REPETITION_TIMEOUT: Final = 20 * MINUTE
+MAX_REPEATING_SESSIONS: Final = 128
+REPETITION_KEY: Final = 4 * NEVER  # after every other block
 
 
 def choose_first_serial(session: int) -> int:
@@ -74,6 +86,7 @@ class ExportTable:
         self.counts = [0, 0, 0, 0]  # by priority
         self.cancellations = CancellationTable(hop, CANCEL_BY_SENDER)
         self.buffered_session = 0  # the latest whose block uses the peer's input buffer
+        self.repeating: dict[ExportSession, None] = {}  # oldest first
 
     def add_session(self, export: ExportSession) -> None:
         self.sessions[export.session] = export
@@ -81,6 +94,8 @@ class ExportTable:
 
     def remove_session(self, export: ExportSession) -> None:
         del self.sessions[export.session]
+        if self.repeating:
+            self.repeating.pop(export, None)
         if self.counts[export.priority] >= self.hop.parameters.max_sessions:
             self.hop.queue.request_service()
         self.counts[export.priority] -= 1
@@ -110,6 +125,7 @@ class ExportSession(DataSender):
         self.session = session
         self.claimed: list[int] = []  # the block ranges that the peer has reported
         self.has_long_delay = False  # on the link of the latest burst
+        self.is_unconfirmable = False  # neither a report nor a custody signal can arrive
         self._is_scheduled = False  # in the send queue, or being radiated
         self._is_closed = False
         self.block = block
@@ -219,7 +235,10 @@ class ExportSession(DataSender):
             self.hop.queue.add_sender(self, True)
             return
         self._is_scheduled = False
-        if is_finished or covers_prefix(self.claimed, self._red_length):
+        if is_finished and self.is_unconfirmable and self._queue_repetitions(departure):
+            self._emit_event(ExportCompleted(self.hop.peer, self._owner, self.get_arrival()))
+            self._owner, self.is_unconfirmable = None, False
+        elif is_finished or covers_prefix(self.claimed, self._red_length):
             self.close()
             self._emit_event(ExportCompleted(self.hop.peer, self._owner, self.get_arrival()))
         elif not self._checkpoints:
@@ -251,7 +270,9 @@ class ExportSession(DataSender):
 
     def fire(self) -> None:
         """Ask for a full report, because part of a split report never arrived."""
-        if not self._checkpoints:
+        if self in self._table.repeating:
+            self.close()
+        elif not self._checkpoints:
             self._send_red([self._red_length - 1, self._red_length], USE_CHECKPOINT_RESEND, 0, True)
 
     def resend_checkpoints(self) -> None:
@@ -266,7 +287,7 @@ class ExportSession(DataSender):
     def update_timers(self) -> None:
         for checkpoint in self._checkpoints:
             checkpoint.update_timer()
-        if self.deadline < NEVER:
+        if self.deadline < NEVER and self not in self._table.repeating:
             self._start_inactivity_timer()
 
     def cancel_session(self, reason: int) -> None:
@@ -294,6 +315,34 @@ class ExportSession(DataSender):
     def _emit_event(self, event: ExportEvent) -> None:
         if event.owner is not None:
             self.hop.context.emit_event(event)
+
+    def _queue_repetitions(self, departure: int) -> bool:
+        """Send the red part again in idle airtime, if the contact of `departure` has losses."""
+        hop, table, end = self.hop, self._table, self._red_length
+        contact = hop.round_trip.outbound.find_contact(departure - 1)
+        count = 0 if contact is None else hop.parameters.count_repetitions(end, contact.loss)
+        if not count:
+            return False
+        while self._checkpoints:
+            self._checkpoints.pop().close()
+        segment_type = CHECKPOINT_END_OF_BLOCK if end == self._length else CHECKPOINT_END_OF_RED
+        for _ in range(count):
+            tail = Segment(segment_type, self._serial, 0, self.block)
+            self.pending.append(
+                DataTransmission(self._format, self.priority, USE_REPAIR, tail, [0, end], False)
+            )
+            self._serial += 1
+        if self.priority != EXPEDITED:
+            table.counts[self.priority] -= 1
+            table.counts[BULK] += 1
+            self.priority = BULK
+        self.key, self._is_scheduled = REPETITION_KEY, True
+        hop.queue.add_sender(self, False)
+        hop.context.set_timer(self, hop.context.now + REPETITION_TIMEOUT)
+        table.repeating[self] = None
+        if len(table.repeating) > MAX_REPEATING_SESSIONS:
+            hop.context.set_timer(next(iter(table.repeating)), hop.context.now)
+        return True
 
     def _can_buffer(self, size: int) -> bool:
         hop = self.hop

@@ -74,6 +74,10 @@ class ImportOwner:
         """Forget a session that is closing."""
         raise NotImplementedError
 
+    def await_repetition(self, session: ImportSession) -> None:
+        """Keep an incomplete session that cannot report, as far as storage permits."""
+        raise NotImplementedError
+
 
 class Report(ControlRequest):
     def __init__(self, owner: ImportSession, segment: Segment, serial: int) -> None:
@@ -182,8 +186,14 @@ class ImportSession(Timer):
         is_final = self._has_ended and not (
             tail_type == GREEN_END_OF_BLOCK and hop.round_trip.inbound.has_parallel_links
         )
-        if (self.is_delivered and not self.reports) or (is_final and not can_report):
+        if self.is_delivered and not self.reports:
             self.close()
+        elif is_final and not can_report:
+            contact = hop.round_trip.inbound.find_contact(tail.departure - 1)
+            if self.is_delivered or contact is None or not contact.loss:
+                self.close()
+            else:
+                self._owner.await_repetition(self)
 
     def receive_report_ack(self, serial: int) -> None:
         for index, report in enumerate(self.reports):

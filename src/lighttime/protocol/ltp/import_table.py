@@ -27,6 +27,7 @@ CLOSED_SESSION_LIMIT: Final = 256
 # This many sessions may await their first checkpoint. Only one of them has bundle data.
 BUFFERED_SESSION_LIMIT: Final = 8
 BUFFER_TIMEOUT: Final = DAY
+REPETITION_STORAGE_DIVISOR: Final = 4  # sessions that await a repetition reserve 1/n of the store
 
 
 class BufferedData(Timer):
@@ -52,6 +53,8 @@ class ImportTable(ImportOwner):
         # A delivered session is kept, to answer a late probe.
         self._closed: dict[int, ImportSession | None] = {}
         self._max_closed_session = 0  # a cancelled session is closed too
+        self._unrepaired: dict[ImportSession, int] = {}  # with their reservations, oldest first
+        self._unrepaired_size = 0
 
     def receive_batch(self, batch: Batch, arrival: int, has_storage: bool) -> int:
         """Process data segments, and return how many of their bytes were already here."""
@@ -105,12 +108,23 @@ class ImportTable(ImportOwner):
 
     def remove_session(self, session: ImportSession) -> None:
         del self.sessions[session.session]
+        if self._unrepaired:
+            self._unrepaired_size -= self._unrepaired.pop(session, 0)
         if not session.is_delivered:
             self._add_closed(session.session, None)
-        elif session.reports or session.tail_count > 1 or self._can_reorder():
+        elif session.reports or session.tail_count > 1 or self._can_repeat():
             # A sender with fixed timers does not wait for the answer to a probe.
             session.answers_probes = len(session.reports) > 0 or self.hop.policy.uses_probes
             self._add_closed(session.session, session)
+
+    def await_repetition(self, session: ImportSession) -> None:
+        context = self.hop.context
+        if session not in self._unrepaired:
+            self._unrepaired[session] = session.reservation.size
+            self._unrepaired_size += session.reservation.size
+        capacity: int = context.plan.nodes[context.node].bundle_capacity
+        while self._unrepaired_size > capacity // REPETITION_STORAGE_DIVISOR:
+            next(iter(self._unrepaired)).close()
 
     def _open_session(self, session: int, batch: Batch, has_storage: bool) -> ImportSession | None:
         """Return the new session, or None if its block is refused or needs no session."""
@@ -136,9 +150,12 @@ class ImportTable(ImportOwner):
         receiver = self.sessions[session] = ImportSession(self, reservation, received)
         return receiver
 
-    def _can_reorder(self) -> bool:
-        """Return whether a repeated checkpoint may follow the acknowledgement of its report."""
-        return self.hop.round_trip.inbound.has_parallel_links or not self.hop.policy.uses_probes
+    def _can_repeat(self) -> bool:
+        """Return whether a repeated checkpoint may follow a session with no open report."""
+        hop = self.hop
+        if hop.context.now >= hop.round_trip.outbound.last_end:
+            return True
+        return hop.round_trip.inbound.has_parallel_links or not hop.policy.uses_probes
 
     def _add_closed(self, session: int, delivered: ImportSession | None) -> None:
         self._max_closed_session = max(self._max_closed_session, session)

@@ -16,6 +16,9 @@ MAX_UNREPAIRED_SEGMENTS: Final = 64
 MAX_UNREPAIRED_BLOCK_LOSS: Final = 0.05
 MAX_BUFFERED_AIRTIME: Final = SECOND  # of the data before the checkpoint that reserves its storage
 MAX_REORDER_TIME: Final = SECOND
+# An unconfirmable block is repeated until it is incomplete with at most this probability.
+MAX_RESIDUAL_LOSS: Final = 0.001
+MAX_REPETITIONS: Final = 8
 
 _T = TypeVar("_T")
 
@@ -55,6 +58,14 @@ class HopParameters:
     def can_buffer(self, size: int, rate: int) -> bool:
         """Return whether the peer's input buffer keeps a block of `size` bytes."""
         return size <= min(self._max_buffered_size, compute_volume(MAX_BUFFERED_AIRTIME, rate))
+
+    def count_repetitions(self, size: int, loss: float) -> int:
+        """Return how often `size` bytes are sent again without a report, at segment `loss`."""
+        count, missing_count = 0, -(-size // self.segment_size) * loss
+        while missing_count > MAX_RESIDUAL_LOSS and count < MAX_REPETITIONS:
+            count += 1
+            missing_count *= loss
+        return count
 
     def get_block_size(self, rate: int, loss: float, can_repair: bool) -> int:
         """Return the aggregation limit in bytes. A block always takes at least one bundle."""

@@ -1,0 +1,52 @@
+"""A sender that no answer can reach repeats its blocks in idle airtime, for the planned loss."""
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
+
+
+def replay_one_way(flows, loss, **options):
+    contacts = [
+        ("probe", "relay", 0, 9000, 2e6, 240, loss),
+        *both_ways("relay", "earth", 0, 9000, 1e8),
+    ]
+    run = RecordedRun(make_run_config(contacts, flows, **options))
+    assert audit_ledgers(run.run_config, run.ledgers).violations == []
+    return run
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "cgr"])
+@pytest.mark.parametrize("priority", [BULK, NORMAL, EXPEDITED])
+@pytest.mark.parametrize(("size", "loss"), [(1_000_000, 0.001), (500, 0.2), (20_000, 0.02)])
+def test_every_bundle_arrives_once(size, loss, priority, algorithm):
+    flow = make_flow("probe", "earth", count=20, size=size, interval=20, priority=priority)
+    run = replay_one_way([flow], loss, settings=[f"routing.algorithm={algorithm}"])
+    assert run.sum_field(schema.STORE, node="relay") == run.sum_field(schema.DELIVER) == 20
+
+
+def test_loss_free_link_repeats_nothing():
+    run = replay_one_way([make_flow("probe", "earth", count=5, size=100_000)], 0)
+    assert run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR) == []
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "cgr"])
+def test_repetitions_follow_all_first_transmissions(algorithm):
+    flows = [
+        make_flow("probe", "earth", count=10, size=500_000, interval=0.001, priority=priority)
+        for priority in (NORMAL, BULK)
+    ]
+    run = replay_one_way(flows, 0.001, settings=[f"routing.algorithm={algorithm}"])
+    last_first = run.select_records(schema.TRANSMIT, node="probe", use=schema.USE_FIRST)[-1]
+    assert last_first.end < 42e9  # the airtime of 10 MB
+    assert run.sum_field(schema.DELIVER) == 20
+
+
+@pytest.mark.xfail(strict=True, reason="the plan states no loss, so nothing is repeated")
+def test_data_that_an_unplanned_outage_loses_is_repeated():
+    flow = make_flow("probe", "earth", size=100_000)
+    run = replay_one_way([flow], 0, faults=[make_fault("probe", "relay", 0, 60)])
+    assert run.sum_field(schema.DELIVER) == 1
