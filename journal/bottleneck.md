@@ -51,8 +51,7 @@ Rejected without building:
 ## Still open
 
 The bound knows no storage reserves or reassembly, and the gates take the return delay from links that
-are always open. On one plan (seed 176) a relay overflow lost a third, while a link is named first, at 50
-times the traffic; the reason was not examined.
+are always open.
 
 ## The baseline of tested advice
 

@@ -1,9 +1,11 @@
 """The path bound against an exhaustive search over the transmissions of each byte."""
 
+import dataclasses
 from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.settings import Settings
@@ -190,3 +192,34 @@ def test_bound_holds_when_the_solver_stops_at_its_work_limit(monkeypatch):
     stopped = [compute_bounds(plan)[0] for plan, _ in plans]
     assert all(bound >= expected for bound, (_, expected) in zip(stopped, plans, strict=True))
     assert sum(stopped) > sum(converged)
+
+
+@pytest.mark.parametrize(
+    ("other_sizes", "pass_count"),
+    [
+        ([1000], 1),
+        ([10**9], 1),
+        ([1000] * 60, 1),
+        pytest.param([1000], 3000, marks=pytest.mark.xfail(strict=True, reason="no path bound")),
+    ],
+)
+def test_max_load_counts_each_lifetime_although_the_forecast_fits(other_sizes, pass_count):
+    contacts = [("a", "b", 100, 110, 10_000, 0)]
+    contacts += [("a", "b", 500 * n, 500 * n + 400, 10**9, 0) for n in range(1, pass_count + 1)]
+    flows = [make_flow("a", "b", count=10, lifetime=200)]
+    flows += [make_flow("a", "b", size=size) for size in other_sizes]
+    plan = make_scenario(contacts, flows).plan
+    bound = path_bound.compute_path_bound(plan, Settings())
+    assert bound.deliverable_bytes == bound.offered_bytes
+    assert 1.25 <= round(bound.max_load, 6) <= 1.25 * 1.03
+    assert describe_bottleneck(plan, bound).startswith("a->b (12.5 kB), at 1.2")
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 7, 176])
+def test_max_load_agrees_with_the_bounds_of_scaled_traffic(seed):
+    plan = build_run_config(make_random_relay_scenario(Random(seed))).plan
+    max_load = path_bound.compute_path_bound(plan, Settings()).max_load
+    for factor in 0.9, 1.1:
+        flows = [replace(flow, size=round(factor * max_load * flow.size)) for flow in plan.flows]
+        scaled = path_bound.compute_path_bound(dataclasses.replace(plan, flows=flows), Settings())
+        assert min(256, scaled.max_load * factor * max_load) == pytest.approx(max_load, rel=0.05)

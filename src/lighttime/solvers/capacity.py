@@ -32,7 +32,7 @@ _MAX_GRID_COUNT: Final = 400
 _MAX_TOTAL_ARC_COUNT: Final = 1_000_000
 _MAX_GROUP_COUNT: Final = 3
 _MAX_LOAD: Final = 256
-_LOAD_PRECISION: Final = 1.03
+LOAD_PRECISION: Final = 1.03
 _DESCRIBED_BOTTLENECK_COUNT: Final = 4
 _MIN_DESCRIBED_SHARE: Final = 0.05  # of the largest part of the cut
 
@@ -132,12 +132,12 @@ class _FlowNetwork:
         routable_bytes = self._count_routable_bytes()
         load, cut, arcs = 1.0, self.forecast_cut, np.empty(0, dtype=np.int64)
         if limit <= 1 or not len(cut.arcs):
-            load = limit / _LOAD_PRECISION
+            load = limit / LOAD_PRECISION
             cut = self._find_cut(load)
         while len(cut.arcs):
             capacity = int(self._graph.capacity[cut.arcs].sum())
             limit, arcs = min(load, capacity / max(1, routable_bytes - cut.uncut_bytes)), cut.arcs
-            load = limit / _LOAD_PRECISION
+            load = limit / LOAD_PRECISION
             cut = self._find_cut(load)
         return limit, arcs
 

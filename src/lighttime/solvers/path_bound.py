@@ -1,5 +1,7 @@
 """An upper bound on the deliverable bytes that counts each expiry and each unconfirmed copy."""
 
+import math
+from dataclasses import astuple
 from itertools import chain
 from typing import Final
 
@@ -7,11 +9,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import Flow, IntArray, Plan
+from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.routing.graph import DELAY, build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.capacity import (
+    LOAD_PRECISION,
+    Bottleneck,
     CapacityBound,
     compute_capacity_bound,
     list_bottlenecks,
@@ -35,8 +39,11 @@ from lighttime.solvers.path_flow import (
 )
 
 _MIN_REDUCTION: Final = 0.002
+_MAX_LOAD_STEP_COUNT: Final = 8
+_FIRST_LOAD_FACTOR: Final = 1.25  # prices converge slowly at a load that almost fits
 _MAX_WINDOW_DESTINATION_COUNT: Final = 3000
-_MAX_FLOW_COUNT: Final = 50
+_MAX_FLOW_COUNT: Final = 1000
+_MAX_MINOR_SHARE: Final = 0.02  # of the largest flow's bytes
 _MAX_VERTEX_COUNT: Final = 10_000
 _MAX_DEMAND_COUNT: Final = 200_000
 _MAX_GRID_COUNT: Final = 400
@@ -73,22 +80,67 @@ def _split_traffic(vertices: Vertices, flows: list[Flow]) -> tuple[Demands, IntA
     return Demands(*columns), sizes
 
 
-def _apply_path_flow(
-    bound: CapacityBound, graph: TimeExpandedGraph, sizes: IntArray, flow: PathFlow
-) -> CapacityBound:
-    """Lower `bound` to that of `flow`. If that is a real reduction, name the priced resources."""
-    deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
-    has_route = np.isfinite(flow.path_costs)
-    if deliverable >= (1 - _MIN_REDUCTION) * min(bound.deliverable_bytes, sizes[has_route].sum()):
-        return replace(bound, deliverable_bytes=deliverable)
-    values = flow.arc_prices * graph.capacity
-    # At any prices, traffic that fits costs no more than the capacity.
-    max_load = float(values.sum() / (sizes[has_route] @ flow.path_costs[has_route]))
-    arcs = np.flatnonzero(values >= 1)
-    bottlenecks = list_bottlenecks(graph, arcs, values[arcs].round().astype(np.int64))
-    return CapacityBound(
-        bound.offered_bytes, deliverable, min(bound.max_load, max_load), bottlenecks
-    )
+class _PathProgram:
+    """The linear program of `demands`, at any multiple of their `sizes`."""
+
+    def __init__(
+        self, graph: TimeExpandedGraph, signal_times: IntArray, demands: Demands, sizes: IntArray
+    ) -> None:
+        self._graph, self._signal_times = graph, signal_times
+        self._demands, self._sizes = demands, sizes
+
+    def _solve_flow(self, load: float, max_row_count: int) -> PathFlow:
+        graph = self._graph
+        solver = PathFlowSolver(
+            graph,
+            self._signal_times,
+            _HOP_COST * (graph.window != STORAGE_ARC),
+            self._demands,
+            load * self._sizes.astype(np.float64),
+            np.full(len(self._sizes), 1 + _HOP_COST * len(graph.vertices.keys)),
+        )
+        return solver.solve_flow(max_row_count)
+
+    def _list_priced_resources(self, prices: FloatArray) -> list[Bottleneck]:
+        values = prices * self._graph.capacity
+        arcs = np.flatnonzero(values >= 1)
+        return list_bottlenecks(self._graph, arcs, values[arcs].round().astype(np.int64))
+
+    def lower_bytes(self, bound: CapacityBound) -> CapacityBound:
+        """Lower `bound` at a load of 1. After a real reduction, name the priced resources."""
+        flow = self._solve_flow(1.0, _MAX_ROW_COUNT)
+        deliverable = min(bound.deliverable_bytes, int(flow.upper_bound))
+        previous = min(bound.deliverable_bytes, self._sizes[np.isfinite(flow.path_costs)].sum())
+        if deliverable >= (1 - _MIN_REDUCTION) * previous:
+            return replace(bound, deliverable_bytes=deliverable)
+        max_load = min(bound.max_load, flow.max_load)
+        bottlenecks = self._list_priced_resources(flow.arc_prices)
+        return CapacityBound(bound.offered_bytes, deliverable, max_load, bottlenecks)
+
+    def lower_max_load(self, bound: CapacityBound) -> CapacityBound:
+        """Lower `bound.max_load` by Newton's method. Below 1, its bottlenecks are kept."""
+        is_overloaded = bound.max_load < 1
+        for step in range(_MAX_LOAD_STEP_COUNT if bound.max_load else 0):
+            load = bound.max_load * (1 / LOAD_PRECISION if step else _FIRST_LOAD_FACTOR)
+            flow = self._solve_flow(load, _MAX_ROW_COUNT // _MAX_LOAD_STEP_COUNT)
+            if load * flow.max_load < bound.max_load / LOAD_PRECISION:
+                bound = replace(bound, max_load=load * flow.max_load)
+                if not is_overloaded:
+                    # Prices prove a load at any scale. At 1, a resource's value is its capacity.
+                    prices = flow.load_prices / flow.load_prices.max()
+                    bound = replace(bound, bottlenecks=self._list_priced_resources(prices))
+            elif step:
+                break
+        return bound
+
+    def select_minor_flows(self) -> "_PathProgram | None":
+        """Return the program of the flows whose overload the solver's tolerance could hide."""
+        flow_sizes = np.bincount(self._demands.flow, self._sizes)[self._demands.flow]
+        is_minor = flow_sizes < _MAX_MINOR_SHARE * flow_sizes.max()
+        if not self._sizes[is_minor].any():
+            return None
+        demands = Demands(*(column[is_minor] for column in astuple(self._demands)))
+        return _PathProgram(self._graph, self._signal_times, demands, self._sizes[is_minor])
 
 
 def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) -> CapacityBound:
@@ -110,20 +162,19 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
     windows[DELAY] -= windows[DELAY] % SECOND  # at most the delay of each contact of a window
     search = RouteSearch(tables, delay)
+    max_offered_bytes = math.ceil(_FIRST_LOAD_FACTOR * bound.load_factor * bound.offered_bytes)
     signal_times = find_signal_times(
-        graph, search, bound.offered_bytes, lambda *query: search.find_route(*query)[0]
+        graph, search, max_offered_bytes, lambda *query: search.find_route(*query)[0]
     )
     first_expiry = min(flow.first_expiry for flow in flows)
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
     demands, sizes = _split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:
         return bound
-    solver = PathFlowSolver(
-        graph,
-        limit_by_expiry(signal_times, arrivals, first_expiry),
-        _HOP_COST * (graph.window != STORAGE_ARC),
-        demands,
-        sizes,
-        np.full(len(demands.flow), 1 + _HOP_COST * len(graph.vertices.keys)),
-    )
-    return _apply_path_flow(bound, graph, sizes, solver.solve_flow(_MAX_ROW_COUNT))
+    signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
+    program = _PathProgram(graph, signal_times, demands, sizes)
+    bound = program.lower_max_load(program.lower_bytes(bound))
+    while minor_program := program.select_minor_flows():
+        program = minor_program
+        bound = program.lower_max_load(bound)
+    return bound

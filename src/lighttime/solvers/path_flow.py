@@ -53,6 +53,8 @@ class PathFlow:
     upper_bound: float  # on the value of any flow
     arc_prices: FloatArray  # that prove `upper_bound`
     path_costs: FloatArray  # of each demand's cheapest path at those prices; inf without a path
+    max_load: float  # no greater multiple of the demands that have a path fits
+    load_prices: FloatArray  # of the arcs, that prove `max_load`
 
 
 def split_demands(vertices: Vertices, flows: list[Flow]) -> Demands:
@@ -103,7 +105,7 @@ class PathFlowSolver:
         signal_times: IntArray,
         arc_costs: FloatArray,
         demands: Demands,
-        demand_sizes: IntArray,
+        demand_sizes: IntArray | FloatArray,
         demand_values: FloatArray,
     ) -> None:
         self._arc_count = len(graph.tail)
@@ -134,6 +136,7 @@ class PathFlowSolver:
         """Stop early once the paths' rows, summed over the rounds, exceed `max_row_count`."""
         value, row_count = 0.0, 0
         dual = self._compute_dual()
+        load_limit = self._compute_load_limit(*dual[1:])
         for index in range(1, _MAX_ROUND_COUNT + 1):
             self._replace_unused_paths(slice(index % _GROUP_COUNT, None, _GROUP_COUNT))
             paths = (self._offsets, self._rows, self._values, self._sizes)
@@ -143,7 +146,10 @@ class PathFlowSolver:
             self._prices = (self._prices + _PRICE_STEP * self._penalties * self._excess).clip(0)
             row_count += len(self._rows)
             if not index % _ROUNDS_PER_CHECK:
-                dual = min(dual, self._compute_dual(), key=itemgetter(0))
+                new_dual = self._compute_dual()
+                dual = min(dual, new_dual, key=itemgetter(0))
+                new_limit = self._compute_load_limit(*new_dual[1:])
+                load_limit = min(load_limit, new_limit, key=itemgetter(0))
                 value = self._compute_feasible_value()
                 if value >= (1 - _MAX_RELATIVE_GAP) * dual[0] or row_count > max_row_count:
                     break
@@ -154,6 +160,7 @@ class PathFlowSolver:
             self._rows[self._rows < self._arc_count],
             value,
             *dual,
+            *load_limit,
         )
 
     def _find_paths(self, group: slice, max_costs: FloatArray) -> tuple[FloatArray, IntArray]:
@@ -196,6 +203,19 @@ class PathFlowSolver:
         costs, _ = self._find_paths(slice(None), np.zeros_like(self._demand_values))
         prices = np.append(self._prices[: self._arc_count], (self._demand_values - costs).clip(0))
         return float((prices * self._capacity).sum()), prices[: self._arc_count], costs
+
+    def _compute_load_limit(
+        self, prices: FloatArray, costs: FloatArray
+    ) -> tuple[float, FloatArray]:
+        """Return the largest multiple of the demands that `prices` admit, and `prices`.
+
+        At any prices, traffic that fits costs no more than the capacity.
+        """
+        has_path = np.isfinite(costs)
+        capacity, sizes = np.split(self._capacity, [self._arc_count])
+        max_arc_cost = self._arc_costs.max(initial=0) * self._vertices.shape[1]  # of any path
+        cost = float(sizes[has_path] @ (costs[has_path] - max_arc_cost).clip(0))
+        return float(capacity @ prices) / cost if cost else np.inf, prices
 
     def _compute_feasible_value(self) -> float:
         """Return the value of the paths, each scaled down by the overload of its worst row."""
