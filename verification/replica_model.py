@@ -89,15 +89,21 @@ class Cluster:
         self.random = Random(seed)
         self.machines = [Machine(Disk()) for _ in HOST_NAMES]
         self.ports = {name: port for port, name in enumerate(HOST_NAMES)}  # the true ones
-        node_hosts = self.random.choice([[0, 0], [0, 1]])
+        node_hosts = self.random.choice([[0], [0, 0], [0, 1]])
         self.layout = Layout(
-            *("0" * 16, NODE_NAMES, node_hosts, 1.0, self.list_hosts(HOST_NAMES[:2])),
+            *(
+                "0" * 16,
+                NODE_NAMES[: len(node_hosts)],
+                node_hosts,
+                1.0,
+                self.list_hosts(HOST_NAMES[:2]),
+            ),
             mirror_hosts=[1 - host for host in node_hosts],
             has_identities=True,
         )
         self.record = LaunchRecord(is_deployed=False, has_served=False)
         self.launcher: Process | None = self.deploy_run()
-        self.acknowledged: list[set[int]] = [set() for _ in NODE_NAMES]
+        self.acknowledged: list[set[int]] = [set() for _ in node_hosts]
         self.served_epoch = NO_EPOCH
         self.snapshots: list[tuple[str, Disk]] = []
         self.numbers = itertools.count(1)
@@ -370,7 +376,7 @@ class Cluster:
                 machine.kill_processes()
                 machine.is_up = fault == "boot"
             case "kill":
-                node = random.randrange(len(NODE_NAMES))
+                node = random.randrange(len(self.acknowledged))
                 machine.processes.pop(node, None)
                 machine.running_nodes.discard(node)
             case "detach":

@@ -65,7 +65,12 @@ class Cluster:
             for host in record["layout"]["hosts"]:
                 host["port"] = ports[host["name"]]
             path.write_text(json.dumps(record))
-        update_manifest(self.run_directory, key_file=str(self.testbed.key_file))
+        key_file = str(self.testbed.key_file)
+        layout = update_manifest(self.run_directory, key_file=key_file).layout
+        addresses = [layout.get_address(host) for host in layout.node_hosts]
+        path = self.run_directory / "endpoints.json"
+        changes = {"key_file": key_file, "daemon_addresses": addresses}
+        path.write_text(json.dumps(json.loads(path.read_text()) | changes))
         return ports
 
     def start_resume(self, names):
