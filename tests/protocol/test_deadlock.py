@@ -130,6 +130,7 @@ def test_simulated_deadlock_is_resolved(seed):
         *range(10),
         pytest.param(382, id="crashes leave duplicates in both headrooms"),
         pytest.param(614, id="three adjacent nodes lack headroom"),
+        pytest.param(634, id="each signal for an evicted fragment arrives after its timeout"),
         pytest.param(645, id="only fragments at their destination can be evicted"),
         pytest.param(820, id="refused bundles alternate between two full neighbors"),
         pytest.param(38_620, id="two relays route one submission to each other"),
@@ -167,7 +168,7 @@ def list_local_evictions(simulation):
     ]
 
 
-def test_late_signal_does_not_release_a_fragment_that_is_back_in_its_assembly():
+def test_late_signal_for_an_evicted_fragment_keeps_its_assembly_consistent():
     def abandon_evictions(simulation):
         abandoned_count = 0
         for time in range(100 * SECOND, 5000 * SECOND, SECOND):

@@ -185,15 +185,22 @@ class Delivery:
             for bundle_range in assembly.list_ranges()
         ]
 
-    def withdraw_fragment(self, bundle_range: BundleRange) -> None:
-        """Remove `bundle_range` from its incomplete assembly, so that it can be evicted."""
+    def withdraw_fragment(self, bundle_range: BundleRange) -> bool:
+        """Remove `bundle_range` from an incomplete assembly, and return whether it was in one."""
         identity = (bundle_range.holding.stream, bundle_range.first)
-        assembly = self._assemblies[identity]
+        assembly = self._assemblies.get(identity)
+        if (
+            assembly is None
+            or assembly.size >= assembly.header.total_length
+            or bundle_range.holding not in assembly.holdings
+        ):
+            return False
         assembly.holdings.remove(bundle_range.holding)
         assembly.size -= bundle_range.holding.length
         assembly.charge -= bundle_range.holding.charge
         if not assembly.holdings:
             del self._assemblies[identity]
+        return True
 
     def discard_expired(self, bundle_range: BundleRange) -> None:
         """Forget the assemblies of an expired range."""

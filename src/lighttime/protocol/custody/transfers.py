@@ -321,7 +321,9 @@ class Transfer(Timer):
                 # After a timeout, the range is queued or in a later transfer.
                 if bundle_range.owner is not None and bundle_range.owner.peer == table.peer:
                     table.back_pressure.hold_refused(bundle_range)
-            elif sent.depth > bundle_range.depth and not _is_assembled(bundle_range):
+            elif sent.depth > bundle_range.depth and (
+                not _is_assembled(bundle_range) or table.forwarder.withdraw_fragment(bundle_range)
+            ):
                 table.forwarder.refund_range(bundle_range)
                 custody_id = bundle_range.first + sent.custody_offset
                 table.custodian.release_range(
@@ -388,7 +390,7 @@ class TransferOmitted(ExportEvent):
 
 
 def _is_assembled(bundle_range: BundleRange) -> bool:
-    """Return whether this is a local fragment, which a late signal for its eviction must keep."""
+    """Return whether this is a local fragment, whose eviction may have timed out."""
     return bundle_range.owner is not None and bundle_range.owner.state in (
         STATE_AT_DESTINATION,
         STATE_HANDED_OVER,

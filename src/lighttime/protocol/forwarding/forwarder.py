@@ -121,6 +121,10 @@ class Forwarder:
                     self._delivery.receive_range(bundle_range)
             self._route_ranges(outbound, reason)
 
+    def withdraw_fragment(self, bundle_range: BundleRange) -> bool:
+        """Take a local fragment out of its assembly, or return False if that is complete."""
+        return self._delivery.withdraw_fragment(bundle_range)
+
     def estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
         """Return the next hop and arrival of a range that is routed now, or (-1, NEVER)."""
         if bundle_range.holding.destination == self.context.node:  # an evicted fragment
