@@ -118,9 +118,11 @@ def _draw_distant_flow(random: Random, source: str, destination: str, budget: in
 
 
 def _draw_backlog(random: Random, source: str, destination: str, budget: int) -> dict:
-    """Return a backlog that takes 50% to 96% of `budget`."""
+    """Return a backlog that takes 50% to 97% of `budget`."""
     size = int(budget * random.uniform(0.01, 0.12))
-    count = int(random.uniform(0.5, 0.96) * budget) // (size + BUNDLE_STORAGE_OVERHEAD)
+    count = int(random.uniform(random.choice([0.5, 0.9]), 0.97) * budget) // (
+        size + BUNDLE_STORAGE_OVERHEAD
+    )
     return make_flow(
         source,
         destination,

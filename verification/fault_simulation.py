@@ -22,6 +22,7 @@ from lighttime.analysis.summary import Summary
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import HOUR, SECOND
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.protocol.custody import backlog_table
 from lighttime.scenario.resolve import build_run_config
@@ -150,7 +151,12 @@ def check_determinism(case: FaultCase, run_config: RunConfig, result: SeedResult
 
 
 def check_case(case: FaultCase, is_verbose: bool, checks_progress: bool = False) -> SeedResult:
-    run_config = build_run_config(case.scenario)
+    try:
+        run_config = build_run_config(case.scenario)
+    except InputError as error:
+        if "can never leave" not in str(error):
+            raise
+        return SeedResult(counts=Counter({"seeds with an immovable backlog": 1}))
     simulation = simulate_case(case, run_config)
     if is_verbose:
         print_ledgers(simulation)

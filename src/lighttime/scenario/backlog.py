@@ -1,22 +1,125 @@
-"""The check of a backlog against the storage budgets."""
+"""The checks of a backlog against the storage budgets."""
 
 from collections import defaultdict
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
+from msgspec import structs
 
-from lighttime.plan.fragments import choose_fragment_size, get_endpoint_capacity, measure_fragments
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, UNLIMITED
+from lighttime.plan.fragments import (
+    MIN_FRAGMENT_SIZE,
+    choose_fragment_size,
+    get_endpoint_capacity,
+    measure_fragments,
+)
 from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
 
 
-def measure_charges(plan: Plan, settings: Settings, flow: Flow, sizes: IntArray) -> IntArray:
-    """Return the storage that submissions of `flow` with these `sizes` take."""
+def _measure_fragments(
+    plan: Plan, settings: Settings, flow: Flow, sizes: IntArray
+) -> tuple[IntArray, IntArray]:
     nodes = flow.bundle_source.node, flow.destination.node
     choose_size = partial(choose_fragment_size, plan, settings.max_bundle_size, *nodes)
-    return measure_fragments(sizes, get_endpoint_capacity(plan, *nodes), choose_size)[1]
+    return measure_fragments(sizes, get_endpoint_capacity(plan, *nodes), choose_size)
+
+
+def measure_charges(plan: Plan, settings: Settings, flow: Flow, sizes: IntArray) -> IntArray:
+    """Return the storage that submissions of `flow` with these `sizes` take."""
+    return _measure_fragments(plan, settings, flow, sizes)[1]
+
+
+class _BacklogStorage:
+    """The free storage of each node with a backlog for other nodes, and its bundles' charges."""
+
+    def __init__(self, plan: Plan, settings: Settings) -> None:
+        self._plan = plan
+        self.flows: dict[int, list[Flow]] = defaultdict(list)
+        self.free_sizes: dict[int, int] = {}
+        self.min_charges: dict[int, int] = {}
+        self.max_charges: dict[int, int] = {}
+        for flow in plan.flows:
+            node = flow.source.node
+            if not (flow.is_backlog and flow.submissions) or node == flow.destination.node:
+                continue
+            sizes = flow.submissions.sizes
+            if not len(sizes):
+                continue
+            self.flows[node].append(flow)
+            fragment_sizes, charges = _measure_fragments(plan, settings, flow, sizes)
+            free_size = self.free_sizes.get(node, plan.nodes[node].bundle_capacity)
+            self.free_sizes[node] = free_size - int(charges.sum())
+            largest = int(np.minimum(sizes, fragment_sizes).max()) + BUNDLE_STORAGE_OVERHEAD
+            smallest = int(((sizes - 1) % fragment_sizes + 1).min()) + BUNDLE_STORAGE_OVERHEAD
+            self.max_charges[node] = max(largest, self.max_charges.get(node, 0))
+            self.min_charges[node] = min(smallest, self.min_charges.get(node, smallest))
+
+    def find_blocked_nodes(self, charges: dict[int, int]) -> set[int]:
+        """Return the nodes whose neighbors all lack space for `charges`, and are blocked too."""
+        neighbors = {node: self._list_receivers(node) for node in self.flows}
+        blocked = {
+            node
+            for node, peers in neighbors.items()
+            if peers and all(self.free_sizes.get(peer, UNLIMITED) < charges[node] for peer in peers)
+        }
+        while unblocked := {node for node in blocked if not blocked.issuperset(neighbors[node])}:
+            blocked -= unblocked
+        return blocked
+
+    def _list_receivers(self, node: int) -> list[int]:
+        plan = self._plan
+        destinations = {flow.destination.node for flow in self.flows[node]}
+        peers = [plan.link_destination.item(link) for link in plan.get_outbound_links(node)]
+        return [peer for peer in peers if plan.nodes[peer].transit or peer in destinations]
+
+
+def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
+    """Return `plan` with smaller fragments, if full neighbors can then exchange their backlogs."""
+    storage = _BacklogStorage(plan, settings)
+    blocked = storage.find_blocked_nodes(storage.max_charges)
+    max_size = max([storage.max_charges[node] for node in blocked], default=0)
+    max_size -= BUNDLE_STORAGE_OVERHEAD
+    divisor = 2
+    while (size := -(-max_size // divisor)) >= MIN_FRAGMENT_SIZE:
+        flows = [
+            structs.replace(flow, max_fragment_size=min(size, flow.max_fragment_size))
+            if flow.is_backlog and flow.source.node in blocked
+            else flow
+            for flow in plan.flows
+        ]
+        candidate = replace(plan, flows=flows)
+        storage = _BacklogStorage(candidate, settings)
+        if min(storage.free_sizes.values()) < 0:
+            break
+        if not storage.find_blocked_nodes(storage.max_charges):
+            return candidate
+        divisor += 1 + divisor // 4
+    return plan
+
+
+def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
+    """Return a problem for each node of a group in which no bundle could ever move or expire."""
+    storage = _BacklogStorage(plan, settings)
+    charges = {
+        node: charge if min(flow.first_expiry for flow in storage.flows[node]) >= plan.end else 0
+        for node, charge in storage.min_charges.items()
+    }
+    problems = []
+    for node in sorted(storage.find_blocked_nodes(charges)):
+        flows = storage.flows[node]
+        location = scenario.flow_locations.get(flows[0].name, scenario.name)
+        if scenario.backlog_lines:
+            location += f":{max(scenario.backlog_lines[flow.name].max() for flow in flows)}"
+        problems.append(
+            f"{location}: the backlog at {plan.nodes[node].name!r} can never leave: its smallest "
+            f"bundle needs {describe_size(charges[node])}, and the backlogs of its neighbors leave "
+            "them less free storage; enlarge a store or remove rows"
+        )
+    return problems
 
 
 def check_backlog_storage(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
