@@ -183,6 +183,11 @@ class Launcher:
             self._announce_launcher(resources)
             self._complete_run(resources, renew_manifest)
 
+    @property
+    def is_stop_requested(self) -> bool:
+        """Whether a signal or a call asked for a stop, even if the run had ended by then."""
+        return self._stop_requested.is_set()
+
     def request_stop(self) -> None:
         """From any thread, make a running `start_run` end the run at its current plan time."""
         self._stop_requested.set()
