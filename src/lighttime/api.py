@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from numbers import Real
 from pathlib import Path
 from typing import Final, get_args
 
@@ -166,6 +167,10 @@ def run_scenario(
             f"settings: expected a path or a Settings, got {type(settings).__name__}; "
             "pass a mapping as `overrides`"
         )
+    if not isinstance(load, Real):
+        raise InputError(f"load: expected a number such as 1.5, got {load!r}")
+    if not isinstance(overrides, Mapping | None):
+        raise InputError(f"overrides: expected a mapping from keys to values, got {overrides!r}")
     hosts_file = read_hosts_file(Path(hosts)) if hosts else None
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario)

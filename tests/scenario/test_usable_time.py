@@ -21,6 +21,7 @@ from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.remedies.replay import rebuild_scenario
 from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.trials.worker import build_trial_model, list_trials
 from tests.support import audit_cases
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
@@ -198,7 +199,8 @@ def test_added_time_needs_an_antenna_and_an_acquisition():
     scenario = make_scenario(contacts, actual=contacts, **ONE_ANTENNA)
     added = (AddedContact(0, a * SECOND, b * SECOND, 0) for a, b in ((100, 150), (250, 350)))
     measured = replace(scenario.plan.contacts, rate=np.array([7, 7]))
-    model = SampleModel(scenario, measured).apply_change(Change("", added_contacts=tuple(added)))
+    (trial,) = list_trials(scenario.settings, [Sample(0)], (Change("", added_contacts=(*added,)),))
+    model = build_trial_model(SampleModel(scenario, measured), trial)
     expected = {"s->a": [(10, 150), (310, 350)], "s->b": [(210, 300)]}
     assert list_all_windows(model.scenario) == [expected] * 3
     assert list_windows(model.corrected_plan) == expected

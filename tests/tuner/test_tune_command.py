@@ -1,7 +1,9 @@
 import json
+import signal
 
 import pytest
 
+from lighttime.cluster.launch.monitor import Monitor
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
 from lighttime.scenario.writer import format_scenario, write_files
@@ -103,3 +105,14 @@ def test_finished_timing_replay_is_not_repeated(tmp_path):
     runner, trial = create_runner(make_relay_scenario()), Trial(Settings(), Sample(1))
     runner.select_driver(trial, tmp_path, max_seconds=6000)
     assert runner.get_result(trial).outcome.is_complete
+
+
+def test_signal_while_the_confirming_run_closes_ends_the_command(run_tune, monkeypatch):
+    watch_run = Monitor.watch_run
+
+    def signal_after_run(monitor):
+        watch_run(monitor)
+        signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr(Monitor, "watch_run", signal_after_run)
+    assert "the same command resumes" in run_tune("--jobs", 1, expected_status=1)

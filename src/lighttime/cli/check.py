@@ -75,11 +75,13 @@ def check_command(
             problems += error.problems
     with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
         capacity = None if problems else executor.submit(assess_scenario, scenario, plan, settings)
-        revisions = scenario.revisions
-        delivered_size = None if problems else measure_delivered_size(plan, settings, revisions)
+        revisions, seed = scenario.revisions, scenario.seed
+        delivered_size = (
+            None if problems else measure_delivered_size(plan, settings, revisions, seed)
+        )
         is_delivered = delivered_size == sum(flow.count_bytes(plan.end) for flow in plan.flows)
         flow_warnings = check_flows(
-            plan, settings, revisions, can_replay=not (problems or is_delivered)
+            plan, settings, revisions, seed, can_replay=not (problems or is_delivered)
         )
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]

@@ -14,12 +14,12 @@ from lighttime.solvers.bottleneck import CapacityAssessment, assess_capacity
 
 
 def check_flows(
-    plan: Plan, settings: Settings, revisions: list[PlanRevision], can_replay: bool
+    plan: Plan, settings: Settings, revisions: list[PlanRevision], seed: int, can_replay: bool
 ) -> dict[str, list[str]]:
     """Return the warnings about each flow, by name."""
     warnings = find_flow_warnings(plan, settings)
     flows = [flow for flow in plan.flows if can_replay and not warnings[flow.name]]
-    for flow in find_undelivered_flows(replace(plan, flows=flows), settings, revisions):
+    for flow in find_undelivered_flows(replace(plan, flows=flows), settings, revisions, seed):
         warnings[flow.name].append(
             f"its first submission ({describe_size(flow.size)}) has a route, but does not arrive "
             "in a replay without faults or later traffic; compare its lifetime, the contacts and "
@@ -42,8 +42,13 @@ def describe_capacity(
     warnings = []
     if delivered_size is not None:
         replay = f"{describe_size(delivered_size)} delivered as planned, with these settings"
-    if shortfall := offered_size - capacity.planned_bytes:
+    if shortfall := offered_size - max(capacity.planned_bytes, capacity.actual_bytes):
         warnings.append(f"at least {describe_size(shortfall)} cannot be delivered by any routing")
+    elif shortfall := offered_size - capacity.planned_bytes:
+        warnings.append(
+            f"the planned contacts are {describe_size(shortfall)} short; only the actual ones "
+            "admit all traffic"
+        )
     elif delivered_size is not None and delivered_size < offered_size:
         warnings.append(
             f"{describe_size(offered_size - delivered_size)} does not arrive in a replay without "

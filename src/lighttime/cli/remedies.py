@@ -7,12 +7,13 @@ import msgspec
 import typer
 
 from lighttime.plan.constants import SECOND
+from lighttime.plan.errors import InputError
 from lighttime.plan.units import parse_duration
 
 if TYPE_CHECKING:
     from lighttime.analysis.finished_run import FinishedRun
     from lighttime.analysis.trial.outcome import Outcome
-    from lighttime.scenario.changes import Change, RemedyReport
+    from lighttime.scenario.changes import Attempt, Change, RemedyReport
 
 BudgetOption = Annotated[
     str, typer.Option(metavar="T", help="Wall time for replays that test changes; 0 skips them.")
@@ -41,31 +42,73 @@ def replay_changes(
 
     typer.echo(f"Testing changes by replay, for at most {seconds:g} s (--budget)...", err=True)
     is_complete = run.summary.has_passed and not run.summary.is_stopped
-    return try_remedies(
+    report = try_remedies(
         run.run_config,
         changes,
         seconds,
         measure_baseline=(lambda: outcome or measure_run(run)) if is_complete else None,
     )
+    if report.error:
+        typer.echo(f"warning: a replay failed with {report.error}", err=True)
+    return report
+
+
+def _format_advice(run: "FinishedRun", best: "Attempt") -> dict[str, str]:
+    """Return the settings or the scenario that `best` replayed, by path in the run directory."""
+    from lighttime.analysis.explain.remedies import ADVICE_NAME, ADVICE_SCENARIO_NAME
+    from lighttime.plan.settings_file import format_settings
+    from lighttime.scenario.changed_files import format_changed_scenario
+    from lighttime.scenario.changes import change_settings
+    from lighttime.tuner.remedies.replay import rebuild_scenario
+
+    settings = change_settings(run.run_config.settings, best.changes)
+    subject = "scenario" if best.needs_scenario else "settings"
+    header = f"This run's {subject}, with the changes that did best in its replays."
+    if not best.needs_scenario:
+        return {ADVICE_NAME: format_settings(settings, header=header)}
+    scenario = rebuild_scenario(run.run_config)
+    files = format_changed_scenario(scenario, settings, best.changes, header)
+    return {f"{ADVICE_SCENARIO_NAME}/{name}": text for name, text in files.items()}
+
+
+def _save_advice(run: "FinishedRun", report: "RemedyReport") -> "RemedyReport":
+    from lighttime.scenario.writer import write_files
+
+    if not report.best:
+        return report
+    files = {
+        name: text
+        for name, text in _format_advice(run, report.best).items()
+        if not ((path := run.directory / name).is_file() and path.read_bytes() == text.encode())
+    }
+    try:
+        write_files(run.directory, files, overwrite=True)
+    except InputError as error:  # the run directory may be read-only
+        typer.echo(f"warning: cannot save the advice: {error}", err=True)
+        return report
+    return msgspec.structs.replace(report, is_saved=True)
 
 
 def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
     """Replay the candidate changes for `run`, if it has any. Its directory caches the result."""
-    from lighttime.analysis.explain.remedies import ADVICE_NAME, is_improvable
+    from lighttime.analysis.explain.remedies import is_improvable
     from lighttime.plan.file_system import replace_file
-    from lighttime.plan.settings_file import format_settings
-    from lighttime.scenario.changes import RemedyReport, change_settings
+    from lighttime.scenario.changes import RemedyReport
+    from lighttime.tuner.trials.digests import compute_context_digest, compute_plugin_digest
 
     if not is_improvable(run):
         return None
     path = run.directory / _CACHE_NAME
+    key = compute_context_digest(
+        (run.summary.digest, compute_plugin_digest(run.run_config.settings))
+    )
     with contextlib.suppress(OSError, msgspec.DecodeError):
-        digest, cached_seconds, report = msgspec.json.decode(
+        cached_key, cached_seconds, report = msgspec.json.decode(
             path.read_bytes(), type=tuple[str, float, RemedyReport]
         )
         is_usable = report.baseline is not None or not report.attempts
-        if is_usable and digest == run.summary.digest and cached_seconds >= seconds:
-            return report
+        if is_usable and cached_key == key and cached_seconds >= seconds:
+            return _save_advice(run, report)
     if run.summary.record_count > max(seconds, _MIN_MEASURING_SECONDS) * _MAX_RECORDS_PER_SECOND:
         typer.echo("The run is too large to test changes within --budget.", err=True)
         return None
@@ -75,13 +118,8 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
 
     outcome = measure_run(run)
     report = replay_changes(run, list_candidate_changes(run.run_config, outcome), seconds, outcome)
-    files = {path: msgspec.json.encode((run.summary.digest, seconds, report))}
-    if report.best and any(change.assignments for change in report.best.changes):
-        settings = change_settings(run.run_config.settings, report.best.changes)
-        header = "This run's settings, with the changes that did best in its replays."
-        files[run.directory / ADVICE_NAME] = format_settings(settings, header=header).encode()
-    for path, content in files.items():
+    if not report.error:
         # The run directory may be read-only.
         with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:
-            temporary_path.write_bytes(content)
-    return report
+            temporary_path.write_bytes(msgspec.json.encode((key, seconds, report)))
+    return _save_advice(run, report)

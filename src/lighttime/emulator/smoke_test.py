@@ -43,13 +43,13 @@ def _select_samples(flows: list[Flow], plan_end: int, settings: Settings) -> lis
 
 
 def _replay_flows(
-    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision], end: int
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision], seed: int, end: int
 ) -> IntArray | None:
     """Return the fields of the DELIVER records up to `end`, or None if that would take long."""
     if len(plan.nodes) > _MAX_NODE_COUNT or len(plan.contacts.start) > _MAX_CONTACT_COUNT:
         return None
     settings = structs.replace(settings, flows={})  # `plan` has their lifetimes already
-    scenario = Scenario("smoke test", plan, revisions=list(revisions))
+    scenario = Scenario("smoke test", plan, seed=seed, revisions=list(revisions))
     simulation = Simulation(build_run_config(scenario, settings, payload_mode="virtual"))
     for step in range(1, _STEP_COUNT + 1):
         if simulation.event_count > _MAX_EVENT_COUNT:
@@ -60,7 +60,7 @@ def _replay_flows(
 
 
 def measure_delivered_size(
-    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = ()
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = (), seed: int = 0
 ) -> int | None:
     """Return the payload bytes that a replay of all flows delivers; None if it would take long."""
     bundle_count = sum(_count_bundles(flow, plan.end, settings) for flow in plan.flows)
@@ -68,7 +68,7 @@ def measure_delivered_size(
         return 0
     if bundle_count > _MAX_BUNDLE_COUNT:
         return None
-    fields = _replay_flows(plan, settings, revisions, plan.end)
+    fields = _replay_flows(plan, settings, revisions, seed, plan.end)
     if fields is None:
         return None
     _, _, counts, sizes, *_ = fields
@@ -76,14 +76,14 @@ def measure_delivered_size(
 
 
 def find_undelivered_flows(
-    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = ()
+    plan: Plan, settings: Settings, revisions: Sequence[PlanRevision] = (), seed: int = 0
 ) -> list[Flow]:
     """Return the sampled flows that delivered nothing; none if the replay would take long."""
     samples = _select_samples(plan.flows, plan.end, settings)
     if not samples:
         return []
     end = min(plan.end, max(flow.start + flow.lifetime for flow in samples))
-    fields = _replay_flows(replace(plan, flows=samples), settings, revisions, end)
+    fields = _replay_flows(replace(plan, flows=samples), settings, revisions, seed, end)
     if fields is None:
         return []
     return [flow for stream, flow in enumerate(samples) if stream not in fields[0]]

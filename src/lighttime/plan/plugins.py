@@ -1,6 +1,7 @@
 """Implementations that installed packages register as entry points, selected by name."""
 
 from functools import cache
+from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 from lighttime.plan.errors import InputError
@@ -29,6 +30,22 @@ class PluginGroup(NamedTuple):
                 f"no installed package registers it in {self.group}"
             )
         return name
+
+    def read_sources(self, name: str) -> list[bytes]:
+        """Return the version and the code of the plugin `name`, unless it is built in or absent."""
+        from importlib.util import find_spec
+
+        if name in self.built_in_names or name not in _find_entry_points(self.group):
+            return []
+        entry_point = _find_entry_points(self.group)[name]
+        paths: list[Path] = []
+        if spec := find_spec(entry_point.module.partition(".")[0]):
+            for directory in spec.submodule_search_locations or ():
+                paths += sorted(Path(directory).rglob("*.py"))
+            if not paths and spec.origin:
+                paths.append(Path(spec.origin))
+        version = f"{entry_point.value} {entry_point.dist and entry_point.dist.version}"
+        return [version.encode(), *(path.read_bytes() for path in paths if path.is_file())]
 
     def load_factory(self, name: str) -> Any:
         """Return the object that an installed package registers as `name`."""

@@ -46,6 +46,12 @@ class Change(msgspec.Struct, frozen=True):
     lost_pass: tuple[tuple[int, ...], int] | None = None  # its links, and a time within it
     crash: Crash | None = None
     details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
+    is_request: bool = False  # the user gets it as a scenario, even if it changes only settings
+
+    @property
+    def needs_scenario(self) -> bool:
+        """Whether the user gets it as a scenario's files, instead of options of `run`."""
+        return self.is_request or bool(self.added_contacts)
 
     @property
     def affects_plan(self) -> bool:
@@ -65,12 +71,18 @@ class Attempt(msgspec.Struct, frozen=True):
     max_latency: int
     undelivered_counts: list[int]  # per flow
 
+    @property
+    def needs_scenario(self) -> bool:
+        return any(change.needs_scenario for change in self.changes)
+
 
 class RemedyReport(msgspec.Struct, frozen=True):
     baseline: Attempt | None  # None if the time limit came first
     best: Attempt | None  # None if no attempt was better than `baseline`
     attempts: list[Attempt]  # best first
     untried: list[Change]
+    error: str = ""  # of a replay that failed
+    is_saved: bool = False  # the run directory has the settings or the scenario of `best`
 
 
 def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:
@@ -80,7 +92,8 @@ def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:
         table, _, rest = key.partition(".")
         pattern, _, field = rest.rpartition(".")
         for name, entry in getattr(settings, table).items():
-            if matches_pattern(pattern, name) and getattr(entry, field) is not None:
+            is_overridden = name != pattern and getattr(entry, field) is not None
+            if is_overridden and matches_pattern(pattern, name):
                 yield f"{table}.{name}.{field}={value}"
 
 
@@ -98,26 +111,30 @@ def _remove_override(settings: Settings, key: str) -> Settings:
     return structs.replace(settings, **{table: entries})
 
 
-def change_settings(settings: Settings, changes: Iterable[Change]) -> Settings:
-    """Apply all removals, then the other assignments.
+def expand_assignments(settings: Settings, assignments: Iterable[str]) -> list[str]:
+    """Return the `--set` values that apply `assignments`, other than removals, to `settings`.
 
     An assignment to a pattern also replaces the more specific keys of `settings`.
     """
-    assignments = [assignment for change in changes for assignment in change.assignments]
-    for key, value in map(split_assignment, assignments):
-        if not value:
-            settings = _remove_override(settings, key)
-    expanded = [
+    return [
         item
         for assignment in assignments
         if split_assignment(assignment)[1]
         for item in _expand_assignment(settings, assignment)
     ]
-    return load_settings(assignments=expanded, base=settings)
+
+
+def change_settings(settings: Settings, changes: Iterable[Change]) -> Settings:
+    """Apply all removals, then the result of `expand_assignments`."""
+    assignments = [assignment for change in changes for assignment in change.assignments]
+    for key, value in map(split_assignment, assignments):
+        if not value:
+            settings = _remove_override(settings, key)
+    return load_settings(assignments=expand_assignments(settings, assignments), base=settings)
 
 
 def _tabulate_added_time(table: ContactTable, contacts: Iterable[AddedContact]) -> ContactTable:
-    """Return the time of `contacts`, which may overlap, that `table` lacks."""
+    """Return the time of `contacts`, which may overlap, with the values of `table`."""
     columns: list[tuple[int, int, int]] = []
     last_ends: dict[int, int] = {}
     for link, start, end, template_time in sorted(contacts):
@@ -129,7 +146,7 @@ def _tabulate_added_time(table: ContactTable, contacts: Iterable[AddedContact]) 
     rows, starts, ends = np.array(columns, np.int64).reshape(-1, 3).T
     added = select_rows(table, rows, start=starts.copy(), end=ends.copy())
     offsets = table.link[rows].searchsorted(np.arange(len(table.offsets)))
-    return subtract_contacts(replace(added, offsets=offsets), table)
+    return replace(added, offsets=offsets)
 
 
 def list_kept_rows(count: int, kept_count: int) -> list[int]:
@@ -148,12 +165,18 @@ def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
     return structs.replace(flow, interval=-(-count * flow.interval // kept_count))
 
 
-def _add_contacts(scenario: Scenario, contacts: Iterable[AddedContact]) -> Scenario:
-    added = _tabulate_added_time(scenario.plan.contacts, contacts)
+def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
+    """Added time has the planned and the actual values of its template."""
+    planned, actual = scenario.plan.contacts, scenario.actual
+    added = subtract_contacts(_tabulate_added_time(planned, contacts), planned)
+    if actual:
+        templates = overlay_contacts(planned, replace(actual, acquisition_time=None))
+        added_actual = subtract_contacts(_tabulate_added_time(templates, contacts), planned)
+        actual = overlay_contacts(actual, added_actual)
     return replace(
         scenario,
-        plan=replace(scenario.plan, contacts=overlay_contacts(scenario.plan.contacts, added)),
-        actual=scenario.actual and overlay_contacts(scenario.actual, added),
+        plan=replace(scenario.plan, contacts=overlay_contacts(planned, added)),
+        actual=actual,
         revisions=[
             structs.replace(item, contacts=overlay_contacts(item.contacts, added))
             for item in scenario.revisions
@@ -164,7 +187,11 @@ def _add_contacts(scenario: Scenario, contacts: Iterable[AddedContact]) -> Scena
 def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     """Apply all of `change` except its assignments."""
     if change.added_contacts:
-        scenario = change_schedule(scenario, partial(_add_contacts, contacts=change.added_contacts))
+        contacts = [
+            AddedContact(link, *(time + scenario.start for time in times))
+            for link, *times in change.added_contacts
+        ]
+        scenario = change_schedule(scenario, partial(_add_contacts, contacts=contacts))
     plan = scenario.plan
     flows = list(plan.flows)
     for index, kept_count in change.kept_counts:

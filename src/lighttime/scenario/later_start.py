@@ -9,7 +9,7 @@ from lighttime.plan.constants import MILLISECOND, NEVER
 from lighttime.plan.model import ContactTable, Flow, Schedule
 from lighttime.plan.submissions import attach_submissions
 from lighttime.scenario.intervals import clip_to_windows, find_passes, select_rows
-from lighttime.scenario.model import LinkFault, Scenario
+from lighttime.scenario.model import LinkFault, Scenario, UncutContacts
 from lighttime.scenario.run_config import Crash, PlanRevision
 
 
@@ -42,7 +42,7 @@ def _shift_schedule(schedule: Schedule, start: int) -> Schedule:
 def _shift_flow(flow: Flow, start: int) -> Flow:
     if flow.is_backlog:  # its times already count from `start`
         return flow
-    flow = flow.select_period(start, NEVER)
+    flow = flow.select_period(max(0, start), NEVER)
     if (rows := flow.submissions) and len(rows.times):
         return attach_submissions(flow, structs.replace(rows, times=rows.times - start))
     return structs.replace(
@@ -90,6 +90,7 @@ def shift_scenario(scenario: Scenario, start: int) -> Scenario:
     """Return `scenario` without what precedes `start`, and with all times earlier by `start`."""
     if not start:
         return scenario
+    uncut = UncutContacts(start, scenario.plan.contacts, scenario.plan.schedule, scenario.revisions)
     plan = replace(
         scenario.plan,
         contacts=_shift_contacts(scenario.plan.contacts, start),
@@ -105,4 +106,29 @@ def shift_scenario(scenario: Scenario, start: int) -> Scenario:
         faults=_shift_faults(scenario.faults, start, plan.contacts),
         crashes=_shift_crashes(scenario.crashes, start),
         revisions=_shift_revisions(scenario.revisions, start),
+        uncut=uncut,
+    )
+
+
+def restore_start(scenario: Scenario) -> Scenario:
+    """Return a scenario that `shift_scenario` converts to `scenario`, given `scenario.start`."""
+    if (uncut := scenario.uncut) is None:
+        return scenario
+    plan, start = scenario.plan, uncut.start
+    plan = replace(
+        plan,
+        contacts=uncut.contacts,
+        schedule=uncut.schedule,
+        flows=[_shift_flow(flow, -start) for flow in plan.flows],
+        end=plan.end + start,
+        epoch_ms=plan.epoch_ms - plan.has_epoch * start // MILLISECOND,
+    )
+    return replace(
+        scenario,
+        plan=plan,
+        actual=scenario.actual and _shift_contacts(scenario.actual, -start),
+        faults=_shift_faults(scenario.faults, -start, plan.contacts),
+        crashes=_shift_crashes(scenario.crashes, -start),
+        revisions=uncut.revisions if scenario.revisions else [],
+        uncut=None,
     )

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from lighttime.plan.constants import NEVER
-from lighttime.plan.model import ContactTable, Flow, IntArray, Plan
+from lighttime.plan.model import ContactTable, Flow, IntArray, Plan, Schedule
 from lighttime.plan.settings import PositiveDuration, Settings
 from lighttime.scenario.run_config import Crash, PlanRevision
 
@@ -53,6 +53,28 @@ class ErrorModel(msgspec.Struct, frozen=True):
     crashes: dict[str, CrashModel] = {}  # keyed by node name, which may contain `*`
 
 
+class UncutContacts(msgspec.Struct, frozen=True, eq=False):
+    """The planned contacts of a scenario with a `start` key, in the times of its files.
+
+    The passes before `start` decide which of those in progress have an antenna.
+    """
+
+    start: int
+    contacts: ContactTable
+    schedule: Schedule | None
+    revisions: list[PlanRevision]
+
+
+class ContactInputs(msgspec.Struct, frozen=True, eq=False):
+    """The fields of a `Scenario` that, with its plan, give a run's contacts and crashes."""
+
+    actual: ContactTable | None
+    faults: list[LinkFault]
+    crashes: list[Crash]
+    error_model: ErrorModel
+    uncut: UncutContacts | None
+
+
 @dataclass(frozen=True)
 class Scenario:
     name: str
@@ -70,6 +92,15 @@ class Scenario:
     revisions: list[PlanRevision] = field(default_factory=list)  # see `RunConfig.revisions`
     # The line of each submission of a backlog flow, by flow name.
     backlog_lines: dict[str, IntArray] = field(default_factory=dict)
+    uncut: UncutContacts | None = None  # None without a `start` key
+
+    @property
+    def start(self) -> int:
+        """The time in the scenario's files that is plan time 0."""
+        return self.uncut.start if self.uncut else 0
+
+    def get_contact_inputs(self) -> ContactInputs:
+        return ContactInputs(self.actual, self.faults, self.crashes, self.error_model, self.uncut)
 
     def locate_flow(self, flow: Flow) -> str:
         """Return the prefix of a message about `flow`."""

@@ -167,4 +167,5 @@ def build_run_config(
         load=float(load),
         revisions=revisions,
         routing_tables=routing_tables,
+        contact_inputs=scenario.get_contact_inputs(),
     )

@@ -1,13 +1,16 @@
 """The complete, resolved input of one run."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
+
+if TYPE_CHECKING:
+    from lighttime.scenario.model import ContactInputs
 
 PayloadMode = Literal["real", "virtual"]
 
@@ -88,6 +91,8 @@ class RunConfig:
     load: float = 1.0  # the factor by which `plan.flows` exceed the scenario's traffic
     # In a trial for ION, the bundles of these sessions count as undelivered.
     cancelling_outages: list[CancellingOutage] = field(default_factory=list)
+    # For replays with other passes. None with `tune --target`, and in version 0.3.0 or earlier.
+    contact_inputs: "ContactInputs | None" = None
 
     def list_revisions(self, node: int) -> list[PlanRevision]:
         """Return the plans that `node` knows, by time; the first is from time 0."""

@@ -15,6 +15,7 @@ from lighttime.plan.file_system import replace_file
 from lighttime.plan.model import ContactTable, Flow, Node, Plan, Policy, Schedule
 from lighttime.plan.settings import Settings
 from lighttime.scenario.intervals import CONTACT_COLUMNS
+from lighttime.scenario.model import ContactInputs
 from lighttime.scenario.run_config import (
     CancellingOutage,
     Capture,
@@ -63,6 +64,7 @@ class _RunConfigFields(msgspec.Struct):
     fast_forward: int = 0
     load: float = 1.0
     cancelling_outages: list[CancellingOutage] = []
+    contact_inputs: ContactInputs | None = None
 
 
 class _Header(msgspec.Struct):

@@ -19,6 +19,7 @@ from lighttime.scenario.acquisition import (
 )
 from lighttime.scenario.antennas import find_blocked_time, find_wired_links
 from lighttime.scenario.intervals import subtract_contacts
+from lighttime.scenario.later_start import restore_start, shift_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.revisions import merge_revisions
 
@@ -74,6 +75,10 @@ def restore_schedule(scenario: Scenario) -> Scenario:
 
 
 def change_schedule(scenario: Scenario, change: Callable[[Scenario], Scenario]) -> Scenario:
-    """Apply `change` to the scheduled contacts of `scenario`, and recompute their usable time."""
-    changed = change(restore_schedule(scenario))
-    return reduce_to_usable_time(changed) if scenario.plan.schedule else changed
+    """Apply `change` to the scheduled contacts of `scenario`, and recompute their usable time.
+
+    `change` gets the times of the scenario's files, which are later by `scenario.start`.
+    """
+    changed = change(restore_schedule(restore_start(scenario)))
+    changed = reduce_to_usable_time(changed) if scenario.plan.schedule else changed
+    return shift_scenario(changed, scenario.start)

@@ -3,8 +3,10 @@
 import csv
 import io
 import json
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from itertools import compress
 from pathlib import Path
 from typing import Any, Final
 
@@ -17,6 +19,8 @@ from lighttime.plan.document import UNITS, get_field_schemas, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import stage_output
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
+from lighttime.plan.overrides import WILDCARD
+from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.toml_file import format_toml
 from lighttime.plan.units import format_duration
@@ -26,6 +30,7 @@ from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.faults import CHANGE_KEYS, list_affected_links
 from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp
+from lighttime.scenario.later_start import restore_start
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.nodes import format_endpoint
 from lighttime.scenario.revisions import merge_revisions
@@ -137,9 +142,35 @@ def _format_submissions(plan: Plan, flows: list[Flow]) -> str:
     return text.getvalue()
 
 
+def is_written_flow(plan: Plan, flow: Flow) -> bool:
+    """Return whether the files declare `flow`. A listed flow exists only through its rows."""
+    return flow.submissions is None or flow.count_submissions(plan.end) > 0
+
+
+def _select_written_settings(scenario: Scenario) -> Settings:
+    """Return `scenario.settings` for the names of the flows and hops that the files declare."""
+    plan, settings = scenario.plan, scenario.settings
+    written_flows = [flow for flow in plan.flows if is_written_flow(plan, flow)]
+    class_sizes = Counter(flow.class_name for flow in written_flows if not flow.is_backlog)
+    flow_names = {name for flow in written_flows for name in (flow.class_name, flow.name)}
+    flows = {
+        key: entry for key, entry in settings.flows.items() if WILDCARD in key or key in flow_names
+    }
+    for flow in written_flows:  # the only flow of a class has the name of the class
+        if not flow.is_backlog and class_sizes[flow.class_name] == 1 and flow.name in flows:
+            flows[flow.class_name] = flows.pop(flow.name)
+    contact_counts = np.diff(merge_revisions(plan, scenario.revisions).contacts.offsets)
+    hop_names = set(compress(list_hop_names(plan), contact_counts))
+    hops = {
+        key: entry for key, entry in settings.hops.items() if WILDCARD in key or key in hop_names
+    }
+    return msgspec.structs.replace(settings, flows=flows, hops=hops)
+
+
 def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     """Return the text of each file of `scenario`, by file name."""
-    scenario = restore_schedule(scenario)
+    start, cut_plan = scenario.start, scenario.plan
+    scenario = restore_schedule(restore_start(scenario))
     plan, names = scenario.plan, schema.CCSDS_FILES
     nodes = [
         schema.NodeTable(
@@ -159,12 +190,13 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         "policy": _format_json([_build_policy_table(plan, policy) for policy in plan.policies]),
     }
     files = {getattr(names, key): text for key, text in texts.items()}
-    if listed_flows := [flow for flow in plan.flows if flow.submissions and not flow.is_backlog]:
+    flows = [flow for flow in plan.flows if is_written_flow(plan, flow)]
+    if listed_flows := [flow for flow in flows if flow.submissions and not flow.is_backlog]:
         names = msgspec.structs.replace(names, submissions=schema.SUBMISSIONS_FILE_NAME)
         files[schema.SUBMISSIONS_FILE_NAME] = _format_submissions(plan, listed_flows)
-    if backlog_flows := [flow for flow in plan.flows if flow.is_backlog]:
+    if backlog_flows := [flow for flow in flows if flow.is_backlog]:
         names = msgspec.structs.replace(names, backlog=schema.BACKLOG_FILE_NAME)
-        files[schema.BACKLOG_FILE_NAME] = tabulate_backlog(plan, backlog_flows).write_csv()
+        files[schema.BACKLOG_FILE_NAME] = tabulate_backlog(cut_plan, backlog_flows).write_csv()
     original, *revisions = scenario.revisions or [PlanRevision(0, None, plan.contacts)]
     tables, updates = {names.planned_contacts: original.contacts}, []
     for number, revision in enumerate(revisions, 1):
@@ -186,10 +218,11 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
         name=scenario.name,
         seed=scenario.seed,
         epoch=format_timestamp(plan.start_unix_time) if plan.has_epoch else None,
+        start=format_duration(start) if start else None,
         end=format_duration(plan.end),
         files=names,
         error_model=scenario.error_model,
-        settings=scenario.settings,
+        settings=_select_written_settings(scenario),
         faults=_build_fault_tables(scenario),
         plan_updates=updates,
     )

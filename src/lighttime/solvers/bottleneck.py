@@ -14,8 +14,8 @@ from lighttime.solvers.capacity import describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
 
 _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
-# The actual contacts set the bottleneck if they admit less than this share of the planned load, or
-# if they alone do not admit the forecast traffic.
+# The actual contacts set the bottleneck if the lesser of the two loads is below this share of the
+# greater, or if only one of them admits the forecast traffic.
 _MAX_ACTUAL_LOAD_SHARE: Final = 0.9
 
 
@@ -47,9 +47,9 @@ def assess_capacity(plan: Plan, actual: ContactTable, settings: Settings) -> Cap
     with ThreadPoolExecutor() as executor:  # NumPy releases the GIL
         bounds = list(executor.map(partial(compute_path_bound, settings=settings), plans))
     planned_bound, actual_bound = bounds[0], bounds[-1]
-    planned_load, actual_load = planned_bound.max_load, actual_bound.max_load
+    least_load, greatest_load = sorted((planned_bound.max_load, actual_bound.max_load))
     bottleneck = describe_bottleneck(plan, planned_bound)
-    if actual_load < _MAX_ACTUAL_LOAD_SHARE * planned_load or actual_load < 1 <= planned_load:
+    if least_load < _MAX_ACTUAL_LOAD_SHARE * greatest_load or least_load < 1 <= greatest_load:
         bottleneck = f"{describe_bottleneck(plan, actual_bound)} ({_ACTUAL_SCOPE})"
     return CapacityAssessment(
         planned_bound.offered_bytes,

@@ -1,8 +1,9 @@
 """The options and the result of tuning."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
+from numbers import Integral, Real
 from pathlib import Path
 from typing import get_args
 
@@ -36,7 +37,8 @@ class TuningOptions:
     is_plan_only: bool = False
     fixed_keys: Sequence[str] = ()  # patterns of the settings that must not change
     executor: Executor | None = None  # runs the trials, `job_count` at a time
-    settings: Settings | None = None  # to start from, instead of the scenario's
+    # To start from: instead of the scenario's, or a file that is applied to them.
+    settings: Settings | Path | str | None = None
     tolerated_losses: Sequence[LossKind] = ()
 
     def __post_init__(self) -> None:
@@ -44,11 +46,19 @@ class TuningOptions:
             raise InputError(f"budget_seconds must be a number above 0: {self.budget_seconds!r}")
         if self.target not in get_args(Target):
             raise InputError(describe_unknown_name("target", self.target, get_args(Target)))
-        if not 0 <= self.margin <= 10:
+        if not (isinstance(self.margin, Real) and 0 <= self.margin <= 10):
             raise InputError(f"margin must be from 0 to 10, where 0.5 is 50%: {self.margin!r}")
-        for name in "run_directories", "fixed_keys", "tolerated_losses":
-            if isinstance(getattr(self, name), Path | str):
-                raise InputError(f"{name} must be a list: {getattr(self, name)!r}")
+        if not isinstance(self.seed, Integral):
+            raise InputError(f"seed must be an integer: {self.seed!r}")
+        if not isinstance(self.settings, Settings | Path | str | None):
+            raise InputError(f"settings must be a path or a Settings: {self.settings!r}")
+        item_types = {"run_directories": Path | str, "fixed_keys": str, "tolerated_losses": str}
+        for name, item_type in item_types.items():
+            values = getattr(self, name)
+            if isinstance(values, str) or not isinstance(values, Collection):
+                raise InputError(f"{name} must be a list: {values!r}")
+            if not all(isinstance(value, item_type) for value in values):
+                raise InputError(f"{name} must be a list of strings: {values!r}")
         for kind in set(self.tolerated_losses) - set(get_args(LossKind)):
             raise InputError(describe_unknown_name("kind of loss", kind, get_args(LossKind)))
         if self.tolerated_losses and self.is_plan_only:

@@ -12,11 +12,17 @@ from typing import Final
 from lighttime.analysis.trial.ranking import Comparison
 from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.settings import Settings
+from lighttime.plan.units import describe_size
 from lighttime.scenario.changes import change_settings
 from lighttime.solvers.capacity import CapacityBound
 from lighttime.tuner.confirmation import Confirmation
 from lighttime.tuner.remedies.contingencies import SingleLosses
-from lighttime.tuner.remedies.diagnosis import describe_proof, diagnose_misses, prove_impossible
+from lighttime.tuner.remedies.diagnosis import (
+    describe_best_case,
+    describe_proof,
+    diagnose_misses,
+    prove_impossible,
+)
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search import sizing, validation
 from lighttime.tuner.search.first_corrections import describe_first_misses, probe_corrections
@@ -59,7 +65,7 @@ class TuningSession:
         self._search_samples = [*dict.fromkeys([self._own_sample, *self._observed_samples, *drawn])]
 
     def run_stages(self) -> None:
-        result, search, plan = self._result, self._search, self._model.corrected_plan
+        result, search, plan = self._result, self._search, self._model.build_best_plan()
         proof = prove_impossible(plan, change_settings(search.settings, search.corrections))
         has_verdict = False
         try:
@@ -79,7 +85,7 @@ class TuningSession:
                 "had finished. Repeat the command to continue, or raise --budget."
             )
         if proof and not result.diagnosis:
-            result.diagnosis = describe_proof(plan, proof)
+            result.diagnosis = describe_proof(plan, proof, describe_best_case(self._model))
         is_verified = result.confirmation and result.validation and result.validation.has_passed
         has_verdict = bool(proof or (has_verdict and (is_verified or result.has_misses)))
         result.is_incomplete = bool(self._runner.error_count) or not has_verdict
@@ -226,7 +232,10 @@ class TuningSession:
             )
             self._adopt_changes([])
             return self._validate_result(purpose)
-        result.before = validate_trials(runner, "Validating", start_trials)
+        is_unchanged = result.settings == result.starting_settings
+        result.before = (
+            checked if is_unchanged else validate_trials(runner, "Validating", start_trials)
+        )
         return checked
 
     def _is_worse_than_start(self, checked: validation.Validation) -> bool:
@@ -245,6 +254,19 @@ class TuningSession:
         """Replay the scenario itself, the observed outages and the losses of `--tolerate`."""
         result, samples = self._result, [self._own_sample, *self._observed_samples]
         outcomes = measure_samples(self._runner, "Validating", result.settings, samples)
+        result.refusals += [
+            f"NOT on time with the outages and rates measured in "
+            f"{self._options.run_directories[sample.run_index]}: "
+            f"{describe_size(outcome.missed_bytes)} missed."
+            for sample, outcome in outcomes.items()
+            if sample.run_index is not None and not outcome.is_on_time
+        ]
+        corrected = outcomes.get(self._model.corrected_sample)
+        if self._model.has_corrections() and corrected and not corrected.is_on_time:
+            result.refusals.append(
+                "NOT on time with the measured light times, rates and losses: "
+                f"{describe_size(corrected.missed_bytes)} missed."
+            )
         if self._options.tolerated_losses:
             losses, verdict = self._losses.replay_tolerated(result.settings)
             is_survived = all(outcome.is_on_time for outcome in losses.values())

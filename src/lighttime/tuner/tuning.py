@@ -9,6 +9,7 @@ from typing import Final
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
+from lighttime.plan.settings_file import load_settings
 from lighttime.plan.units import parse_duration
 from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
@@ -99,7 +100,10 @@ def tune_scenario(
     deadline = start_time + REPLAY_SHARE * options.budget_seconds
     scenario = prepare_scenario(scenario, options.duration, "tune")
     base = scenario.settings
-    stated = scenario = replace(scenario, settings=options.settings or base)
+    settings = options.settings or base
+    if not isinstance(settings, Settings):
+        settings = load_settings(Path(settings), base=base, plan=scenario.plan)
+    stated = scenario = replace(scenario, settings=settings)
     patterns = list(options.fixed_keys)
     if target_model := TARGET_MODELS.get(options.target):
         raise_problems(target_model.check_input(stated))

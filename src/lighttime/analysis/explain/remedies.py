@@ -10,9 +10,10 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.units import describe_duration, describe_size, format_count
-from lighttime.scenario.changes import Attempt, Change, RemedyReport
+from lighttime.scenario.changes import Attempt, Change, RemedyReport, expand_assignments
 
 ADVICE_NAME: Final = "advice.toml"
+ADVICE_SCENARIO_NAME: Final = "advice"
 _MAX_FLOW_COUNT: Final = 3
 _MAX_LINE_COUNT: Final = 6  # of each kind; the report's table has all
 _MIN_AIRTIME_SAVING: Final = 0.5
@@ -27,20 +28,30 @@ def is_improvable(run: FinishedRun) -> bool:
     return has_misses or bool(run.plan.flows and find_timer_storms(run))
 
 
-def _describe_change(change: Change) -> str:
-    return f"set {join_names(change.assignments)}" if change.assignments else change.description
+def _describe_change(run: FinishedRun, change: Change) -> str:
+    assignments = expand_assignments(run.run_config.settings, change.assignments)
+    return f"set {join_names(assignments)}" if assignments else change.description
 
 
-def _describe_changes(attempt: Attempt) -> str:
-    return ", and ".join(map(_describe_change, attempt.changes))
+def _describe_changes(run: FinishedRun, attempt: Attempt) -> str:
+    return ", and ".join(_describe_change(run, change) for change in attempt.changes)
 
 
-def format_options(run: FinishedRun, attempt: Attempt) -> str:
-    """Return the options of `lighttime run` that make the settings changes of `attempt`."""
-    assignments = [item for change in attempt.changes for item in change.assignments]
-    path = run.directory / ADVICE_NAME
-    if len(assignments) > _MAX_LINE_COUNT and path.exists():
-        return shlex.join(["--settings", str(path)])
+def format_options(run: FinishedRun, report: RemedyReport) -> str:
+    """Return the arguments of `lighttime run` that make all changes of `report.best`.
+
+    Return "" if they need a scenario that the run directory lacks.
+    """
+    if not (attempt := report.best):
+        return ""
+    if attempt.needs_scenario:
+        path = run.directory / ADVICE_SCENARIO_NAME
+        return shlex.quote(str(path)) if report.is_saved else ""
+    assignments = expand_assignments(
+        run.run_config.settings, (item for change in attempt.changes for item in change.assignments)
+    )
+    if len(assignments) > _MAX_LINE_COUNT and report.is_saved:
+        return shlex.join(["--settings", str(run.directory / ADVICE_NAME)])
     return shlex.join(word for assignment in assignments for word in ("--set", assignment))
 
 
@@ -86,9 +97,14 @@ def _describe_attempts(run: FinishedRun, report: RemedyReport) -> list[str]:
     for attempt in [*attempts.values()][:_MAX_LINE_COUNT] or report.attempts[:1]:
         label = "Best" if attempt == report.best else "Tested"
         effect = describe_effect(run, report.baseline, attempt)
-        lines.append(f"{label}: {_describe_changes(attempt)}. That {effect}.")
-        if attempt == report.best and (options := format_options(run, attempt)):
-            lines.append(f"Its options for lighttime run: {options}")
+        lines.append(f"{label}: {_describe_changes(run, attempt)}. That {effect}.")
+        if attempt == report.best and (options := format_options(run, report)):
+            subject = "options for lighttime run"
+            if attempt.needs_scenario:
+                subject = "scenario for lighttime run, with this run's seed, traffic and settings"
+            elif options.startswith("--settings"):
+                subject += ", in place of this run's --settings and --set"
+            lines.append(f"Its {subject}: {options}")
     return lines
 
 
@@ -99,11 +115,13 @@ def describe_remedies(
     report = report or RemedyReport(None, None, [], [])
     untried: dict[str, str] = {}
     for change in report.untried:
-        untried.setdefault(change.group or change.description, _describe_change(change))
+        untried.setdefault(change.group or change.description, _describe_change(run, change))
     lines = _describe_attempts(run, report)
     lines += [f"Not tested: {text}." for text in [*untried.values()][:_MAX_LINE_COUNT]]
     lines += [f"Not tested: {text[0].lower()}{text[1:]}" for text in dict.fromkeys(suggestions)]
-    if untried:
+    if report.error:
+        lines.append(f"A replay failed: {report.error}")
+    elif untried:
         lines.append(
             f"A larger --budget replays {format_count(len(report.untried), 'more change')}."
         )
@@ -114,7 +132,7 @@ def tabulate_remedies(run: FinishedRun, report: RemedyReport) -> TextTable:
     attempts = [report.baseline, *report.attempts] if report.baseline else []
     rows = [
         (
-            _describe_changes(attempt) or "none",
+            _describe_changes(run, attempt) or "none",
             describe_effect(run, attempts[0], attempt) if attempt.changes else "",
             describe_size(attempt.undelivered_bytes),
             f"{attempt.late_count:,}",
@@ -124,7 +142,7 @@ def tabulate_remedies(run: FinishedRun, report: RemedyReport) -> TextTable:
         for attempt in attempts
     ]
     untried = [
-        (_describe_change(change), "not tested", *[NO_VALUE] * 4) for change in report.untried
+        (_describe_change(run, change), "not tested", *[NO_VALUE] * 4) for change in report.untried
     ]
     headers = ("change", "result", "undelivered", "late", "max latency", "wasted airtime")
     caption = "Each replay has this run's contacts, faults and seed, but no client's bundles."

@@ -100,7 +100,7 @@ def _list_remedies(
     replay_count = len(remedies.attempts) if remedies else 0
     impact = f"tested by {format_count(replay_count, 'replay')}" if replay_count else "not tested"
     if remedies and remedies.best:
-        return [Callout(REMEDY_TITLE, impact, lines, format_options(run, remedies.best), "ok")]
+        return [Callout(REMEDY_TITLE, impact, lines, format_options(run, remedies), "ok")]
     return [Callout(REMEDY_TITLE, impact, lines, level="warning")]
 
 

@@ -13,15 +13,15 @@ import polars as pl
 from lighttime.analysis.text_table import TextTable
 from lighttime.ledger.schema import FEEDBACK
 from lighttime.plan.constants import MAX_SHORT_DELAY
-from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import classify_names
-from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration
+from lighttime.scenario.intervals import clip_to_windows
 from lighttime.scenario.model import ErrorModel, Scenario
-from lighttime.tuner.learning.link_estimates import LinkEstimates, estimate_links
+from lighttime.tuner.learning.link_estimates import LinkEstimates
+from lighttime.tuner.learning.plan_comparison import estimate_plan_links
 from lighttime.tuner.learning.runs import MeasuredRun
-from lighttime.tuner.trials.samples import Outages, SampleModel
+from lighttime.tuner.trials.samples import Outages, SampleModel, list_link_names
 
 TOLERANCE: Final = 0.01  # of a delay or a rate
 COUNT_TOLERANCE: Final = 0.2  # of an expected count
@@ -36,11 +36,6 @@ class Findings:
     tables: list[TextTable] = field(default_factory=list)
 
 
-def list_link_names(plan: Plan) -> list[str]:
-    pairs = zip(list_hop_names(plan), plan.link_type.tolist(), strict=True)
-    return [f"{hop} ({plan.link_types[link_type]})" for hop, link_type in pairs]
-
-
 def _differs_significantly(count: float, expected: float) -> bool:
     """Test a Poisson count by its deviance: the normal approximation fails for a few events."""
     if abs(count - expected) <= COUNT_TOLERANCE * expected:
@@ -51,19 +46,16 @@ def _differs_significantly(count: float, expected: float) -> bool:
     return 2 * (count * log_ratio - count + expected) > MIN_DEVIANCE
 
 
-def _estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
-    """Return the estimates of `run` for the links that `plan` has too, with its link indexes."""
-    estimates = estimate_links(run.plan, run.settings.processing_delay, run.read_records)
-    indexes = {name: link for link, name in enumerate(list_link_names(plan))}
-    mapping = {link: indexes.get(name) for link, name in enumerate(list_link_names(run.plan))}
-    if set(mapping.values()) <= {None}:
-        raise InputError(f"{run.name}: the run shares no link with the scenario")
-    link = pl.col("link").replace_strict(mapping, return_dtype=pl.Int64)
-    links, outages = (
-        frame.with_columns(link).drop_nulls("link")
-        for frame in (estimates.links, estimates.outages)
+def _summarize_links(estimates: LinkEstimates) -> pl.DataFrame:
+    """Add to `estimates.links` the largest excess delay, and the rate ratio of the median burst."""
+    size, ratio = pl.col("size"), pl.col("rate_ratio")
+    counts = (pl.col("burst_count") * ratio.is_not_null()).sort_by(ratio)
+    deviations = estimates.periods.group_by("link").agg(
+        pl.col("excess_delay").max().fill_null(0),
+        ratio.sort().filter(2 * counts.cum_sum() >= counts.sum()).first().fill_null(1),
+        planned_loss=(pl.col("planned_loss") * size).sum() / size.sum(),
     )
-    return replace(estimates, links=links, outages=outages.sort("link", "start"))
+    return estimates.links.join(deviations, on="link")
 
 
 def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> ContactTable:
@@ -90,7 +82,7 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
             delay[rows] = np.maximum(0, delay[rows] + excess)
             differences.append(f"the light time is {delays[1]}, planned {delays[0]}")
         if abs(rate_ratio - 1) > TOLERANCE:
-            rate[rows] = np.ceil(rate[rows] * rate_ratio)
+            rate[rows] = np.rint(rate[rows] * rate_ratio).clip(1)
             differences.append(f"the rate is {rate_ratio:.0%} of the planned rate")
         counts = lost / burst, planned_loss * sent / burst
         if max(counts) >= MIN_LOSS_EVENT_COUNT and _differs_significantly(*counts):
@@ -100,6 +92,29 @@ def _correct_contacts(plan: Plan, links: pl.DataFrame, findings: Findings) -> Co
     headers = "Link", "Planned delay", "Measured delay", "Planned loss", "Measured loss"
     findings.tables.append(TextTable("Measured links", headers, report_rows))
     return replace(table, delay=delay, rate=rate, loss=loss)
+
+
+def _find_pass_rates(
+    plan: Plan, contacts: ContactTable, periods: pl.DataFrame, findings: Findings
+) -> ContactTable:
+    """Return the planned time of those `periods` whose rate is not that in `contacts`."""
+    table, ratio = plan.contacts, pl.col("rate_ratio")
+    link_ratios = np.zeros(len(plan.link_source))
+    np.maximum.at(link_ratios, table.link, contacts.rate / table.rate)
+    outliers = periods.filter(
+        (ratio / pl.Series(link_ratios).gather(periods["link"]) - 1).abs() > TOLERANCE
+    )
+    names, pass_counts = list_link_names(plan), pl.col("pass_start").n_unique()
+    used_counts = dict(periods.group_by("link").agg(pass_counts).iter_rows())
+    deviations = outliers.filter((ratio - 1).abs() > TOLERANCE).group_by("link")
+    for link, count, least_ratio in sorted(deviations.agg(pass_counts, ratio.min()).iter_rows()):
+        findings.contradictions.append(
+            f"{names[link]}: the rate differs in {count} of {used_counts[link]} used passes, and "
+            f"is {least_ratio:.0%} of the planned rate in the slowest of them"
+        )
+    parts, indexes = clip_to_windows(table, *_convert_windows(plan, outliers))
+    rates = np.rint(parts.rate * outliers["rate_ratio"].to_numpy()[indexes]).clip(1)
+    return replace(parts, rate=rates.astype(np.int64))
 
 
 def _group_links(plan: Plan) -> dict[str, list[int]]:
@@ -190,9 +205,9 @@ def _compare_round_trips(run: MeasuredRun) -> TextTable:
     return TextTable(f"Round trips in {run.name}", ("Hop", "Planned median", "Median", "p99"), rows)
 
 
-def _convert_outages(plan: Plan, outages: pl.DataFrame) -> Outages:
-    offsets = outages["link"].to_numpy().searchsorted(np.arange(len(plan.link_source) + 1))
-    return offsets, outages["start"].to_numpy(), outages["end"].to_numpy()
+def _convert_windows(plan: Plan, windows: pl.DataFrame) -> Outages:
+    offsets = windows["link"].to_numpy().searchsorted(np.arange(len(plan.link_source) + 1))
+    return offsets, windows["start"].to_numpy(), windows["end"].to_numpy()
 
 
 def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[SampleModel, Findings]:
@@ -200,9 +215,10 @@ def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[Sample
     if not runs:
         return SampleModel(scenario), findings
     plan = scenario.plan
-    estimates = [_estimate_plan_links(plan, run) for run in runs]
-    contacts = _correct_contacts(plan, pl.concat(item.links for item in estimates), findings)
+    estimates = [estimate_plan_links(plan, run) for run in runs]
+    contacts = _correct_contacts(plan, pl.concat(map(_summarize_links, estimates)), findings)
+    rates = [_find_pass_rates(plan, contacts, item.periods, findings) for item in estimates]
     error_models = _estimate_error_models(scenario, estimates, findings)
     findings.tables += map(_compare_round_trips, runs)
-    outages = [_convert_outages(plan, estimate.outages) for estimate in estimates]
-    return SampleModel(scenario, contacts, error_models, outages), findings
+    outages = [_convert_windows(plan, estimate.outages) for estimate in estimates]
+    return SampleModel(scenario, contacts, error_models, outages, measured_rates=rates), findings

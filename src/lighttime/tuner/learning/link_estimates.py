@@ -16,12 +16,17 @@ LOSS_UNIT: Final = 1400  # bytes per segment that a loss rate refers to
 # Consecutive lost segments are an outage if random loss explains them with less probability.
 OUTAGE_SIGNIFICANCE: Final = 1e-7
 MIN_ASSUMED_LOSS: Final = 1e-3
+MIN_TIMED_AIRTIME: Final = 500  # nanoseconds per segment; rounding distorts a shorter one's rate
+RATE_RESOLUTION: Final = 0.005  # the relative change of the measured rate that ends a period
 
 
 @dataclass(frozen=True)
 class LinkEstimates:
-    # link, excess_delay, rate_ratio, planned_loss, burst, lost_segments, segments
-    links: pl.DataFrame
+    links: pl.DataFrame  # link, burst, lost_segments, segments
+    # The parts of the used passes that have constant values: link, pass_start, pass_end, start,
+    # end, the run's planned rate, delay and loss, measured_rate and measured_delay (null if
+    # unknown), burst_count, size
+    periods: pl.DataFrame
     # link, start, end, pass_start, pass_end; an outage extends to the nearest receptions
     outages: pl.DataFrame
     passes: pl.DataFrame  # link, pass_start; those with a transmission, other than permanent ones
@@ -54,6 +59,33 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     )
 
 
+def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
+    """Return `LinkEstimates.periods`. Each extends to the next one, or to its pass's bounds."""
+    airtime, pass_key = pl.col("end") - pl.col("start"), ("link", "pass_start")
+    is_timed = airtime >= MIN_TIMED_AIRTIME * pl.col("segment_count")
+    measured_rate = pl.when(is_timed).then(pl.col("size") * (8.0 * SECOND) / airtime)
+    rate_step = ((pl.col("measured_rate") / pl.col("rate")).log() / RATE_RESOLUTION).round()
+    constant_names = (*pass_key, "pass_end", "rate", "delay", "loss")
+    periods = (
+        bursts.with_columns(measured_rate=measured_rate)
+        .with_columns(rate_step=rate_step.forward_fill().backward_fill().over(pass_key))
+        .with_columns(period=pl.struct(*constant_names, "rate_step").rle_id())
+        .group_by("period", maintain_order=True)
+        .agg(
+            pl.col(*constant_names, "start").first(),
+            pl.col("measured_rate").median(),
+            pl.col("measured_delay").max(),
+            pl.col("size").sum(),
+            burst_count=pl.len(),
+        )
+    )
+    is_first = pl.col("start") == pl.col("start").first().over(pass_key)
+    return periods.with_columns(
+        start=pl.when(is_first).then("pass_start").otherwise("start"),
+        end=pl.coalesce(pl.col("start").shift(-1).over(pass_key), "pass_end"),
+    )
+
+
 def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader) -> LinkEstimates:
     size, received = pl.col("size"), pl.col("received")
     is_silent, pass_key = received == 0, ("link", "pass_start")
@@ -81,11 +113,7 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
     is_clear = ~(is_near_outage | pl.col("is_cut"))
     bursts = bursts.with_columns(is_cut=is_cut & ~is_near_outage).with_columns(is_clear=is_clear)
     is_clear = pl.col("is_clear")
-    measured_rate = size * (8.0 * SECOND) / (pl.col("end") - pl.col("start"))
     links = bursts.group_by("link").agg(
-        excess_delay=pl.col("excess_delay").first(),
-        rate_ratio=(measured_rate / pl.col("rate")).median(),
-        planned_loss=(pl.col("loss") * size).sum() / size.sum(),
         burst=pl.col("burst").max(),
         lost_segments=(pl.col("segment_count") * lost_share * is_clear).sum(),
         segments=(size * is_clear).sum() / LOSS_UNIT,
@@ -101,4 +129,6 @@ def estimate_links(plan: Plan, processing_delay: int, read_records: RecordReader
     outages = pl.concat([outages, cuts])
     used_passes = bursts.filter(pl.col("pass_end") - pl.col("pass_start") < plan.permanent_duration)
     passes = used_passes.select(pass_key).unique()
-    return LinkEstimates(links, outages.unique().sort("link", "start"), passes)
+    return LinkEstimates(
+        links, _list_periods(bursts), outages.unique().sort("link", "start"), passes
+    )

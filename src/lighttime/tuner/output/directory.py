@@ -2,7 +2,6 @@
 
 import shutil
 from dataclasses import replace
-from functools import reduce
 from pathlib import Path
 from typing import Final
 
@@ -12,9 +11,10 @@ from lighttime.analysis.report.page import render_page
 from lighttime.analysis.text_table import escape_controls
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import format_settings
-from lighttime.scenario.changes import change_scenario, change_settings
+from lighttime.scenario.changed_files import format_changed_scenario
+from lighttime.scenario.changes import change_settings, expand_assignments
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.writer import format_scenario, write_files
+from lighttime.scenario.writer import write_files
 from lighttime.tuner.confirmation import CONFIRMATION_NAME
 from lighttime.tuner.export.hdtn import export_hdtn
 from lighttime.tuner.export.ion import export_ion
@@ -54,12 +54,14 @@ OUTPUT_NAMES: Final = (
 
 
 def _format_remedy(scenario: Scenario, settings: Settings, remedy: Remedy) -> dict[str, str]:
-    changed = reduce(change_scenario, remedy.changes, scenario)
-    changed = replace(changed, settings=change_settings(settings, remedy.changes))
-    lines = [line for change in remedy.changes for line in change.details or change.assignments]
-    return format_scenario(changed, remedy.describe_result()) | {
-        REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)
-    }
+    lines = [
+        line
+        for change in remedy.changes
+        for line in change.details or expand_assignments(settings, change.assignments)
+    ]
+    settings = change_settings(settings, remedy.changes)
+    files = format_changed_scenario(scenario, settings, remedy.changes, remedy.describe_result())
+    return files | {REQUEST_NAME: "".join(f"{escape_controls(line)}\n" for line in lines)}
 
 
 def _replace_confirmation(directory: Path, result: TuningResult) -> None:

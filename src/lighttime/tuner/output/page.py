@@ -21,6 +21,9 @@ def _get_verdict(result: TuningResult) -> tuple[str, Level]:
     if result.validation is None:
         return "The settings were derived from the plan, without a replay.", "neutral"
     subject = "The tuned settings" if result.changes else "Keep your settings: they"
+    if miss_count := len(result.validation.failed_samples):
+        samples = f"{miss_count} of {result.validation.finished_count} samples"
+        return f"{subject} passed validation, but missed data in {samples}.", "warning"
     return f"{subject} passed validation.", "ok"
 
 

@@ -1,5 +1,6 @@
 """The tables of the tuning report."""
 
+import math
 from collections import defaultdict
 from statistics import fmean
 
@@ -27,10 +28,14 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, str]:
     """Return the measures by which settings are compared."""
     waste = fmean(item.wasted_airtime for item in outcomes)
     waste_share = waste / max(1, fmean(sum(item.airtime) for item in outcomes))
+    undelivered_size = fmean(item.undelivered_bytes for item in outcomes)
+    late_count = fmean(item.late_count for item in outcomes)
     return {
         "On time": f"{sum(item.is_on_time for item in outcomes)} of {len(outcomes)}",
-        "Undelivered": describe_size(fmean(item.undelivered_bytes for item in outcomes)),
-        "Late submissions": f"{fmean(item.late_count for item in outcomes):,.1f}",
+        "Undelivered": describe_size(math.ceil(undelivered_size)),
+        "Late submissions": f"{late_count:,.1f}"
+        if not 0 < late_count < 0.1
+        else f"{late_count:.1g}",
         **{
             f"p99 {priority.name}": describe_latency(
                 [item.priorities[priority.priority].p99_latency for item in outcomes]
@@ -43,11 +48,16 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, str]:
 
 
 def pair_outcomes(result: TuningResult) -> tuple[list[Outcome], list[Outcome]]:
-    """Return the outcomes before and after tuning, on the samples that both settings finished."""
-    if not (result.before and result.validation):
+    """Return the outcomes before and after tuning, on the samples that both settings finished.
+
+    If the result misses anything in another sample, its outcomes are those of all its samples.
+    """
+    if not (result.before and result.before.outcomes and result.validation):
         return [], []
-    count = min(result.before.finished_count, result.validation.finished_count)
-    return result.before.outcomes[:count], result.validation.outcomes[:count]
+    after = result.validation.outcomes
+    count = min(result.before.finished_count, len(after))
+    hides_misses = not all(outcome.is_on_time for outcome in after[count:])
+    return result.before.outcomes[:count], after if hides_misses else after[:count]
 
 
 def tabulate_comparison(result: TuningResult) -> TextTable:
@@ -56,8 +66,13 @@ def tabulate_comparison(result: TuningResult) -> TextTable:
     # Samples that show none of the result's misses would contradict the verdict.
     if after and not (result.has_misses and all(item.is_on_time for item in after)):
         old_values = summarize_outcomes(before)
-        rows = [(name, old_values[name], new) for name, new in summarize_outcomes(after).items()]
+        rows = [
+            (name, old_values.get(name, NO_VALUE), new)
+            for name, new in summarize_outcomes(after).items()
+        ]
     title = f"Means over the unseen samples that both settings replayed ({len(after)})"
+    if len(before) < len(after):
+        title = f"Means over unseen samples (before: the first {len(before)}; after: {len(after)})"
     return TextTable(title, ("", "Before", "After"), rows)
 
 
@@ -135,7 +150,7 @@ def tabulate_contingencies(result: TuningResult) -> TextTable:
             f"{item.missed_count:,}",
             describe_size(item.missed_bytes),
             describe_latency([item.max_latency]),
-            f"{item.latency_ratio - 1:+.0%}",
+            f"{item.latency_ratio - 1:+.0%}" if item.max_latency else NO_VALUE,
         )
         for item in result.contingencies
     ]

@@ -2,7 +2,6 @@
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from functools import reduce
 from itertools import cycle
 from typing import Final, Literal
 
@@ -15,7 +14,7 @@ from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_duration
-from lighttime.scenario.changes import Change, change_scenario
+from lighttime.scenario.changes import Change
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import Crash
@@ -23,7 +22,7 @@ from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
-from lighttime.tuner.trials.worker import Trial, list_trials
+from lighttime.tuner.trials.worker import Trial, build_trial_model, list_trials
 
 LossKind = Literal["node", "station", "pass"]
 REPORTED_LOSS_COUNT: Final = 8  # per kind that need not be tolerated
@@ -156,18 +155,21 @@ class SingleLosses:
     tolerated_kinds: Collection[LossKind]
 
     def _replay_scenario(self, settings: Settings, changes: Combination = ()) -> Outcome | None:
-        (trial,) = list_trials(settings, [self.runner.model.own_sample], changes)
+        (trial,) = list_trials(settings, [self.runner.model.corrected_sample], changes)
         return self.runner.get_result(trial).outcome or self.runner.run_trials(_LABEL, [trial])[0]
 
     def _create_samples(self, stresses: Iterable[Change]) -> list[Sample]:
-        return [structs.replace(self.runner.model.own_sample, stress=item) for item in stresses]
+        sample = self.runner.model.corrected_sample
+        return [structs.replace(sample, stress=item) for item in stresses]
 
     def _list_samples(
         self, settings: Settings, kinds: Collection[LossKind], changes: Combination = ()
     ) -> list[Sample]:
-        plan = reduce(change_scenario, changes, self.runner.model.scenario).plan
-        outcome = self._replay_scenario(settings, changes) if kinds else None
-        return self._create_samples(_list_losses(plan, outcome, kinds) if outcome else [])
+        if not (kinds and (outcome := self._replay_scenario(settings, changes))):
+            return []
+        (trial,) = list_trials(settings, [self.runner.model.own_sample], changes)
+        plan = build_trial_model(self.runner.model, trial).scenario.plan
+        return self._create_samples(_list_losses(plan, outcome, kinds))
 
     def list_tolerated(self, settings: Settings, changes: Combination = ()) -> list[Sample]:
         """Return the losses of `tolerated_kinds` that can affect `settings` with `changes`."""

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field, replace
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
@@ -50,9 +51,12 @@ def prove_impossible(plan: Plan, settings: Settings) -> CapacityBound | None:
     return bound if bound.deliverable_bytes < bound.offered_bytes else None
 
 
-def describe_proof(
-    plan: Plan, proof: CapacityBound, scope: str = "even without outages"
-) -> Diagnosis:
+def describe_best_case(model: SampleModel) -> str:
+    """Return the scope of a proof for `model.build_best_plan()`."""
+    return "with the measured values, " * model.has_corrections() + "even without outages"
+
+
+def describe_proof(plan: Plan, proof: CapacityBound, scope: str) -> Diagnosis:
     cut = "no contact sequence reaches the destination in time"
     if proof.load_factor <= 1 and proof.bottlenecks:
         cut = describe_bottleneck(plan, proof)
@@ -134,17 +138,21 @@ def diagnose_misses(
     fixed_keys: FixedKeys,
     seed: int,
 ) -> Diagnosis:
-    """`proof` holds for the planned contacts. A remedy must survive the tolerated `losses`."""
+    """`proof` holds for every sample. A remedy must survive the tolerated `losses`."""
     runner = losses.runner
     model, samples = runner.model, _select_samples(failures, losses.list_required(settings))
     plan, sample = resolve_plan(model.corrected_plan, settings), samples[0]
-    outcome, scope = failures[sample], "even without outages"
+    outcome, scope = failures[sample], describe_best_case(model)
     subject = "The scenario itself" if sample == model.own_sample else "One sample"
+    if sample.run_index is not None:
+        subject = "With the measured outages and rates, the scenario"
+    elif sample.is_corrected:
+        subject = "With the measured values, the scenario"
     if sample.stress:
         subject = f"Without {sample.stress.description}, the scenario"
     if not proof and not outcome.is_complete:
         proof = prove_impossible(_build_sample_plan(model, Trial(settings, sample)), settings)
-        scope = "with the scripted or measured outages"
+        scope = "with the scripted or measured outages and link values"
         if sample.stress:
             scope = f"in the scenario itself without {sample.stress.description}"
         elif model.has_random_outages() and sample not in model.list_observed_samples():
@@ -157,9 +165,14 @@ def diagnose_misses(
     ]:
         diagnosis.lines.append(f"Nothing of {join_names(names)} arrives.")
 
+    def convert_to_request(step: Change) -> Change:
+        (permitted,) = fixed_keys.filter_changes([step]) or [Change("", group=step.group)]
+        return structs.replace(permitted, is_request=True)
+
+    outcomes = [failures[sample] for sample in samples]
     series = [
-        [(fixed_keys.filter_changes([step]) or [Change("", group=step.group)])[0] for step in steps]
-        for steps in list_remedy_series(plan, [*map(failures.__getitem__, samples)], proof)
+        [*map(convert_to_request, steps)]
+        for steps in list_remedy_series(plan, settings, outcomes, proof)
         if fixed_keys.filter_changes(steps[-1:])
     ]
     experiment = Experiment(runner, "Looking for remedies", settings, samples)

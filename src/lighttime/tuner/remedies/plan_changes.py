@@ -1,7 +1,7 @@
 """What a team can request so that its traffic arrives, each kind in increasing sizes."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Final
 
@@ -12,9 +12,10 @@ from lighttime.analysis.trial.outcome import Outcome, Pass, list_flow_classes
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.name_classes import compress_names
+from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import list_hop_names
 from lighttime.plan.units import describe_duration, describe_size, format_duration
-from lighttime.scenario.changes import AddedContact, Change, list_kept_rows
+from lighttime.scenario.changes import AddedContact, Change, expand_assignments, list_kept_rows
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.intervals import find_passes
 from lighttime.solvers.capacity import CapacityBound
@@ -67,7 +68,16 @@ def find_binding_resources(
     return nodes, tuple(link for link, hop in enumerate(hops) if frozenset(hop) in pairs)
 
 
-def _list_lifetime_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change]:
+def _create_step(
+    settings: Settings, action: str, assignments: tuple[str, ...], group: str
+) -> Change:
+    text = f"{action} ({join_names(expand_assignments(settings, assignments))})"
+    return Change(text, assignments, group)
+
+
+def _list_lifetime_steps(
+    plan: Plan, settings: Settings, outcomes: list[Outcome]
+) -> Iterator[Change]:
     """Lengthen the lifetimes of the classes with undelivered submissions."""
     classes = {
         (item.name, item.priority)
@@ -82,11 +92,10 @@ def _list_lifetime_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change
             if key in classes and flow.min_lifetime < plan.end
         }
         assignments = format_assignments(plan, "flows", "lifetime", lifetimes)
-        text = f"relax the required lifetime ({join_names(assignments)})"
-        yield Change(text, assignments, LIFETIME_GROUP)
+        yield _create_step(settings, "relax the required lifetime", assignments, LIFETIME_GROUP)
 
 
-def _list_expiry_steps(plan: Plan, outcome: Outcome) -> Iterator[Change]:
+def _list_expiry_steps(plan: Plan, settings: Settings, outcome: Outcome) -> Iterator[Change]:
     """Shorten the lifetimes at sources that hear no node, because only expiry frees their store."""
     flows = [
         flow
@@ -100,21 +109,17 @@ def _list_expiry_steps(plan: Plan, outcome: Outcome) -> Iterator[Change]:
             flow.class_name: round_up_lifetime(flow.lifetime / (1 + increase)) for flow in flows
         }
         assignments = format_assignments(plan, "flows", "lifetime", lifetimes)
-        yield Change(
-            f"expire unconfirmed copies sooner ({join_names(assignments)})",
-            assignments,
-            EXPIRY_GROUP,
-        )
+        yield _create_step(settings, "expire unconfirmed copies sooner", assignments, EXPIRY_GROUP)
 
 
-def _list_storage_steps(plan: Plan, nodes: list[int]) -> Iterator[Change]:
+def _list_storage_steps(plan: Plan, settings: Settings, nodes: list[int]) -> Iterator[Change]:
     for increase in INCREASES:
         budgets = {
             node.name: min(UNLIMITED, round_up_significant(node.storage_bytes * (1 + increase)))
             for node in map(plan.nodes.__getitem__, nodes)
         }
         assignments = format_assignments(plan, "nodes", "storage", budgets)
-        yield Change(f"raise the storage ({join_names(assignments)})", assignments, "storage")
+        yield _create_step(settings, "raise the storage", assignments, "storage")
 
 
 def _rank_passes(
@@ -161,9 +166,8 @@ def _request_pass(
         for first, last in zip(passes.start[rows].tolist(), passes.end[rows].tolist(), strict=True):
             if first < item.end and last > item.start:
                 offset = last if is_extension else max(0, start + first - item.start)
-                contacts.append(
-                    AddedContact(link, offset, min(plan.end, offset + duration), last - 1)
-                )
+                end = min(plan.end, offset + min(duration, last - first))
+                contacts.append(AddedContact(link, offset, end, last - 1))
     text = f"{describe_pass(plan, item)} by {format_duration(duration)}"
     if not is_extension:
         text = f"{describe_pass(plan, Pass(item.link, start, 0))} for {format_duration(duration)}"
@@ -174,18 +178,24 @@ def _list_pass_steps(
     plan: Plan, links: Sequence[int], outcomes: list[Outcome], *, is_extension: bool
 ) -> Iterator[Change]:
     passes = find_passes(plan.contacts)
-    requests = {
-        text: contacts
-        for item in _rank_passes(plan, passes, links, outcomes)
-        for text, contacts in [_request_pass(plan, passes, item, is_extension=is_extension)]
-        if contacts
-    }
+    requests: dict[str, list[AddedContact]] = {}
+    requested = defaultdict[int, list[AddedContact]](list)  # by link
+    for item in _rank_passes(plan, passes, links, outcomes):
+        text, added = _request_pass(plan, passes, item, is_extension=is_extension)
+        if added and not any(
+            new.start < old.end and old.start < new.end
+            for new in added
+            for old in requested[new.link]
+        ):
+            requests[text] = added
+            for contact in added:
+                requested[contact.link].append(contact)
     verb, group = ("extend", "extended-passes") if is_extension else ("add", "added-passes")
     for step in range(STEP_COUNT):
         texts = list(requests)[: math.ceil(len(requests) ** (step / (STEP_COUNT - 1)))]
         description = f"{verb} the pass {join_names(texts)}"
         if len(texts) > 1:
-            duration = sum(requests[text][0].end - requests[text][0].start for text in texts)
+            duration = sum(max(row.end - row.start for row in requests[text]) for text in texts)
             description = f"{verb} {len(texts):,} passes, {describe_duration(duration)} in all: "
             description += join_names(texts)
         contacts = tuple(contact for text in texts for contact in requests[text])
@@ -246,14 +256,14 @@ def _list_deferral_steps(plan: Plan, outcomes: list[Outcome]) -> Iterator[Change
 
 
 def list_remedy_series(
-    plan: Plan, outcomes: list[Outcome], proof: CapacityBound | None
+    plan: Plan, settings: Settings, outcomes: list[Outcome], proof: CapacityBound | None
 ) -> list[Series]:
-    """Return the kinds that apply to `plan`, which has the settings of `outcomes` resolved."""
+    """Return the kinds that apply to `plan`, which is resolved with the outcomes' `settings`."""
     nodes, links = find_binding_resources(plan, proof, outcomes[0])
     series = [
-        list(_list_lifetime_steps(plan, outcomes)),
-        list(_list_storage_steps(plan, nodes)),
-        list(_list_expiry_steps(plan, outcomes[0])),
+        list(_list_lifetime_steps(plan, settings, outcomes)),
+        list(_list_storage_steps(plan, settings, nodes)),
+        list(_list_expiry_steps(plan, settings, outcomes[0])),
         list(_list_pass_steps(plan, links, outcomes, is_extension=True)),
         list(_list_pass_steps(plan, links, outcomes, is_extension=False)),
         list(_list_deferral_steps(plan, outcomes)),

@@ -8,13 +8,18 @@ from dataclasses import replace
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.ranking import compute_miss_score
+from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.plan.model import Flow, Plan
+from lighttime.plan.overrides import get_flow_settings
 from lighttime.scenario.changes import Attempt, Change, RemedyReport, change_settings
 from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_windows
-from lighttime.scenario.model import LinkFault, Scenario
+from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
 from lighttime.scenario.run_config import RunConfig
+from lighttime.scenario.writer import is_written_flow
 from lighttime.tuner.remedies.plan_changes import DEFERRAL_GROUP, list_remedy_series
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
@@ -25,23 +30,36 @@ _STEPS: Final = (7, 10, -1)  # the factors 2 and 8, and the largest
 _PASS_STEPS: Final = (0, 6, -1)  # one pass, the square root of their number, and all
 
 
-def rebuild_scenario(run_config: RunConfig) -> Scenario:
-    """Return a scenario that resolves to `run_config`."""
+def _derive_contact_inputs(run_config: RunConfig) -> ContactInputs:
+    """Return inputs that give the run's contacts, but say nothing of the time between them."""
     plan, radio = run_config.plan, run_config.radio
     announced = find_passes(remove_windows(plan.contacts, radio.offsets, radio.start, radio.end))
     rows = np.column_stack([announced.link, announced.start, announced.end]).tolist()
+    faults = [
+        LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
+        for link, start, end in rows
+    ]
+    return ContactInputs(run_config.actual, faults, run_config.crashes, ErrorModel(), None)
+
+
+def rebuild_scenario(run_config: RunConfig) -> Scenario:
+    """Return a scenario that resolves to `run_config`."""
+    plan, settings = run_config.plan, run_config.settings
+    inputs = run_config.contact_inputs or _derive_contact_inputs(run_config)
+    default_lifetime = plan.end + (inputs.uncut.start if inputs.uncut else 0) + SECOND
+
+    def restore_flow(flow: Flow) -> Flow:
+        if get_flow_settings(settings, flow).lifetime:  # a stated one would become a deadline
+            flow = flow.replace_lifetime(default_lifetime)
+        return structs.replace(flow, max_fragment_size=UNLIMITED)
+
     return Scenario(
         run_config.name,
-        plan,
-        run_config.actual,
-        faults=[
-            LinkFault([link], start, end, outage=True, announced=True, includes_acquisition=True)
-            for link, start, end in rows
-        ],
-        crashes=run_config.crashes,
-        settings=run_config.settings,
+        replace(plan, flows=[*map(restore_flow, plan.flows)]),
+        settings=settings,
         seed=run_config.seed,
         revisions=run_config.revisions,
+        **structs.asdict(inputs),
     )
 
 
@@ -52,10 +70,12 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> list[Chan
     hops = HopClasses(measured, settings)
     changes = list(list_corrections(hops, settings, settings))
     if not outcome.is_on_time:
-        series = list_remedy_series(plan, [outcome], None)
+        series = list_remedy_series(plan, settings, [outcome], None)
         series.sort(key=lambda steps: steps[0].affects_plan)
         changes += list_delivery_changes(hops, settings)
         for steps in series:
+            if steps[0].added_contacts and not run_config.contact_inputs:
+                continue  # the faults outside the run's passes are unknown
             if steps[0].group != DEFERRAL_GROUP:  # it delivers none of the missed submissions
                 changes += map(steps.__getitem__, _PASS_STEPS if steps[0].affects_plan else _STEPS)
     return [
@@ -65,7 +85,11 @@ def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> list[Chan
     ]
 
 
-def _summarize_attempt(changes: Combination, outcome: Outcome) -> Attempt:
+def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> Attempt:
+    counts = outcome.undelivered_counts
+    if len(counts) < len(plan.flows):
+        written_counts = iter(counts)
+        counts = [next(written_counts) if is_written_flow(plan, flow) else 0 for flow in plan.flows]
     return Attempt(
         changes,
         outcome.offered_bytes,
@@ -74,7 +98,7 @@ def _summarize_attempt(changes: Combination, outcome: Outcome) -> Attempt:
         outcome.late_count,
         outcome.wasted_airtime,
         outcome.max_latency,
-        outcome.undelivered_counts,
+        counts,
     )
 
 
@@ -109,7 +133,10 @@ def try_remedies(
             best = experiment.find_best_combination(changes)
         except OutOfTimeError:
             best = experiment.select_best_combination()
-    attempts = {key: _summarize_attempt(key, item) for key, (item,) in experiment.results.items()}
+    attempts = {
+        key: _summarize_attempt(run_config.plan, key, item)
+        for key, (item,) in experiment.results.items()
+    }
     baseline = attempts.pop((), None)
     ranked = sorted(
         attempts.values(),
@@ -120,4 +147,4 @@ def try_remedies(
         ),
     )
     untried = [change for change in changes if (change,) not in attempts]
-    return RemedyReport(baseline, attempts.get(best), ranked, untried)
+    return RemedyReport(baseline, attempts.get(best), ranked, untried, runner.last_error)

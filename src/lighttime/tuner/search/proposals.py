@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -10,7 +11,7 @@ from msgspec import structs
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import SECOND
-from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.name_classes import classify_names
 from lighttime.plan.overrides import matches_pattern
 from lighttime.plan.settings import Settings
@@ -97,33 +98,45 @@ def _list_removals(settings: Settings, base: Settings, field: str) -> tuple[str,
     )
 
 
+def _list_limits(plan: Plan, table: str) -> tuple[list[str], IntArray]:
+    """Return the names in `table`, and the least and the greatest lifetime or budget of each."""
+    if table == "flows":
+        rows = [(flow.class_name, flow.min_lifetime, flow.lifetime) for flow in plan.flows]
+    else:
+        rows = [(node.name, node.storage_bytes, node.storage_bytes) for node in plan.nodes]
+    return [row[0] for row in rows], np.array([row[1:] for row in rows], np.int64).reshape(-1, 2)
+
+
 def restore_stated_limits(plan: Plan, settings: Settings, base: Settings) -> Iterator[Change]:
-    """Yield changes that undo the lifetimes and budgets of `settings` below those of `plan`."""
+    """Yield changes that undo the lifetimes and budgets of `settings` below those of `plan`.
 
-    def list_reduced(table: str, current: Settings) -> dict[str, int]:
-        resolved = resolve_plan(plan, current)
-        if table == "flows":
-            flows = zip(plan.flows, resolved.flows, strict=True)
-            return {
-                old.class_name: old.lifetime for old, new in flows if new.lifetime < old.lifetime
-            }
-        nodes = zip(plan.nodes, resolved.nodes, strict=True)
-        return {
-            old.name: old.storage_bytes
-            for old, new in nodes
-            if new.storage_bytes < old.storage_bytes
-        }
-
+    They reduce no value, and raise none above the stated one.
+    """
     for table, field in ("flows", "lifetime"), ("nodes", "storage"):
-        if names := list_reduced(table, settings):
-            keys = [f"{table}.{name}.{field}=" for name in names]
-            removals = tuple(
-                item
-                for item in _list_removals(settings, base, field)
-                if any(matches_pattern(item, key) for key in keys)
-            )
-            values = list_reduced(table, change_settings(settings, [Change("", removals)]))
-            assignments = removals + format_assignments(plan, table, field, values)
+        names, stated = _list_limits(plan, table)
+        _, current = _list_limits(resolve_plan(plan, settings), table)
+        is_reduced = map(np.any, current < stated)
+        keys = [f"{table}.{name}.{field}=" for name in compress(names, is_reduced)]
+        removals = tuple(
+            item
+            for item in _list_removals(settings, base, field)
+            if any(matches_pattern(item, key) for key in keys)
+        )
+        rest = change_settings(settings, [Change("", removals)])
+        _, remaining = _list_limits(resolve_plan(plan, rest), table)
+        if ((remaining < current) | (remaining > np.maximum(current, stated))).any():
+            removals, remaining = (), current
+        # An assignment gives one value to all submissions of a class.
+        members = defaultdict[str, list[int]](list)
+        for index, name in enumerate(names):
+            members[name].append(index)
+        values = {
+            name: value
+            for name, rows in members.items()
+            if remaining[rows].min() < (value := int(stated[rows].min()))
+            and remaining[rows].max() <= value
+        }
+        if assignments := removals + format_assignments(plan, table, field, values):
             yield Change(f"Restore the {field} that the scenario states", assignments, field)
 
 

@@ -133,6 +133,7 @@ def build_target_config(scenario: Scenario, settings: Settings, target: Target) 
     return replace(
         run_config,
         radio=radio,
+        contact_inputs=None,  # they do not give these contacts
         actual=clip_to_windows(carried, radio.offsets, radio.start, radio.end)[0],
         cancelling_outages=list_cancelling_outages(plan, actual, run_config)
         if target == "ion"

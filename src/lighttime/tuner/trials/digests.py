@@ -8,6 +8,8 @@ import numpy as np
 import xxhash
 
 import lighttime
+from lighttime.plan.plugins import LOSS_MODELS, ROUTERS, TIMER_POLICIES, PluginGroup
+from lighttime.plan.settings import Settings
 
 
 def compute_digest(value: object) -> str:
@@ -23,6 +25,21 @@ def compute_source_digest() -> str:
     """Identify the package's code: a result is valid only for the code that produced it."""
     sources = sorted(Path(lighttime.__file__).parent.rglob("*.py"))
     return compute_digest([source.read_bytes() for source in sources])
+
+
+@functools.cache
+def _digest_plugin(group: PluginGroup, name: str) -> str:
+    return compute_digest(group.read_sources(name))
+
+
+def compute_plugin_digest(settings: Settings) -> str:
+    """Identify the code of the plugins that `settings` names."""
+    names = {
+        ROUTERS: settings.routing.algorithm,
+        TIMER_POLICIES: settings.timers.policy,
+        LOSS_MODELS: settings.loss_model,
+    }
+    return compute_digest([_digest_plugin(group, name) for group, name in names.items()])
 
 
 def compute_context_digest(value: object) -> str:

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from itertools import chain, count
 from pathlib import Path
 from typing import Final
@@ -11,7 +12,11 @@ import msgspec
 
 from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.errors import InputError
-from lighttime.tuner.trials.digests import compute_context_digest, compute_digest
+from lighttime.tuner.trials.digests import (
+    compute_context_digest,
+    compute_digest,
+    compute_plugin_digest,
+)
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -30,7 +35,9 @@ class TrialLog:
 
     def __init__(self, directory: Path | None, model: SampleModel) -> None:
         self.path = directory / TRIAL_LOG_NAME if directory else None
-        self._context = compute_context_digest(model)
+        # These fields hold only paths and line numbers for messages.
+        scenario = replace(model.scenario, warnings=[], flow_locations={}, backlog_lines={})
+        self._context = compute_context_digest(replace(model, scenario=scenario))
         self.results: dict[str, TrialResult] = {}
         if self.path and self.path.exists():
             for line in self.path.read_bytes().splitlines():
@@ -40,7 +47,7 @@ class TrialLog:
                         self.results[entry.key] = entry.result
 
     def compute_key(self, trial: Trial) -> str:
-        return compute_digest((self._context, trial))
+        return compute_digest((self._context, compute_plugin_digest(trial.settings), trial))
 
     def append_result(self, key: str, result: TrialResult) -> None:
         self.results[key] = result

@@ -22,7 +22,7 @@ from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.trials.digests import compute_context_digest
+from lighttime.tuner.trials.digests import compute_context_digest, compute_plugin_digest
 
 # The first runs of the scenario itself, with and without corrections. Either can confirm a result.
 KEPT_RUN_NAMES: Final = (".kept-run-1", ".kept-run-2")
@@ -33,10 +33,14 @@ MAX_PROJECTED_TIME_SHARE: Final = 2
 _KEY_NAME: Final = "tuning.key"
 
 
+def _compute_run_key(run_config: RunConfig) -> str:
+    return compute_context_digest((run_config, compute_plugin_digest(run_config.settings)))
+
+
 def has_run(run_directory: Path, run_config: RunConfig) -> bool:
     """Return whether `run_on_processes` of this code has finished `run_config` there."""
     path = run_directory / _KEY_NAME
-    return path.exists() and path.read_text() == compute_context_digest(run_config)
+    return path.exists() and path.read_text() == _compute_run_key(run_config)
 
 
 def remove_run(run_directory: Path) -> None:
@@ -67,7 +71,8 @@ class _MissWatcher:
         nodes = state.read_statuses(manifest.layout.get_nodes(0))
         if times := [node.plan_time for node in nodes if node.miss_count]:
             self.stop_time = min(self.stop_time, find_interval_end(manifest.plan_end, min(times)))
-        if self.stop_time <= min(node.plan_time for node in nodes) < manifest.plan_end:
+        is_due = self.stop_time <= min(node.plan_time for node in nodes) < manifest.plan_end
+        if is_due and not self.launcher.is_stop_requested:  # a signal may have come first
             self.has_stopped_run = True
             self.launcher.request_stop()
 
@@ -111,10 +116,12 @@ def run_on_processes(
         return False
     manifest = read_manifest(run_directory)
     if manifest.plan_time >= manifest.plan_end:
-        (run_directory / _KEY_NAME).write_text(compute_context_digest(run_config))
+        (run_directory / _KEY_NAME).write_text(_compute_run_key(run_config))
     elif not watcher.has_stopped_run:
         remove_run(run_directory)
         raise KeyboardInterrupt("a run on node processes was stopped")
+    if watcher.launcher.is_stop_requested and not watcher.has_stopped_run:
+        raise KeyboardInterrupt("a signal arrived while a run on node processes closed")
     return True
 
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.trials import TrialHost
-from lighttime.tuner.trials.digests import compute_source_digest
+from lighttime.tuner.trials.digests import compute_plugin_digest, compute_source_digest
 from lighttime.tuner.trials.samples import SampleModel
 from lighttime.tuner.trials.worker import Trial
 
@@ -23,6 +23,7 @@ class TrialArguments(msgspec.Struct, frozen=True):
     trial: Trial
     limits: ReplayLimits
     source_digest: str
+    plugin_digest: str = ""
 
 
 def _encode_array(array: NDArray[Any]) -> object:
@@ -55,7 +56,8 @@ def _run_remote_trial(
 ) -> TrialResult:
     """Return the result of `worker.run_trial` on `host`. Raise OSError if `host` is lost."""
     limits = msgspec.structs.replace(limits, memory_bytes=None)  # the daemon limits the total
-    arguments = msgspec.msgpack.encode(TrialArguments(trial, limits, compute_source_digest()))
+    digests = compute_source_digest(), compute_plugin_digest(trial.settings)
+    arguments = msgspec.msgpack.encode(TrialArguments(trial, limits, *digests))
     try:
         encoded = host.run_trial(model_directory, arguments)
     except RunError as error:

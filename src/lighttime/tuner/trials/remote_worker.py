@@ -10,7 +10,7 @@ from lighttime.analysis.trial.replay import TrialResult
 from lighttime.plan.garbage_collection import reduce_garbage_collection
 from lighttime.protocol.routing import factory
 from lighttime.tuner.trials import worker
-from lighttime.tuner.trials.digests import compute_source_digest
+from lighttime.tuner.trials.digests import compute_plugin_digest, compute_source_digest
 from lighttime.tuner.trials.remote import TrialArguments, load_model
 
 _SOURCE_DIGEST: Final = compute_source_digest()
@@ -21,12 +21,14 @@ def serve_trial(input_directory: Path, encoded_arguments: bytes) -> bytes:
     worker.initialize_worker()
     reduce_garbage_collection()
     arguments = msgspec.msgpack.decode(encoded_arguments, type=TrialArguments)
-    if arguments.source_digest == _SOURCE_DIGEST:
+    plugin_digest = compute_plugin_digest(arguments.trial.settings)
+    if (arguments.source_digest, arguments.plugin_digest) == (_SOURCE_DIGEST, plugin_digest):
         model = load_model(input_directory)
         result = worker.run_trial(model, arguments.trial, None, arguments.limits)
     else:
         result = TrialResult(
             error=f"RunError: the daemon on {os.uname().nodename} has different source code; "
-            "install the launcher's version of lighttime there, and restart the daemon"
+            "install the launcher's version of lighttime and its plugins there, and restart the "
+            "daemon"
         )
     return msgspec.msgpack.encode(result)

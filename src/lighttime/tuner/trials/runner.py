@@ -19,6 +19,7 @@ from concurrent.futures import (
 from dataclasses import replace
 from functools import partial
 from multiprocessing import forkserver, resource_tracker
+from numbers import Integral
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -113,6 +114,7 @@ class TrialRunner:
         self._min_seconds = 0.0  # the shortest whole replay on node processes
         self.deadline = math.inf  # in monotonic time
         self.replay_count = 0
+        self.last_error = ""  # of the failed trials that a batch needed
         # Trials that a later batch will probably need. They occupy only idle workers.
         self.idle_trials: list[Trial] = []
 
@@ -280,9 +282,10 @@ class TrialRunner:
         for key in (self._log.results.keys() & keys) - self._failed_keys:
             if error := self._log.results[key].error:
                 self._failed_keys.add(key)
+                self.last_error = error.splitlines()[-1]
                 location = f"; details are in {self._log.path}" if self._log.path else ""
                 self.observer.show_message(
-                    f"warning: a trial failed with {error.splitlines()[-1]}{location}"
+                    f"warning: a trial failed with {self.last_error}{location}"
                 )
 
 
@@ -313,8 +316,10 @@ def _open_process_pool(worker_count: int) -> Iterator[Executor]:
 def check_worker_options(
     job_count: int | None, hosts_path: Path | str | None, executor: Executor | None
 ) -> None:
-    if job_count is not None and job_count < 1:
-        raise InputError(f"job_count must be at least 1: {job_count!r}")
+    if job_count is not None and not (isinstance(job_count, Integral) and job_count >= 1):
+        raise InputError(f"job_count must be an integer, and at least 1: {job_count!r}")
+    if not isinstance(hosts_path, Path | str | None):
+        raise InputError(f"hosts_path must be a path: {hosts_path!r}")
     if executor is not None and not isinstance(executor, Executor):
         raise InputError(
             f"executor must be a concurrent.futures.Executor, got {type(executor).__name__}; "

@@ -7,6 +7,7 @@ import os
 import signal
 import threading
 import traceback
+from dataclasses import replace
 from functools import reduce
 from typing import Final
 
@@ -14,7 +15,8 @@ import msgspec
 
 from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_replay
 from lighttime.plan.settings import Settings
-from lighttime.scenario.changes import Change, change_settings
+from lighttime.scenario.changed_files import load_changed_scenario
+from lighttime.scenario.changes import Change, change_scenario, change_settings
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.search.targets import build_target_config
 from lighttime.tuner.trials.processes import ProcessDriver
@@ -27,6 +29,7 @@ class Trial(msgspec.Struct, frozen=True):
     settings: Settings
     sample: Sample
     plan_changes: tuple[Change, ...] = ()
+    is_written: bool = False  # replay the files that the user would get
 
     @property
     def load(self) -> float:
@@ -40,7 +43,8 @@ def list_trials(
 ) -> list[Trial]:
     settings = change_settings(settings, changes)
     plan_changes = tuple(change for change in changes if change.affects_plan)
-    return [Trial(settings, sample, plan_changes) for sample in samples]
+    is_written = any(change.needs_scenario for change in changes)
+    return [Trial(settings, sample, plan_changes, is_written) for sample in samples]
 
 
 def initialize_worker() -> None:
@@ -57,9 +61,19 @@ def initialize_worker() -> None:
     gc.freeze()
 
 
+def build_trial_model(model: SampleModel, trial: Trial) -> SampleModel:
+    """Return `model` with the settings and the plan changes of `trial`."""
+    if trial.is_written:
+        scenario = load_changed_scenario(model.scenario, trial.settings, trial.plan_changes)
+    else:
+        scenario = reduce(change_scenario, trial.plan_changes, model.scenario)
+        scenario = replace(scenario, settings=trial.settings)
+    return model.replace_scenario(scenario, trial.plan_changes)
+
+
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
-    model = reduce(SampleModel.apply_change, trial.plan_changes, model)
-    return build_target_config(model.build_scenario(trial.sample), trial.settings, model.target)
+    scenario = build_trial_model(model, trial).build_scenario(trial.sample)
+    return build_target_config(scenario, scenario.settings, model.target)
 
 
 def run_trial(

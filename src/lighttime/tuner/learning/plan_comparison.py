@@ -1,0 +1,89 @@
+"""Compares what a run measured with the scenario's plan, which need not be the run's own."""
+
+from dataclasses import replace
+
+import numpy as np
+import polars as pl
+
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import Plan
+from lighttime.scenario.intervals import find_passes
+from lighttime.tuner.learning.link_estimates import LinkEstimates, estimate_links
+from lighttime.tuner.learning.runs import MeasuredRun
+from lighttime.tuner.trials.samples import list_link_names
+
+
+def _mark_shared_passes(plan: Plan, periods: pl.DataFrame) -> pl.DataFrame:
+    """Add `is_shared`: whether `plan` has a pass with the same link, and start or end."""
+    passes = find_passes(plan.contacts)
+    for name, times in ("pass_start", passes.start), ("pass_end", passes.end):
+        bounds = pl.DataFrame({"link": passes.link, name: times, f"has_{name}": times >= 0})
+        periods = periods.join(bounds, on=["link", name], how="left")
+    return periods.with_columns(
+        is_shared=pl.coalesce("has_pass_start", "has_pass_end").is_not_null()
+    )
+
+
+def _compare_periods(plan: Plan, periods: pl.DataFrame) -> pl.DataFrame:
+    """Add `excess_delay`, `rate_ratio` and `planned_loss`, which refer to `plan`.
+
+    A pass that `plan` lacks is compared with the value of its link that is nearest to the run's
+    planned one. Geometry changes between plans, so it deviates at most as much as in the run.
+    """
+    table, names = plan.contacts, ("delay", "rate", "loss")
+    contacts = pl.DataFrame({name: getattr(table, name) for name in ("link", "start", *names)})
+    references = {}
+    for name in names:
+        values = contacts.select("link", "start", pl.col(name).alias(f"current_{name}"))
+        periods = periods.sort("start").join_asof(
+            values.sort("start"), on="start", by="link", check_sortedness=False
+        )
+        values = contacts.select("link", name, pl.col(name).alias(f"nearest_{name}"))
+        periods = periods.sort(name).join_asof(
+            values.sort(name), on=name, by="link", strategy="nearest", check_sortedness=False
+        )
+        current_value = pl.when("is_shared").then(f"current_{name}")
+        references[name] = pl.coalesce(current_value, f"nearest_{name}")
+
+    def limit_deviation(deviation: pl.Expr, run_deviation: pl.Expr, neutral: int) -> pl.Expr:
+        bounds = (
+            pl.min_horizontal(run_deviation, neutral),
+            pl.max_horizontal(run_deviation, neutral),
+        )
+        return pl.when("is_shared").then(deviation).otherwise(deviation.clip(*bounds))
+
+    delay, rate = pl.col("measured_delay"), pl.col("measured_rate")
+    return periods.sort("link", "start").with_columns(
+        excess_delay=limit_deviation(delay - references["delay"], delay - pl.col("delay"), 0),
+        rate_ratio=limit_deviation(rate / references["rate"], rate / pl.col("rate"), 1),
+        planned_loss=references["loss"],
+    )
+
+
+def estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
+    """Return the estimates of `run` for the links that have contacts in `plan`, with its indexes.
+
+    Its periods have the columns of `_compare_periods`. Times count from the start of `plan` if the
+    two plans share a pass, and otherwise from that of the run.
+    """
+    estimates = estimate_links(run.plan, run.settings.processing_delay, run.read_records)
+    names = list_link_names(plan)
+    indexes = {names[link]: link for link in np.unique(plan.contacts.link).tolist()}
+    mapping = {link: indexes.get(name) for link, name in enumerate(list_link_names(run.plan))}
+    if set(mapping.values()) <= {None}:
+        raise InputError(f"{run.name}: the run shares no link with the scenario")
+    link = pl.col("link").replace_strict(mapping, return_dtype=pl.Int64)
+    links, periods, outages, passes = (
+        frame.with_columns(link).drop_nulls("link")
+        for frame in (estimates.links, estimates.periods, estimates.outages, estimates.passes)
+    )
+    has_epochs = plan.has_epoch and run.plan.has_epoch
+    offset = (run.plan.start_unix_time - plan.start_unix_time) * has_epochs
+    times = pl.col("start", "end", "pass_start", "pass_end")
+    periods = _mark_shared_passes(plan, periods.with_columns(times + offset))
+    if periods["is_shared"].any():
+        outages = outages.with_columns(times + offset)
+    else:
+        periods = periods.with_columns(times - offset)
+    periods, outages = _compare_periods(plan, periods), outages.sort("link", "start")
+    return replace(estimates, links=links, periods=periods, outages=outages, passes=passes)
