@@ -251,7 +251,7 @@ def test_rebuilt_scenario_has_the_routing_tables_of_the_run():
 
 
 def test_replay_of_check_has_the_seed_of_the_scenario(tmp_path, capsys):
-    plan = PLAN_TITLES + "a,b,0,100,1000,5,0.1\n"  # no return link repairs a loss
+    plan = PLAN_TITLES + "a,b,0,100,1000,5,0.05\nb,a,150,160,1000,5,0\n"  # too late for a repair
     text = 'files.planned_contacts = "plan.csv"\nend = 200\n'
     text += 'flows = [{source = "a", destination = "b", size = 10000, interval = 2, count = 30}]\n'
     sizes = set()
