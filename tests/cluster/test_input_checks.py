@@ -14,6 +14,7 @@ from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.messages import receive_files
 from lighttime.plan.errors import InputError
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.transport.blocking import BlockingConnection
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -58,6 +59,34 @@ def test_disk_need_follows_live_data():
 def test_each_exceeded_limit_names_its_remedy(limit, remedy):
     (problem,) = check_month(0, **{limit: 3}).problems
     assert remedy in problem
+
+
+def test_disk_that_a_restart_would_fill_is_a_warning():
+    result = check_month(10, disk_bytes=45 * 10**9)
+    assert result.problems == []
+    (warning,) = result.warnings
+    assert "if its nodes are restarted" in warning
+
+
+def test_memory_of_each_host_includes_the_cost_tables_of_all_nodes():
+    def estimate_memory(node_count):
+        nodes = ["a", "b", *map(str, range(node_count - 2))]
+        plan = make_scenario(both_ways("a", "b", 0, 100), nodes=nodes).plan
+        return estimate_resources(plan, nodes=[0]).expected_memory_bytes
+
+    assert estimate_memory(10_000) - estimate_memory(2) == pytest.approx(2.6e9, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("count", "size", "measured_memory", "measured_disk"),
+    [(1, 120 * 10**9, 2471e6, 423e6), (100, 10**9, 727e6, 105e6)],
+)
+def test_estimate_includes_stranded_fragments(count, size, measured_memory, measured_disk):
+    flow = make_flow("a", "b", count=count, size=size, lifetime=1800)
+    plan = build_run_config(make_scenario(both_ways("a", "b", 100, 110), [flow], end=3600)).plan
+    estimate = estimate_resources(plan, "virtual")
+    assert estimate.expected_memory_bytes == pytest.approx(measured_memory, rel=0.3)
+    assert estimate.expected_disk_bytes == pytest.approx(measured_disk, rel=0.3)
 
 
 def test_hosts_file_problems_are_listed_with_their_lines(tmp_path):

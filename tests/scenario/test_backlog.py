@@ -291,7 +291,6 @@ def test_continuation_delivers_all_parts_of_a_submission_or_none(
         assert read_submissions(run)["delivered"].n_unique() == 1
 
 
-@pytest.mark.xfail(strict=True)
 def test_parts_that_fill_the_destination_are_evicted(load_backlog, tmp_path):
     rows = "".join(
         f"earth,rover,earth,400 kB,{name}\nrelay,rover,earth,400 kB,{name}\n" for name in "ab"

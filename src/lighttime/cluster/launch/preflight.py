@@ -16,8 +16,9 @@ from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import EXPEDITED, HOUR, MINUTE, SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
-from lighttime.plan.settings import LtpSettings
+from lighttime.plan.settings import LtpSettings, Settings
 from lighttime.plan.units import describe_size
+from lighttime.protocol.routing.cost_tables import estimate_ring_size
 from lighttime.scenario.run_config import PayloadMode
 from lighttime.solvers.traffic_profile import sample_traffic
 
@@ -48,6 +49,9 @@ _MAX_NODE_MEMORY_GROWTH: Final = 4_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
 _AUDIT_WORKER_MEMORY: Final = 80_000_000
 _DISK_PER_AUDIT_WORKER: Final = 12_000_000
+# The memory and disk per fragment that waits at its source, and per distinct header of those.
+_FRAGMENT_COSTS: Final = (500, 150)
+_HEADER_COSTS: Final = (2200, 400)
 
 
 @dataclass(frozen=True)
@@ -58,6 +62,7 @@ class ResourceEstimate:
     expected_memory_bytes: int
     min_disk_bytes: int
     expected_disk_bytes: int
+    restart_disk_bytes: int  # if all nodes restart, and keep their old payloads while they catch up
 
 
 @dataclass(frozen=True)
@@ -109,11 +114,33 @@ def _estimate_payload_bytes(plan: Plan, transit_time: int) -> tuple[FloatArray, 
     return backlog, np.clip(queue, backlog, budgets[:, None]), in_transit
 
 
+def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
+    """Return each node's memory and disk for the fragments that wait at it as their source."""
+    costs = np.zeros((len(plan.nodes), 2))
+    sizes = [min(settings.max_bundle_size, flow.max_fragment_size) for flow in plan.flows]
+    pairs = [pair for pair in zip(plan.flows, sizes, strict=True) if pair[0].max_size > pair[1]]
+    if not pairs:
+        return costs
+    offered = np.zeros(len(plan.nodes))
+    for flow in plan.flows:
+        offered[flow.source.node] += flow.count_bytes(plan.end)
+    waiting_shares = _estimate_payload_bytes(plan, 0)[1].max(axis=1) / offered.clip(1)
+    for flow, fragment_size in pairs:
+        count = waiting_shares[flow.source.node] * flow.count_bytes(plan.end) / fragment_size
+        # The submissions of a periodic flow share their headers.
+        header_count = count if flow.submissions else min(count, flow.size / fragment_size)
+        costs[flow.source.node] += np.dot([count, header_count], [_FRAGMENT_COSTS, _HEADER_COSTS])
+    return costs
+
+
 class ResourceModel:
     """What is computed once for a plan, to estimate the needs of any set of its nodes."""
 
-    def __init__(self, plan: Plan, payload_mode: PayloadMode) -> None:
+    def __init__(
+        self, plan: Plan, payload_mode: PayloadMode, settings: Settings | None = None
+    ) -> None:
         self._plan = plan
+        self._fragment_costs = _estimate_fragment_costs(plan, settings or Settings())
         self._payload_mode = payload_mode
         hop_count, latency = sample_traffic(plan)
         range_count = sum(_count_ranges(flow, plan.end) for flow in plan.flows)
@@ -157,11 +184,14 @@ class ResourceModel:
         growth += _NEIGHBOR_MEMORY * int(self._neighbor_counts[list(nodes)].sum())
         # Most audit workers start when the nodes have ended.
         memory = max(_NODE_MEMORY * count + growth, _AUDIT_WORKER_MEMORY * worker_count)
-        memory += _MIRROR_MEMORY * mirror_count
+        fragment_memory, fragment_disk = map(int, self._fragment_costs[list(nodes)].sum(axis=0))
+        memory += _MIRROR_MEMORY * mirror_count + fragment_memory
+        memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
             self._plan.contacts.start
         )
         disk += _NODE_DISK["virtual"] * mirror_count + mirror_bytes
+        disk += fragment_disk + int((1 + _EXPORT_SHARE) * record_bytes + live)
         neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
@@ -169,16 +199,20 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * mirror_count,
             expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
-            expected_disk_bytes=disk + int((1 + _EXPORT_SHARE) * record_bytes + live),
+            expected_disk_bytes=disk,
+            restart_disk_bytes=disk + int(live),
         )
 
 
 def estimate_resources(
-    plan: Plan, payload_mode: PayloadMode = "real", nodes: Sequence[int] | None = None
+    plan: Plan,
+    payload_mode: PayloadMode = "real",
+    nodes: Sequence[int] | None = None,
+    settings: Settings | None = None,
 ) -> ResourceEstimate:
     """Estimate the peak needs of `nodes` (default: all) as processes on one machine."""
     nodes = range(len(plan.nodes)) if nodes is None else nodes
-    return ResourceModel(plan, payload_mode).estimate_nodes(nodes)
+    return ResourceModel(plan, payload_mode, settings).estimate_nodes(nodes)
 
 
 def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> PreflightResult:
@@ -218,4 +252,9 @@ def check_resources(estimate: ResourceEstimate, machine: Machine, name: str) -> 
         estimate.expected_disk_bytes,
         "use a larger disk, --payload virtual or a shorter --duration",
     )
+    if estimate.expected_disk_bytes <= machine.disk_bytes < estimate.restart_disk_bytes:
+        result.warnings.append(
+            f"{name} has {describe_size(machine.disk_bytes)} of free disk space, and the run may "
+            f"need about {describe_size(estimate.restart_disk_bytes)} if its nodes are restarted"
+        )
     return result

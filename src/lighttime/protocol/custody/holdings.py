@@ -6,6 +6,7 @@ from typing import Final
 
 from lighttime.ledger.schema import EXPIRE, FORWARD, HELD, QUEUE, RECOVER, RELEASE
 from lighttime.plan.constants import ALL_LINK_TYPES, BUNDLE_STORAGE_OVERHEAD, NEVER
+from lighttime.plan.flow_table import get_flow_table
 from lighttime.protocol.bp.header import (
     Header,
     count_within,
@@ -299,6 +300,11 @@ class Holding(Timer):
                 bundle_range.split(first - bundle_range.first)
             index += 1
         return selected
+
+    def get_first_part(self, sequence: int) -> tuple[int, int]:
+        """Return the stream and sequence that stand for all parts of a submission in a backlog."""
+        groups = get_flow_table(self._context.plan).parts.get(self.stream)
+        return groups[sequence][0] if groups and sequence in groups else (self.stream, sequence)
 
     def get_expiry(self, sequence: int) -> int:
         return self.first_expiry + (get_creation_time(self.header, sequence) - self.header.origin)

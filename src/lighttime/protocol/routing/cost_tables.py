@@ -46,6 +46,11 @@ _PHASE_STEP: Final = 55
 _HEADER_LENGTH: Final = 2  # key and length
 
 
+def estimate_ring_size(node_count: int) -> int:
+    """Return the bytes of each host's `TableRing`. Small plans can exceed it, up to 256 MiB."""
+    return _MAX_RING_LENGTH_PER_NODE * _ELEMENT_SIZE * node_count
+
+
 def _count_max_labels(min_entry_count: int) -> int:
     return _MIN_LABEL_COUNT + _LABELS_PER_ENTRY * min_entry_count
 
