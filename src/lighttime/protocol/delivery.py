@@ -191,7 +191,7 @@ class Delivery:
         assembly = self._assemblies.get(identity)
         if (
             assembly is None
-            or assembly.size >= assembly.header.total_length
+            or not self._is_incomplete(assembly)
             or bundle_range.holding not in assembly.holdings
         ):
             return False
@@ -231,11 +231,10 @@ class Delivery:
                 self._journal.record_delivery(stream, first, ranges[index + 1] - first)
 
     def _list_incomplete(self) -> list[Assembly]:
-        return [
-            assembly
-            for assembly in self._assemblies.values()
-            if assembly.size < assembly.header.total_length or assembly.header.stream in self._parts
-        ]
+        return [assembly for assembly in self._assemblies.values() if self._is_incomplete(assembly)]
+
+    def _is_incomplete(self, assembly: Assembly) -> bool:
+        return assembly.size < assembly.header.total_length or assembly.header.stream in self._parts
 
     def _deliver_assembly(self, stream: int, sequence: int) -> None:
         """Deliver a complete assembly. The parts of a submission in a backlog wait for the last."""
