@@ -4,6 +4,7 @@ import pytest
 
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, SECOND
+from lighttime.plan.errors import InputError
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from verification.fault_simulation import check_seed, merge_ledgers
@@ -123,6 +124,41 @@ def test_credit_ends_with_the_last_return_contact(algorithm):
         settings=[f"routing.algorithm={algorithm}"],
     )
     assert run.sum_field(schema.DELIVER, stream=1) == 24
+
+
+def run_opposing_backlogs(size, count, lifetime=10 * DAY_S):
+    options = {"submissions": [(0, size)] * count, "is_backlog": True, "lifetime": lifetime}
+    return run_scenario(
+        both_ways("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240),
+        [make_flow("orbiter", "earth", **options), make_flow("earth", "orbiter", **options)],
+        storage={"orbiter": 1_000_000, "earth": 1_000_000},
+    )
+
+
+@pytest.mark.parametrize(("size", "count"), [(64_000, 15), (64_400, 15), (120_000, 8)])
+def test_backlogs_that_leave_no_space_for_a_bundle_are_exchanged_in_fragments(size, count):
+    assert run_opposing_backlogs(size, count).sum_field(schema.DELIVER) == 2 * count
+
+
+def test_backlogs_that_leave_no_space_for_a_fragment_are_refused_unless_they_expire():
+    with pytest.raises(InputError, match="the backlog at 'orbiter' can never leave"):
+        run_opposing_backlogs(9744, 100)
+    assert run_opposing_backlogs(9744, 100, lifetime=DAY_S).sum_field(schema.EXPIRE)
+
+
+def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():
+    contacts = [
+        *both_ways("a", "b", 100, 5 * DAY_S, 1e6, 1320),
+        *(("b", "z", 0, DAY_S), ("z", "b", 0, 6 * HOUR_S)),
+    ]
+    run = run_scenario(
+        contacts,
+        [make_flow("a", "b", size=70_000), make_flow("b", "a", size=80_000, priority=BULK)],
+        storage={"a": 100_000, "b": 100_000},
+        settings=["routing.algorithm=cgr"],
+    )
+    assert count_exchanged(run)
+    assert run.sum_field(schema.DELIVER) == 2
 
 
 @pytest.mark.parametrize("seed", range(1, 9))

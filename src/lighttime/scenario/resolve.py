@@ -15,7 +15,11 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
-from lighttime.scenario.backlog import check_backlog_storage
+from lighttime.scenario.backlog import (
+    check_backlog_deadlock,
+    check_backlog_storage,
+    fragment_blocked_backlogs,
+)
 from lighttime.scenario.damage import (
     apply_fault,
     remove_reacquisitions,
@@ -142,6 +146,7 @@ def build_run_config(
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
     first_tables = revisions[0].routing_tables if revisions else routing_tables
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
+    plan = fragment_blocked_backlogs(plan, settings)
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
     for revision in revisions[1:]:
         revised_plan = replace(plan, contacts=revision.contacts)
@@ -150,6 +155,7 @@ def build_run_config(
         limits = np.array([flow.max_fragment_size for flow in flows], np.int64)
         revision.routing_tables[FRAGMENT_LIMITS_TABLE] = limits
     raise_problems(check_backlog_storage(scenario, plan, settings))
+    raise_problems(check_backlog_deadlock(scenario, plan, settings))
     return RunConfig(
         name=scenario.name,
         plan=plan,
