@@ -74,7 +74,7 @@ def run_with_restores(run_config, times):
 
 
 @pytest.mark.parametrize("generate", [generate_case, generate_congested_case, generate_listed_case])
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_restored_nodes_write_the_same_ledgers(generate, seed):
     payload_mode = "real" if seed % 2 else "virtual"
     run_config = build_run_config(generate(seed).scenario, payload_mode=payload_mode)

@@ -81,6 +81,10 @@ def test_bundles_for_an_ending_downlink_overtake_older_ones():
         (0, 0, 300_000, 500),
         (300, 30, 290_000, 250),
         (300, 30, 298_000, 260),
+        pytest.param(
+            *(300, 30, 300_000, 280),
+            marks=pytest.mark.xfail(strict=True, reason="269 arrive: blocks miss the free storage"),
+        ),
         (300, 30, 305_000, 260),
         (300, 30, 310_000, 280),
         (300, 30, 400_000, 360),

@@ -149,7 +149,7 @@ def test_waiting_fragments_stay_ranges(contact_start):
     assert len(ranges) <= 60
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(50))
 def test_shares_are_max_min_fair(seed):
     random = Random(seed)
     needs = {key: 10 ** random.randint(2, 6) for key in range(8)}

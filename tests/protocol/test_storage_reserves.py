@@ -33,6 +33,17 @@ def test_submissions_leave_one_expedited_bundle_and_transit_the_whole_expedited_
     assert budget.count_submittable(True, CHARGE, CHARGE) == 998
 
 
+@pytest.mark.xfail(strict=True, reason="K25: a source also keeps storage for its neighbors")
+@pytest.mark.parametrize("cause", ["full neighbor", "expedited submission"])
+def test_source_refuses_only_within_one_bundle_or_two_percent_of_its_store(cause):
+    budget = StorageBudget(CAPACITY, 20 * CHARGE)
+    if cause == "full neighbor":
+        budget.full_peers.add(1)
+    else:
+        budget.expedited_reserve = budget.expedited_charge = 50 * CHARGE
+    assert budget.count_submittable(False, CHARGE, CHARGE) >= 979
+
+
 def test_one_large_bundle_keeps_at_most_a_quarter_of_the_store():
     budget = StorageBudget(CAPACITY)
     budget.grow_headroom(900 * CHARGE)

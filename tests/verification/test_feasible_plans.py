@@ -17,6 +17,7 @@ from verification.feasible.validator import (
 )
 from verification.feasible.wide import generate_with_witness
 from verification.feasible.witness import Transfer
+from verification.feasible_plans import check_scenario
 
 SEEDS = (1, 3, 4, 5, 12)  # one of each shape
 generate_cached = cache(generate_with_witness)
@@ -28,6 +29,11 @@ def test_witness_of_a_wide_plan_is_valid(seed):
     assert 10 <= len(scenario.plan.nodes) <= 40
     assert witness
     validate_witness(scenario, witness)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_default_router_delivers_a_wide_plan(seed):
+    assert check_scenario(generate_cached(seed)[0]) == []
 
 
 def test_witnesses_use_every_feature():

@@ -94,24 +94,8 @@ def test_external_refusal_has_the_size_of_the_whole_bundle():
     assert list_causes([attempt, refusal], rows, []) == ["full budget"]
 
 
-@pytest.mark.parametrize(
-    ("changes", "is_delivered", "refused_priority", "expected_cause"),
-    [
-        ({}, False, BULK, "full budget"),
-        ({}, True, BULK, "violation"),
-        ({}, False, EXPEDITED, "violation"),
-        ({"size": 400_000}, False, BULK, "violation"),
-        ({"lifetime": 0}, False, BULK, "violation"),
-        ({"priority": BULK}, False, BULK, "violation"),
-        ({"destination": 1}, False, BULK, "violation"),
-    ],
-)
-def test_source_may_leave_space_for_one_undelivered_expedited_submission(
-    changes, is_delivered, refused_priority, expected_cause
-):
-    identity = {"stream": make_stream(schema.CLIENT_STREAM, 1, 0), "count": 1}
-    fields = {"size": 510_000, "lifetime": 1, "priority": EXPEDITED} | changes
-    rows = [STORE, *[make_row(schema.DELIVER, **identity)] * is_delivered]
-    rows.append(make_refusal_row(100, refused_priority))
-    peer_rows = [make_row(schema.ACCEPT, **identity, **fields)]
-    assert list_causes([ATTEMPT, FULL], rows, [], peer_rows) == [expected_cause]
+def test_undelivered_expedited_submission_justifies_no_refusal():
+    stream = make_stream(schema.CLIENT_STREAM, 1, 0)
+    fields = {"count": 1, "size": 510_000, "lifetime": 1, "priority": EXPEDITED}
+    peer_rows = [make_row(schema.ACCEPT, stream=stream, **fields)]
+    assert list_causes([ATTEMPT, FULL], [STORE, REFUSE], [], peer_rows) == ["violation"]

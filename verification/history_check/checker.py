@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -128,11 +128,16 @@ class HistoryChecker:
         yield from self._check_reports(labels)
         yield from self._check_extractions()
 
-    def find_priority_violations(self) -> Iterator[Violation]:
-        """Valid only if each route has one path, on which no segment is lost."""
+    def find_priority_violations(self, interrupted_ids: Container[str] = ()) -> Iterator[Violation]:
+        """Valid only if each route has one path, on which no segment is lost.
+
+        The expedited bundles in `interrupted_ids` needed a retransmission, and are not judged.
+        """
         transits = []
         for label, receipt in self._receipts.items():
             attempt = self._attempts[label][0]
+            if attempt.priority == "expedited" and receipt.bundle_id in interrupted_ids:
+                continue
             _, delivery = self._deliveries.get(label, [("", None)])[0]
             if delivery and not isinstance(delivery, records.Received):  # it has no plan time
                 continue

@@ -93,9 +93,7 @@ class FaultInjector:
             faults.append((f"kill {name}", partial(self._kill_service, group)))
             faults.append((f"pause {name}", partial(self._pause_service, group)))
         if self._options.full_relay:
-            # On several hosts, a paced run's nodes restart with their coordinator.
-            excluded = NODE_RESTART_FAULTS + ("kill coordinator",) * (len(system.daemons) > 1)
-            return [fault for fault in faults if fault[0] not in excluded]
+            return [fault for fault in faults if fault[0] not in NODE_RESTART_FAULTS]
         return faults
 
     def _run_repairs(self, duration: float) -> None:

@@ -10,8 +10,8 @@ import numpy as np
 from lighttime.emulator.tcpcl.addressing import map_external_nodes
 from lighttime.ledger import schema
 from lighttime.ledger.columns import ROW_COLUMN, TIME_COLUMN
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER, SECOND
-from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, choose_fragment_size
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, SECOND
+from lighttime.plan.fragments import MIN_FRAGMENT_SIZE
 from lighttime.plan.model import IntArray
 from lighttime.scenario.run_config import RunConfig
 from verification.history_check import records
@@ -19,25 +19,15 @@ from verification.history_check.checker import REFUSALS, Violation
 from verification.history_check.disks import Interval
 from verification.history_check.workload import generate_payload
 
-MAX_SLOT_COUNT = 3  # that submissions leave beside a full neighbor
 
-
-def _compute_max_charge(size, fragment_size=MIN_FRAGMENT_SIZE):
-    """Return the most storage that `size` bytes take in fragments of `fragment_size`."""
-    return size + BUNDLE_STORAGE_OVERHEAD * (size // fragment_size + 1)
+def _compute_max_charge(size):
+    """Return the storage that `size` bytes take in the smallest fragments."""
+    return size + BUNDLE_STORAGE_OVERHEAD * (size // MIN_FRAGMENT_SIZE + 1)
 
 
 def _get_field(ledger: IntArray, kind: int, name: str) -> IntArray:
     """Return the field `name` of each record of `kind`, and 0 for the other records."""
     return np.where(ledger[1] == kind, ledger[2 + schema.FIELDS[kind].index(name)], 0)
-
-
-def _list_client_rows(ledger: IntArray, kind: int, *names: str) -> list[list[int]]:
-    """Return the time, `stream`, `first` and fields `names` of the clients' records of `kind`."""
-    stream_kinds = _get_field(ledger, kind, "stream") >> schema.STREAM_KIND_SHIFT
-    selected = ledger[:, stream_kinds == schema.CLIENT_STREAM]
-    fields = [_get_field(selected, kind, name) for name in ("stream", "first", *names)]
-    return np.column_stack([selected[0], *fields]).tolist()
 
 
 def _list_flow_offers(ledger: IntArray) -> IntArray:
@@ -82,8 +72,6 @@ class RefusalChecker:
     ) -> None:
         self._run_config = run_config
         self._read_ledger = read_ledger
-        self._get_ledger = cache(self._read_ordered_ledger)
-        self._source_nodes: set[int] = set()  # of the submitters
         self._get_full_intervals = cache(list_full_intervals)
         self._get_unmatched_sizes = cache(self._count_budget_refusals)
         self._node_indexes = {
@@ -94,7 +82,6 @@ class RefusalChecker:
         self.cause_counts: Counter[str] = Counter()
 
     def find_violations(self, history: records.History) -> Iterator[Violation]:
-        self._source_nodes = {self._get_node(eid) for role, eid in history if role == "submit"}
         for events in history.values():
             attempts = {}
             for index, event in enumerate(events):
@@ -159,7 +146,7 @@ class RefusalChecker:
         )
 
     def _compute_min_limit(self, node: int) -> float:
-        """Return the storage use up to which docs/flow-control.md lets `node` refuse nothing."""
+        """Return the storage use up to which `node` must refuse nothing."""
         plan = self._run_config.plan
         capacity = plan.nodes[node].bundle_capacity
         reserve = 0.02 * capacity + 8 * BUNDLE_STORAGE_OVERHEAD
@@ -169,52 +156,22 @@ class RefusalChecker:
             )
             reserve += 2 * _compute_max_charge(max(sizes, default=0))
         slot_size = self._run_config.settings.max_bundle_size + BUNDLE_STORAGE_OVERHEAD
-        return capacity - min(capacity / 2, max(reserve, MAX_SLOT_COUNT * slot_size))
-
-    def _list_expedited_charges(self, node: int) -> IntArray:
-        """Return the start times, end times and charges of clients' expedited traffic for `node`.
-
-        A submission ends at its delivery or expiry.
-        """
-        ledger = self._get_ledger(node)
-        delivery_times = {
-            (stream, sequence): time
-            for time, stream, first, count in _list_client_rows(ledger, schema.DELIVER, "count")
-            for sequence in range(first, first + count)
-        }
-        plan, max_bundle_size = self._run_config.plan, self._run_config.settings.max_bundle_size
-        names = ("size", "lifetime", "destination", "priority")
-        rows = []
-        for source in self._source_nodes - {node}:
-            acceptances = _list_client_rows(self._get_ledger(source), schema.ACCEPT, *names)
-            for time, stream, first, size, lifetime, destination, priority in acceptances:
-                if size and (destination, priority) == (node, EXPEDITED):
-                    end_time = min(time + lifetime, delivery_times.get((stream, first), NEVER))
-                    fragment_size = choose_fragment_size(plan, max_bundle_size, source, node, size)
-                    rows.append((time, end_time, _compute_max_charge(size, fragment_size)))
-        return np.array(rows, np.int64).reshape(-1, 3).T
+        return capacity - min(capacity / 2, max(reserve, slot_size))
 
     def _count_budget_refusals(self, node: int) -> Counter[int]:
         """Count, by size, the client submissions that `node` refused while they did not fit."""
-        ledger = self._get_ledger(node)
+        ledger = self._read_ordered_ledger(node)
         storage_use = _compute_storage_use(ledger)
         end_rows, counts, sizes, creation_times, intervals = _list_flow_offers(ledger)
         charges = _compute_max_charge(sizes)
         stream_kinds = _get_field(ledger, schema.REFUSE, "stream") >> schema.STREAM_KIND_SHIFT
         refused_sizes = _get_field(ledger, schema.REFUSE, "size")
         min_limit = self._compute_min_limit(node)
-        is_expedited = _get_field(ledger, schema.REFUSE, "priority") == EXPEDITED
-        capacity = self._run_config.plan.nodes[node].bundle_capacity
-        start_times, end_times, expedited_charges = self._list_expedited_charges(node)
         refusal_counts = Counter()
         for row in np.flatnonzero(stream_kinds == schema.CLIENT_STREAM):
             created_counts = np.clip((ledger[0, row] - creation_times) // intervals + 1, 0, counts)
             pending_charge = (created_counts * charges)[end_rows > row].sum()
             size = int(refused_sizes[row])
-            limit = min_limit
-            if not is_expedited[row]:  # it leaves space for one undelivered expedited submission
-                is_undelivered = (start_times <= ledger[0, row]) & (ledger[0, row] < end_times)
-                limit = min(limit, capacity - expedited_charges[is_undelivered].max(initial=0))
-            if storage_use[row] + pending_charge + _compute_max_charge(size) > limit:
+            if storage_use[row] + pending_charge + _compute_max_charge(size) > min_limit:
                 refusal_counts[size] += 1
         return refusal_counts
