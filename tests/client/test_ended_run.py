@@ -5,10 +5,10 @@ from random import Random
 import pytest
 
 from lighttime.client import Client, EndpointBusyError
-from lighttime.client.held_bundles import export_held_bundles
 from tests.client.test_send_recv import read_files
 from tests.support.cluster import TIMEOUT_S, wait_until
 from tests.support.commands import capture_command, run_main
+from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_fault, make_scenario
 from tests.support.stores import damage_payload
@@ -59,7 +59,7 @@ def test_bundles_and_reports_can_be_fetched_after_a_stop(tmp_path, capsys):
     # A run on several hosts has exported files instead of stores.
     exported = shutil.copytree(run.directory, tmp_path / "exported")
     for index, node in enumerate(summary["nodes"]):
-        export_held_bundles(exported / "nodes" / node["name"], exported, index)
+        write_held_files(exported, index, node["name"])
     for directory in (exported / "nodes", tmp_path / "all"):
         shutil.rmtree(directory)
     assert capture_command(capsys, "extract", exported, "--out", tmp_path / "all") == (0, output)

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from lighttime.client import Client, EndpointBusyError, Receiver, output_directory
 from lighttime.client.held_bundles import (
-    export_held_bundles,
     get_index_path,
     load_held_bundles,
 )
@@ -23,6 +22,7 @@ from lighttime.protocol.bp.header import list_header_fields
 from tests.client.test_send_recv import SimulatedKill, read_files
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import capture_command, run_main
+from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
 
@@ -114,6 +114,25 @@ def test_kill_at_any_system_call_repeats_and_skips_nothing(
     assert call_count > 10
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.xfail(strict=True, reason="a link that was removed looks like one that was never made")
+def test_kill_repeats_no_removed_file_without_the_rename_flag(tmp_path, monkeypatch):
+    test_kill_at_any_system_call_repeats_and_skips_nothing(
+        tmp_path, monkeypatch, consume_files, has_rename_flag=False
+    )
+
+
+@pytest.mark.parametrize("stem", ["é" * 125, "a" + "€" * 83, "😀" * 62])
+def test_colliding_name_is_truncated_between_characters(tmp_path, stem):
+    bundles = [SimpleNamespace(**{**vars(bundle), "name": f"{stem}.raw"}) for bundle in BUNDLES]
+    (tmp_path / f"{stem}.raw").touch()
+    with OutputDirectory(tmp_path, "mailbox") as output:
+        names = output.start_saving(bundles, lambda bundle: [bundle.payload]).result()
+    for index, name in enumerate(names, 1):
+        assert 252 <= len(name.encode()) <= 255
+        assert stem.startswith(name.removesuffix(f".{index}.raw"))
+
+
 def test_second_process_cannot_stage_the_same_mailbox(tmp_path):
     with OutputDirectory(tmp_path, "mailbox"), OutputDirectory(tmp_path, "another"):
         for _ in range(2):
@@ -173,7 +192,7 @@ def test_extract_fails_if_a_fragment_is_gone(tmp_path, capsys):
         with Client(run.directory) as client:
             client.submit("rover", "earth", bytes(3_000_000))
         run.stop()
-    export_held_bundles(run.directory / "nodes/rover", run.directory, 0)
+    write_held_files(run.directory, 0, "rover")
     index = load_held_bundles(run.directory, 0, "rover").index
     assert index.copies.pop().header.offset
     content = msgspec.msgpack.encode(replace(index, checksum=""), enc_hook=list_header_fields)

@@ -67,6 +67,7 @@ class HeldRun:
         submit_contents(self.directory)
         command.kill()
         self.hosts = find_local_hosts(testbed.directory)
+        self.hosts_path = testbed.write_hosts_file(list(self.daemons.values()))
         (self.store,) = testbed.directory.glob("*/runs/*/nodes/rover")
 
     def close_nodes(self):
@@ -139,12 +140,12 @@ def test_concurrent_exports_give_every_launcher_intact_files(held_run, tmp_path)
 
     expected = collect_results(tmp_path / "reference")
     # A download that began before an export keeps reading the complete file.
-    with (held_run.store.parents[1] / "held/00000.payload").open("rb") as download:
+    with (held_run.store.parents[1] / "held/00000.index").open("rb") as download:
         with ThreadPoolExecutor(3) as executor:
             directories = [tmp_path / f"launcher-{index}" for index in range(3)]
             assert list(executor.map(collect_results, directories)) == [expected] * 3
         assert not os.fstat(download.fileno()).st_nlink
-        assert download.read() == expected["00000.payload"]
+        assert download.read() == expected["00000.index"]
 
 
 def test_damaged_held_files_are_fetched_again_and_never_acknowledged(held_run, tmp_path):
@@ -166,6 +167,52 @@ def test_damaged_held_files_are_fetched_again_and_never_acknowledged(held_run, t
     assert "00000.payload" in held_run.run_command("recv", *options, expected_status=2)
     (held_directory / "00000.payload").write_bytes(b"".join(CONTENTS.values()))
     held_run.run_command("recv", *options)
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_export_needs_no_disk_space_for_the_payloads(held_run, tmp_path):
+    host_directory = held_run.store.parents[1] / "held"
+    host_directory.mkdir()
+    (host_directory / "00000.payload").write_bytes(bytes(100_000))  # a failed export of 0.3.0
+    held_run.run_command("stop")
+    assert sum(path.stat().st_size for path in host_directory.iterdir()) < 10_000
+    held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+@pytest.mark.parametrize("is_store_damaged", [False, True])
+def test_interrupted_fetch_is_completed(held_run, tmp_path, is_store_damaged):
+    held_run.run_command("stop")
+    (held_run.directory / "held/00000.payload").unlink()
+    if is_store_damaged:
+        damage_payload(held_run.store, CONTENTS["first"][1000:1100])
+    held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered(held_run, tmp_path):
+    options = ("--endpoint", "rover", "--out", tmp_path / "out")
+    held_run.run_command("stop")
+    held_run.run_command("recv", *options, "--count", 1)
+    shutil.rmtree(held_run.directory)
+    held_run.run_command("resume", "--hosts", held_run.hosts_path)
+    assert "collected this run first" in held_run.run_command("recv", *options, expected_status=2)
+    assert list(read_files(tmp_path / "out")) == ["first"]
+    held_run.run_command("extract", "--out", tmp_path / "extracted")
+    assert read_files(tmp_path / "extracted") == CONTENTS
+    (held_run.directory / "acknowledged/unknown").unlink()
+    held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "again")
+    assert read_files(tmp_path / "again") == CONTENTS
+
+
+def test_directory_that_collects_again_or_first_serves_receivers(held_run, tmp_path):
+    held_run.close_nodes()
+    shutil.rmtree(held_run.directory)
+    held_run.run_command("resume", "--hosts", held_run.hosts_path)
+    update_manifest(held_run.directory, is_audited=False)
+    os.truncate(held_run.directory / "held/00000.payload", 0)
+    assert "collecting the results again" in held_run.run_command("resume")
+    held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "out")
     assert read_files(tmp_path / "out") == CONTENTS
 
 

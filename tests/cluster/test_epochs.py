@@ -29,7 +29,8 @@ def test_node_follows_its_store_to_a_renamed_host():
         HostInventory("b", 0, 0, {1: 0}),
     ]
     hosts = [A, HostEntry("127.0.0.1", 3, "new"), HostEntry("127.0.0.1", 2, "renamed")]
-    assert plan_epoch(UNMIRRORED, hosts, inventories, DETACHED).node_hosts == [0, 2]
+    layout = plan_epoch(UNMIRRORED, hosts, inventories, DETACHED)
+    assert (layout.node_hosts, layout.has_stores) == ([0, 2], True)
 
 
 @pytest.mark.parametrize("is_active", [True, False])

@@ -74,12 +74,14 @@ def extract_command(
         )
     for entry in inventory.reports.values():
         print(describe_report(converter.build_report(entry)))
-    for problem in group_messages(inventory.problems):
+    # No store of a failed run is closed.
+    problems = inventory.problems + (inventory.outdated_stores if manifest.closed_nodes else [])
+    for problem in group_messages(problems):
         print(f"error: {problem}", file=sys.stderr)
     if not manifest.closed_nodes:
         message = "the run has failed, so a store may be outdated and bundles may be missing"
         print(f"error: {message}: {manifest.failure}", file=sys.stderr)
-    if unsaved_count or inventory.problems or not manifest.closed_nodes:
+    if unsaved_count or problems or not manifest.closed_nodes:
         raise typer.Exit(1)
     if not inventory.submissions and not inventory.reports:
         print(f"{run_directory} holds no client bundle and no unread report.")

@@ -3,22 +3,29 @@
 import fcntl
 import os
 from collections import defaultdict
+from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
-from typing import Final
 
+from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
 from lighttime.client.errors import EndpointBusyError
 from lighttime.client.held_bundles import HeldBundles, HeldCopy, load_held_bundles
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
+from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import attribute_errors, sync_path
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.mailbox import Mailbox, register_external_bundle
 from lighttime.protocol.ranges import find_present
+from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.file_io import create_directory
 
-# Has one file per mailbox, with the last number acknowledged since the run's end.
-ACKNOWLEDGED_DIRECTORY_NAME: Final = "acknowledged"
 Identity = tuple[int, int]  # the stream and the sequence number of a submission
+
+
+def _get_key(copy: HeldCopy) -> tuple[int, int, int]:
+    """Return what all copies of a fragment have in common."""
+    return copy.header.stream, copy.sequence, copy.header.offset
 
 
 class EndedNode(MailboxReader):
@@ -28,11 +35,13 @@ class EndedNode(MailboxReader):
         self, run_directory: Path, node: int, node_name: str, held: HeldBundles | None = None
     ) -> None:
         self.held = held or load_held_bundles(run_directory, node, node_name)
+        self._run_directory = run_directory
         self._directory = run_directory / ACKNOWLEDGED_DIRECTORY_NAME
         self._node = node
         self._node_name = node_name
         self._journal = Journal(self.held.index.mailbox_values)
         self._claimed_fd = -1
+        self._intact_gaps: dict[tuple[int, int, int], tuple[int, ...]] = {}  # by `_get_key`
         self._copies: dict[Identity, dict[int, HeldCopy]] = defaultdict(dict)  # then by offset
         for copy in sorted(
             self.held.index.copies, key=lambda c: (c.header.origin, c.header.offset)
@@ -64,6 +73,17 @@ class EndedNode(MailboxReader):
             ) from None
         sync_path(self._directory)
         self.remove_acknowledged(kind, service)
+        mailbox, marker_path = (
+            self.get_mailbox(kind, service),
+            self._directory / UNKNOWN_MARKER_NAME,
+        )
+        if marker_path.exists() and mailbox.get_last_number() > mailbox.get_acknowledged_number():
+            self.close()
+            raise InputError(
+                f"another run directory collected this run first, and only it records which {kind} "
+                f"of {self._node_name}:{service} were acknowledged since the run's end. `lighttime "
+                f"extract` saves all of them; to receive them here, delete {marker_path}"
+            )
 
     def remove_acknowledged(self, kind: MailboxKind, service: int) -> list[tuple[int, ...]]:
         """Remove and return the entries that receivers have acknowledged since the run's end."""
@@ -95,11 +115,54 @@ class EndedNode(MailboxReader):
             mailbox.acknowledge(number)
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:
-        return [(copy.header, copy.gaps) for copy in self._copies[stream, sequence].values()]
+        return [(c.header, self._find_gaps(c)) for c in self._copies[stream, sequence].values()]
 
     def read_fragment(self, fragment: Fragment, sequence: int) -> memoryview | None:
-        header = fragment[0]
-        return self.held.read_payload(self._copies[header.stream, sequence][header.offset])
+        header, gaps = fragment
+        copies = self._read_intact_copies(self._copies[header.stream, sequence][header.offset])
+        return next((payload for copy, payload in copies if copy.gaps == gaps), None)
+
+    def _find_gaps(self, copy: HeldCopy) -> tuple[int, ...]:
+        """Return the gaps of the first intact copy of a fragment; another node's may differ."""
+        if copy.header.green_length and _get_key(copy) not in self._intact_gaps:
+            gaps = next((intact.gaps for intact, _ in self._read_intact_copies(copy)), copy.gaps)
+            self._intact_gaps[_get_key(copy)] = gaps
+        return self._intact_gaps.get(_get_key(copy), copy.gaps)
+
+    def _read_intact_copies(self, copy: HeldCopy) -> Iterator[tuple[HeldCopy, memoryview]]:
+        """Yield this node's `copy` and then those of other nodes, omitting the damaged ones.
+
+        An acknowledgement discards every copy, so if a node that may have one cannot be read, the
+        iteration ends with `InputError`.
+        """
+        if (payload := self.held.read_payload(copy)) is not None:
+            yield copy, payload
+        copies, problems = self._other_copies
+        for held, other in copies.get(_get_key(copy), []):
+            if (payload := held.read_payload(other)) is not None:
+                yield other, payload
+        if problems:
+            raise InputError(f"a payload at node {self._node_name} is damaged", *problems)
+
+    @cached_property
+    def _other_copies(
+        self,
+    ) -> tuple[dict[tuple[int, int, int], list[tuple[HeldBundles, HeldCopy]]], list[str]]:
+        """The other nodes' copies for this node, by `_get_key`, and the errors of reading them."""
+        copies = defaultdict(list)
+        problems: list[str] = []
+        for index, node in enumerate(load_run_config(self._run_directory / "input").plan.nodes):
+            if index == self._node:
+                continue
+            try:
+                held = load_held_bundles(self._run_directory, index, node.name)
+            except InputError as error:
+                problems += error.problems
+                continue
+            for copy in held.index.copies:
+                if copy.header.destination == self._node and copy.header.subject is None:
+                    copies[_get_key(copy)].append((held, copy))
+        return copies, problems
 
     def _is_ready(self, copies: list[HeldCopy]) -> bool:
         """Return whether a submission is complete, unexpired and not handed over yet."""

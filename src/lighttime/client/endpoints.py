@@ -16,6 +16,9 @@ from lighttime.transport.sockets import HANDSHAKE_TIMEOUT_SECONDS, connect_socke
 
 ENDPOINTS_FILE_NAME: Final = "endpoints.json"
 MANIFEST_FILE_NAME: Final = "run.json"
+# Has one file per mailbox, with the last number acknowledged since the run's end.
+ACKNOWLEDGED_DIRECTORY_NAME: Final = "acknowledged"
+UNKNOWN_MARKER_NAME: Final = "unknown"  # exists there if another run directory has those files
 
 RecordT = TypeVar("RecordT")
 

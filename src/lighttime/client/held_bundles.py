@@ -4,13 +4,16 @@ On one machine they are read from the node's store, which is never changed. A re
 them to two files, which the launcher collects. See docs/storage.md.
 """
 
+import os
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final, Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from lighttime.client.endpoints import MANIFEST_FILE_NAME, read_run_identity
 from lighttime.emulator.payload_verifier import match_red_part, zero_gaps
 from lighttime.ledger.checksum import CHECKSUM_PLACEHOLDER, has_valid_checksum, write_checksum
 from lighttime.ledger.schema import CLIENT_STREAM
@@ -20,10 +23,13 @@ from lighttime.protocol.bp.header import Header, get_stream_kind, list_header_fi
 from lighttime.protocol.bp.report_subject import ReportSubject
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store import layout, log_format
-from lighttime.store.errors import StoreError
+from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import read_padded
+from lighttime.store.identity import ReplicaIdentity, read_identity
 from lighttime.store.log_format import Piece
+from lighttime.store.payload_ranges import RANGES_SUFFIX, ZERO_POSITION, PayloadRanges
 from lighttime.store.pieces import PieceTable, compute_pieces, find_damaged_pieces
+from lighttime.store.watermark import read_watermark
 
 HELD_DIRECTORY_NAME: Final = "held"
 
@@ -48,6 +54,7 @@ class HeldIndex(msgspec.Struct):
     delivered: dict[int, list[int]]  # as in `Delivery`, for client streams
     copies: list[HeldCopy]
     format_version: Literal[1] = 1
+    identity: ReplicaIdentity | None = None  # of the store
     checksum: str = ""  # of the exported file; releases up to 0.3.0 wrote none
 
 
@@ -56,6 +63,7 @@ class HeldBundles:
     index: HeldIndex
     payload_path: Path
     is_exported: bool = False
+    outdated_reason: str = ""  # set if the store is not the one that its node closed last
 
     def read_payload(self, copy: HeldCopy) -> memoryview | None:
         """Return the verified payload of `copy` with zeros in its gaps, or None.
@@ -85,11 +93,12 @@ def _is_client_stream(stream: int) -> bool:
     return get_stream_kind(abs(stream)) == CLIENT_STREAM
 
 
-def _read_store(store_directory: Path) -> HeldBundles:
+def _read_store(store_directory: Path, required_sequence: int) -> HeldBundles:
     files_directory = store_directory / layout.CURRENT_NAME
     records: list[bytes] = []
     pieces = PieceTable()
-    for frame in layout.read_active_segment(files_directory)[1].frames:
+    frames = layout.read_active_segment(files_directory)[1].frames
+    for frame in frames:
         log_format.apply_records(records, frame)
         pieces = pieces.apply_frame(frame)
     state = DurableState(records)
@@ -106,8 +115,26 @@ def _read_store(store_directory: Path) -> HeldBundles:
         {n: value for n, value in state.values.items() if n.startswith(("bundles/", "reports/"))},
         {stream: ranges for stream, ranges in state.delivered.items() if _is_client_stream(stream)},
         copies,
+        identity=read_identity(store_directory),
     )
-    return HeldBundles(index, files_directory / layout.PAYLOAD_NAME)
+    reason = ""
+    if "closed" not in state.values or frames[-1].sequence < required_sequence:
+        reason = (
+            f"{store_directory} is outdated or truncated: its log ends at frame "
+            f"{frames[-1].sequence}, before the node's last commit"
+        )
+    return HeldBundles(index, files_directory / layout.PAYLOAD_NAME, outdated_reason=reason)
+
+
+def _describe_foreign_index(index: HeldIndex, run_directory: Path, node: int) -> str:
+    """Say whose `index` is, or return "" if nothing shows that it is not that of `node`."""
+    if (identity := index.identity) is None:
+        return ""
+    has_manifest = (run_directory / MANIFEST_FILE_NAME).exists()
+    run_id = read_run_identity(run_directory).run_id if has_manifest else identity.run_id
+    if (identity.run_id, identity.node) == (run_id, node):
+        return ""
+    return f"holds node {identity.node} of run {identity.run_id}; expected node {node} of {run_id}"
 
 
 def get_index_path(run_directory: Path, node: int) -> Path:
@@ -118,26 +145,39 @@ def get_payload_path(run_directory: Path, node: int) -> Path:
     return get_index_path(run_directory, node).with_suffix(".payload")
 
 
-def export_held_bundles(store_directory: Path, run_directory: Path, node: int) -> list[HeldCopy]:
-    """Copy what clients can still fetch from the store of `node` to `run_directory`.
+def export_held_bundles(
+    store_directory: Path, run_directory: Path, node: int, *, has_ended: bool = True
+) -> list[HeldCopy]:
+    """Write the index of `node` to `run_directory`, and the `PayloadRanges` of its payload file.
 
     Return the copies whose payloads are damaged. The caller excludes concurrent exports.
     """
-    held = _read_store(store_directory)
-    index_path, path = get_index_path(run_directory, node), get_payload_path(run_directory, node)
+    required_sequence = read_watermark(layout.get_watermark_path(run_directory, node))
+    held = _read_store(store_directory, required_sequence)
+    if has_ended and held.outdated_reason:
+        raise CorruptStoreError(held.outdated_reason)
+    index_path = get_index_path(run_directory, node)
     index_path.parent.mkdir(0o700, exist_ok=True)
     partial_path = index_path.with_suffix(".partial")
     copies, damaged_copies = [], []
-    with replace_file(path, temporary_path=partial_path), partial_path.open("wb") as file:
-        for copy in held.index.copies:
-            payload = held.read_payload(copy)
-            if payload is None:
-                copies.append(replace(copy, position=-1, pieces=[]))
-                damaged_copies.append(copy)
-                continue
-            pieces = compute_pieces(file.tell(), payload) if copy.header.green_length else []
-            copies.append(replace(copy, position=file.tell(), pieces=pieces))
-            file.write(payload)
+    exported = PayloadRanges(os.fsencode(held.payload_path.absolute()), [])
+    position = 0
+    for copy in held.index.copies:
+        payload = held.read_payload(copy)
+        if payload is None:
+            copies.append(replace(copy, position=-1, pieces=[]))
+            damaged_copies.append(copy)
+            continue
+        pieces = compute_pieces(position, payload) if copy.header.green_length else []
+        copies.append(replace(copy, position=position, pieces=pieces))
+        position += len(payload)
+        for number, (start, end) in enumerate(pairwise((0, *copy.gaps, len(payload)))):
+            is_gap = number % 2
+            exported.ranges.append(
+                (ZERO_POSITION if is_gap else copy.position + start, end - start)
+            )
+    with replace_file(index_path.with_suffix(RANGES_SUFFIX), temporary_path=partial_path):
+        partial_path.write_bytes(msgspec.msgpack.encode(exported))
     index = replace(held.index, copies=copies, checksum=CHECKSUM_PLACEHOLDER)
     with replace_file(index_path, temporary_path=partial_path):
         partial_path.write_bytes(msgspec.msgpack.encode(index, enc_hook=list_header_fields))
@@ -161,6 +201,8 @@ def _read_export(run_directory: Path, node: int) -> HeldBundles:
         raise DamagedExportError(f"{path}: {error}") from error
     if index.checksum and not has_valid_checksum(path):
         raise DamagedExportError(f"{path}: the file's checksum is wrong")
+    if problem := _describe_foreign_index(index, run_directory, node):
+        raise DamagedExportError(f"{path}: {problem}")
     return HeldBundles(index, get_payload_path(run_directory, node), is_exported=True)
 
 
@@ -176,11 +218,20 @@ def describe_export_damage(run_directory: Path, node: int) -> str:
     return ""
 
 
-def load_held_bundles(run_directory: Path, node: int, node_name: str) -> HeldBundles:
+def load_held_bundles(
+    run_directory: Path, node: int, node_name: str, *, accepts_outdated: bool = False
+) -> HeldBundles:
     try:
         if get_index_path(run_directory, node).exists() or not (run_directory / "nodes").exists():
             return _read_export(run_directory, node)
-        return _read_store(layout.get_store_directory(run_directory, node_name))
+        directory = layout.get_store_directory(run_directory, node_name)
+        required_sequence = read_watermark(layout.get_watermark_path(run_directory, node))
+        held = _read_store(directory, required_sequence)
+        if problem := _describe_foreign_index(held.index, run_directory, node):
+            raise StoreError(f"{directory} {problem}")
+        if held.outdated_reason and not accepts_outdated:
+            raise CorruptStoreError(held.outdated_reason)
+        return held
     except (StoreError, OSError, DamagedExportError) as error:
         raise InputError(
             f"{run_directory}: cannot read the bundles of node {node_name}: {error}"

@@ -25,10 +25,12 @@ class Inventory:
     """Joins the copies at all `nodes`, since a submission's fragments may be at several.
 
     `problems` describes the nodes whose stores cannot be read; they count as empty.
+    `outdated_stores` describes those that were read, but lack their node's last commit.
     """
 
     def __init__(self, run_directory: Path, nodes: Sequence[Node]) -> None:
         self.problems: list[str] = []
+        self.outdated_stores: list[str] = []
         self._nodes = [self._open_node(run_directory, i, node.name) for i, node in enumerate(nodes)]
         # The node, service and number of each unacknowledged entry of a bundle mailbox.
         self._entries: dict[Identity, tuple[int, int, int]] = {}
@@ -47,6 +49,7 @@ class Inventory:
         for index, copy in copies:
             self._add_copy(index, copy)
         self._remove_repetitions()
+        self._remove_damaged_copies()
 
     def number_submissions(self) -> dict[tuple[int, int], dict[int, Identity]]:
         """Return the submissions by destination node and service, and then by number.
@@ -88,10 +91,12 @@ class Inventory:
 
     def _open_node(self, run_directory: Path, node: int, node_name: str) -> EndedNode:
         try:
-            held = load_held_bundles(run_directory, node, node_name)
+            held = load_held_bundles(run_directory, node, node_name, accepts_outdated=True)
         except InputError as error:
             self.problems += error.problems
             held = HeldBundles(HeldIndex(0, {}, {}, []), run_directory)
+        if held.outdated_reason:
+            self.outdated_stores.append(held.outdated_reason)
         return EndedNode(run_directory, node, node_name, held)
 
     def _read_copy(self, node: int, copy: HeldCopy) -> memoryview | None:
@@ -134,6 +139,13 @@ class Inventory:
             for _, copy in self.submissions[identity].get(0, [])[:1]:
                 if not self._nodes[copy.header.destination].register_copy(copy):
                     del self.submissions[identity]
+
+    def _remove_damaged_copies(self) -> None:
+        """Ensure that the first copy of each fragment has the gaps of an intact one, if any is."""
+        for fragments in self.submissions.values():
+            for copies in fragments.values():
+                while len({c.gaps for _, c in copies}) > 1 and self._read_copy(*copies[0]) is None:
+                    del copies[0]
 
     def _is_acknowledged(self, kind: MailboxKind, identity: Identity, node: int) -> bool:
         """What `node` has delivered, and has in no mailbox, was acknowledged during the run."""

@@ -49,12 +49,13 @@ def choose_file_name(bundle: Bundle) -> str:
 
 def _generate_candidates(name: str) -> Iterator[str]:
     """Yield "STEM.1.EXTENSION", "STEM.2.EXTENSION" and so on."""
-    stem, extension = os.path.splitext(os.fsencode(name))
-    if len(extension) > _MAX_EXTENSION_SIZE:
-        stem, extension = stem + extension, b""
+    stem, extension = os.path.splitext(name)
+    if len(os.fsencode(extension)) > _MAX_EXTENSION_SIZE:
+        stem, extension = name, ""
     for index in itertools.count(1):
-        suffix = b".%d%s" % (index, extension)
-        yield os.fsdecode(stem[: MAX_NAME_SIZE - len(suffix)] + suffix)
+        while len(os.fsencode(candidate := f"{stem}.{index}{extension}")) > MAX_NAME_SIZE:
+            stem = stem[:-1]
+        yield candidate
 
 
 def _get_prefix(mailbox_name: str) -> str:

@@ -149,7 +149,12 @@ class BundleReceiver(Receiver[Bundle]):
         if offset := len(bundle.payload):
             yield bundle.payload
         while is_intact and offset < bundle.size:
-            _, chunk = self._call_node(Download(*self._mailbox, bundle.number, offset))
+            try:
+                _, chunk = self._call_node(Download(*self._mailbox, bundle.number, offset))
+            except NodeDownError:
+                if self._is_continuous:  # it waits for any downtime, as in `receive_many`
+                    continue
+                raise
             if is_intact := bool(chunk):
                 offset += len(chunk)
                 yield chunk

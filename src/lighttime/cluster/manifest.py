@@ -33,6 +33,7 @@ class Manifest(msgspec.Struct, frozen=True):
     has_finished: bool = False  # an unpaced run is stopping because all nodes reached `plan_end`
     plan_time: int = 0  # once the nodes have closed: the time that all reached
     closed_nodes: list[NodeStatus] = []  # set once all ledgers are in RUN/ledger
+    collector_id: str = ""  # identifies this directory to the hosts; see `ClaimMailboxes`
     is_audited: bool = False
     failure: str = ""
     format_version: Literal[1] = 1

@@ -53,6 +53,11 @@ def get_store_directory(run_directory: Path, node_name: str) -> Path:
     return run_directory / "nodes" / encode_file_name(node_name)
 
 
+def get_watermark_path(run_directory: Path, node: int) -> Path:
+    """Return the path of the watermark of `node` that lies outside its store."""
+    return run_directory / "control" / "witnesses" / str(node)
+
+
 def read_active_segment(files_directory: Path) -> tuple[int, Segment]:
     """Return the index and content of the current log file in `files_directory`."""
     for name in (*LOG_NAMES, ARCHIVE_NAME, PAYLOAD_NAME):

@@ -7,6 +7,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import ArrayLike
 
+from lighttime.analysis.audit.streams import get_stream_nodes
 from lighttime.analysis.explain.undelivered import find_undelivered
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
@@ -42,12 +43,25 @@ def _create_grid(end: int) -> IntArray:
     return np.arange(_POINT_COUNT + 1) * (end // _POINT_COUNT + 1)
 
 
+def _list_unaudited_streams(run: FinishedRun) -> list[int]:
+    """Return the streams whose source has no ledger. The summary counts none of their bytes."""
+    flows, nodes = run.plan.flows, set(run.ledger.nodes)
+    streams = np.array(list(run.flow_summaries), np.int64)
+    return [
+        stream
+        for stream, source in np.column_stack([streams, get_stream_nodes(streams)[0]]).tolist()
+        if (flows[stream].source.node if stream < len(flows) else source) not in nodes
+    ]
+
+
 def _accumulate_sizes(
     run: FinishedRun, kind: int, grid: IntArray, min_stream: int = 0
 ) -> FloatArray:
     """Return the sum of `count * size` over the records of `kind` before each time in `grid`."""
     index = (pl.col("time") // int(grid[1]) + 1).alias("index")
     is_selected, total = pl.col("stream") >= min_stream, pl.col("size").dot(pl.col("count"))
+    if streams := _list_unaudited_streams(run):
+        is_selected &= ~pl.col("stream").is_in(streams)
     sums = run.query_records(kind, lambda scan: scan.filter(is_selected).group_by(index).agg(total))
     return np.bincount(sums["index"], sums["size"], len(grid)).cumsum(dtype=np.float64)
 

@@ -1,12 +1,15 @@
 """Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
 
 import contextlib
+import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
 from threading import Event
 from typing import Final
 
+from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
+from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
@@ -21,11 +24,12 @@ from lighttime.cluster.manifest import (
     read_manifest,
     update_manifest,
 )
+from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
 from lighttime.store.errors import DiskFullError
-from lighttime.store.file_io import create_entry
+from lighttime.store.file_io import create_directory, create_entry
 from lighttime.transport.retry_log import RetryLog
 
 STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
@@ -212,6 +216,19 @@ class Monitor:
             for name in RESULT_DIRECTORY_NAMES:
                 if (self._run_directory / name).exists():
                     sync_tree(self._run_directory / name)
+        elif self.deployment.layout.speed is not None:
+            self._claim_mailboxes()
+
+    def _claim_mailboxes(self) -> None:
+        """Let only one run directory serve receivers, whose acknowledgements no host learns."""
+        collector_id = read_manifest(self._run_directory).collector_id or secrets.token_hex(8)
+        update_manifest(self._run_directory, run_id=self._run_id, collector_id=collector_id)
+        # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
+        hosts = [host for host in self.deployment.hosts if isinstance(host, RemoteHost)]
+        if not all(host.claim_mailboxes(collector_id) for host in hosts):
+            directory = self._run_directory / ACKNOWLEDGED_DIRECTORY_NAME
+            create_directory(directory)
+            write_record(directory / UNKNOWN_MARKER_NAME, "another run directory collected first")
 
     def _collect_results(self, nodes: list[NodeStatus]) -> bool:
         with hold_file_lock(get_lock_path(self._run_directory, "audit")):

@@ -10,7 +10,10 @@ from lighttime.store.layout import encode_file_name
 
 
 def list_held_files(state: HostState, nodes: Iterable[int]) -> list[Path]:
-    """Return the files of those `nodes` that have an index; each index follows its payloads."""
+    """Return the files of those `nodes` that have an index; each index follows its payloads.
+
+    The payload files exist only as `PayloadRanges`.
+    """
     paths = (state.directory / "held" / f"{node:05}.index" for node in nodes)
     return [p for path in paths if path.exists() for p in (path.with_suffix(".payload"), path)]
 

@@ -1,6 +1,5 @@
 """Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
-import contextlib
 import errno
 import os
 import time
@@ -58,7 +57,7 @@ def _has_held_files(layout: Layout) -> bool:
 
 
 def _export_bundles(state: HostState, layout: Layout, nodes: list[int]) -> None:
-    """Raise `StoreError` once for each damaged payload, which a reopened store may repair."""
+    """Raise `StoreError` once for each damaged payload, of which a mirror may have a copy."""
     from lighttime.client.held_bundles import export_held_bundles  # imports Numba
 
     damaged = {
@@ -80,21 +79,22 @@ def export_readable_bundles(
     state: HostState, nodes: list[int], *, has_ended: bool, reads_mirrors: bool
 ) -> None:
     """Export the client bundles of `nodes`, and leave no index for an unreadable store."""
-    from lighttime.client import held_bundles
+    from lighttime.client.held_bundles import export_held_bundles, get_index_path
 
     assignment = state.read_assignment()
     if assignment is None:
         raise RunError(f"{state.directory} has no assignment")
     for node in nodes:
-        if reads_mirrors:
-            directory = state.mirror_directory / str(node)
-        elif not has_ended or held_bundles.describe_export_damage(state.directory, node):
-            directory = state.get_store_directory(assignment.layout.node_names[node])
-        else:
-            continue
-        held_bundles.get_index_path(state.directory, node).unlink(missing_ok=True)
-        with contextlib.suppress(StoreError):
-            held_bundles.export_held_bundles(directory, state.directory, node)
+        directory = state.get_store_directory(assignment.layout.node_names[node])
+        try:
+            if reads_mirrors:
+                directory = state.mirror_directory / str(node)
+            if has_ended and not reads_mirrors:
+                _export_bundles(state, assignment.layout, [node])
+            else:
+                export_held_bundles(directory, state.directory, node, has_ended=has_ended)
+        except StoreError:
+            get_index_path(state.directory, node).unlink(missing_ok=True)
 
 
 def describe_result_damage(run_directory: Path, layout: Layout) -> str:
@@ -116,6 +116,9 @@ def export_results(state: HostState, exporter: StoreExporter) -> None:
     """
     assignment = state.read_assignment()
     assert assignment is not None
+    if assignment.layout.hosts:  # the exports of releases up to 0.3.0 may have filled the disk
+        for path in state.directory.glob("held/*.payload"):
+            path.unlink()
     retry_on_full_disk(state.directory, exporter.export_stores)
     if _has_held_files(assignment.layout):
         export = partial(_export_bundles, state, assignment.layout, assignment.get_nodes())

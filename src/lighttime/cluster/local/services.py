@@ -24,7 +24,7 @@ from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
-from lighttime.store.layout import has_files
+from lighttime.store.layout import get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
@@ -49,7 +49,6 @@ class HostServices:
             node if host == self._host else self._table.coordinator
             for node, host in enumerate(self._layout.node_hosts)
         ]
-        self._watermark_directory = state.control_directory / "witnesses"
         if self._run_config.speed is None or self._run_config.fast_forward:
             create_entry(state.frame_directory, create_directory)
 
@@ -161,7 +160,7 @@ class HostServices:
         is_epoch_required = has_served and layout.has_identities
         return DiskStore(
             directory,
-            watermark_path=self._watermark_directory / str(node),
+            watermark_path=get_watermark_path(self._state.directory, node),
             expect_existing=layout.has_stores or has_served,
             replicator=replicator,
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),

@@ -12,6 +12,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
@@ -156,6 +157,8 @@ class RequestServer:
                 self._get_run(run_id).stop_nodes(has_finished=has_finished)
             case messages.KillNodes(run_id, epoch):
                 self._get_run(run_id).kill_nodes(epoch)
+            case messages.ClaimMailboxes(run_id, collector_id):
+                return self._claim_mailboxes(self._get_run(run_id), collector_id)
             case messages.RemoveRun(run_id):
                 self._remove_run(self._get_run(run_id))
         return None
@@ -185,6 +188,13 @@ class RequestServer:
             if isinstance(request, messages.CollectHeldBundles):
                 return list_held_files(state, request.nodes)
             return list_result_files(state)
+
+    def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
+        path = host.state.control_directory / "collector.json"
+        with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
+            if not path.exists():
+                write_record(path, collector_id)
+            return read_record(path, str) == collector_id
 
     def _remove_run(self, host: LocalHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""

@@ -5,9 +5,9 @@ operation from a silent host.
 """
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PurePosixPath
-from typing import Annotated, Final
+from typing import Annotated, BinaryIO, Final
 
 import msgspec
 import zstandard
@@ -16,6 +16,7 @@ from xxhash import xxh3_64
 from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
 from lighttime.plan.file_system import replace_file, shorten_name, sync_path
 from lighttime.store.file_io import create_directory
+from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
@@ -121,6 +122,12 @@ class CollectHeldBundles(RunRequest, frozen=True):
     reads_mirrors: bool
 
 
+class ClaimMailboxes(RunRequest, frozen=True):
+    """The reply is whether `collector_id` is the first that has been sent for the run."""
+
+    collector_id: str
+
+
 class RemoveRun(RunRequest, frozen=True):
     """Delete the files of a run whose results have been collected."""
 
@@ -144,6 +151,7 @@ AnyRequest = (
     | KillNodes
     | CollectResults
     | CollectHeldBundles
+    | ClaimMailboxes
     | RemoveRun
 )
 
@@ -158,20 +166,36 @@ class _FileTrailer(msgspec.Struct, frozen=True, array_like=True):
     checksum: int
 
 
+def _send_chunks(connection: BlockingConnection, chunks: Iterator[bytes], size: int) -> None:
+    digest = xxh3_64()
+    for chunk in chunks:
+        digest.update(chunk)
+        connection.send(zstandard.compress(chunk, _COMPRESSION_LEVEL))
+    connection.send(b"")
+    connection.send(msgspec.msgpack.encode(_FileTrailer(size, digest.intdigest())))
+
+
+def _read_chunks(file: BinaryIO, size: int) -> Iterator[bytes]:
+    while chunk := file.read(min(size, _CHUNK_SIZE)):
+        size -= len(chunk)
+        yield chunk
+
+
 def send_files(connection: BlockingConnection, directory: Path, paths: Iterable[Path]) -> None:
-    """Send `paths`, except for directories, with names relative to `directory`."""
+    """Send `paths`, except for directories, with names relative to `directory`.
+
+    The files `held/*.payload` are read from the stores, through their `PayloadRanges`.
+    """
     files = [path for path in paths if not path.is_dir()]
     connection.send(msgspec.msgpack.encode([str(path.relative_to(directory)) for path in files]))
     for path in files:
+        if path.relative_to(directory).match("held/*.payload"):
+            ranges = read_payload_ranges(path)
+            _send_chunks(connection, ranges.read_chunks(_CHUNK_SIZE), ranges.measure_size())
+            continue
         with path.open("rb") as file:
-            size = remaining_size = os.fstat(file.fileno()).st_size
-            digest = xxh3_64()
-            while chunk := file.read(min(remaining_size, _CHUNK_SIZE)):
-                remaining_size -= len(chunk)
-                digest.update(chunk)
-                connection.send(zstandard.compress(chunk, _COMPRESSION_LEVEL))
-        connection.send(b"")
-        connection.send(msgspec.msgpack.encode(_FileTrailer(size, digest.intdigest())))
+            size = os.fstat(file.fileno()).st_size
+            _send_chunks(connection, _read_chunks(file, size), size)
 
 
 def _decompress_chunk(chunk: bytes) -> bytes:

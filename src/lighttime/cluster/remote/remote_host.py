@@ -183,5 +183,10 @@ class RemoteHost(DaemonClient):
         )
         self.download_files(directory, ("held",))
 
+    def claim_mailboxes(self, collector_id: str) -> bool:
+        """Return False if another run directory may have served the ended run's receivers."""
+        reply = self.send_request(messages.ClaimMailboxes(self._run_id, collector_id))
+        return msgspec.msgpack.decode(reply, type=bool)
+
     def remove_run(self) -> None:
         self.send_request(messages.RemoveRun(self._run_id))

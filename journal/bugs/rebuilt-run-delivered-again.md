@@ -1,0 +1,15 @@
+# A rebuilt run directory delivered acknowledged bundles again
+
+- **Found by:** An independent tester of 8896c97, operator part: `operator-rebuilt-run-delivers-again`.
+- **Symptom:** `stop`, `recv`, the loss of `RUN`, `resume --hosts` and the same `recv` saved each file twice.
+- **Cause:** Acknowledgements after the end exist only in `RUN`, and hosts gave the mailboxes to any
+  number of run directories.
+- **Fix:** Hosts record the first directory that has collected a run. A later one refuses to open a
+  mailbox that has entries, and names `extract`, which saves them. A run that a release up to 0.3.0
+  has collected has no such record, so its first rebuilt directory still serves receivers.
+- **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
+  work without the hosts, so their record could never be known to be complete.
+- **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing.
+- **Test:** `tests/cluster/test_collection.py`:
+  `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
+  `test_directory_that_collects_again_or_first_serves_receivers`.
