@@ -13,7 +13,8 @@ ledger returned. `renew_epoch` did not ask whether the run had served.
 fast-forward time and has no confirmed frame is cleared by a frame that continues its history, so the mirror follows. `plan_epoch` requires
 replicas only after an epoch that may have served.
 
-**Cost.** A corrupt fast-forward store of an earlier release without a mirror is an error, even if it had no client.
+**Cost.** A corrupt fast-forward store of an earlier release without a mirror is an error, even if it had no client. So is the loss of
+both its replicas while its watermark remains: nothing tells it from a store that has served.
 
 **Tests.** `test_corrupt_store_is_kept_after_a_fast_forward`, `test_mirrored_fast_forward_of_an_earlier_release_is_recomputed`,
 `test_first_commit_under_the_clock_makes_a_store_permanent`, `tests/cluster/test_epochs.py`.

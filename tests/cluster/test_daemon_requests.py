@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from lighttime.cluster.remote import daemon_requests, messages
+from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.transport.blocking import BlockingConnection
 
 
@@ -32,3 +33,20 @@ def test_worker_terminated_by_a_shutdown_appears_as_a_lost_host(monkeypatch):
 
 def test_error_of_a_killed_worker_ends_with_its_status(monkeypatch):
     assert request_signaled_export(monkeypatch, "KILL").error == "the export ended with status -9"
+
+
+def test_run_thread_ends_quietly_when_the_daemon_exits(tmp_path, monkeypatch):
+    registry = RunRegistry(tmp_path, b"key")
+    state = registry.create_run("0" * 16).state
+    state.control_directory.mkdir()
+    state.active_path.touch()
+    calls = []
+
+    def fail_at_exit(host):
+        calls.append(host)
+        registry.close()
+        raise RuntimeError("cannot schedule new futures after interpreter shutdown")
+
+    monkeypatch.setattr(registry, "_confirm_assignment", fail_at_exit)
+    registry._maintain_run(state.run_id)
+    assert len(calls) == 1

@@ -141,6 +141,9 @@ class RunRegistry:
             except (OSError, InputError, RunError) as error:
                 _logger.warning("run %s: %s", run_id, error)
                 self._closed.wait(_PEER_CHECK_INTERVAL_S)
+            except RuntimeError:  # an exiting interpreter refuses work for a thread pool
+                if not self._closed.is_set():
+                    raise
             self._closed.wait(_SUPERVISOR_CHECK_INTERVAL_S)
         _logger.info("run %s: no longer active", run_id)
 
