@@ -7,8 +7,7 @@
 - **Cause:** `input/` had no checksum, although everything is recomputed from it and audited against
   it.
 - **Fix:** Version 3 of `input/` has `checksums.json`, and every load verifies each file. Versions 1
-  and 2 load without it. A host with a damaged copy fails the run and names the file; the launcher
-  does not upload its copy again.
+  and 2 load without it. `resume` [replaces a host's damaged copy](rebuilt-run-directory.md).
 - **Failed attempts:** None.
 - **Cost:** Each load reads all of `input/` once.
 - **Test:** `tests/scenario/test_run_config_files.py`.

@@ -12,8 +12,9 @@
   released payloads are queued. A node drains its queue before it finishes, closes or forks a
   successor. A recomputation still rewrites a store from an earlier plan time, so the order does not
   hold between stores until it has caught up.
-- **Replays:** A replay queues its commits too, but cannot wait. It writes them all when the queue is
-  full, or at a scripted crash.
+- **Still open:** A replay queues its commits too, but cannot wait. It writes them all when the queue is
+  full, or at a scripted crash; the test of that is an expected failure. No neighbor gets a grant
+  before the node has joined, so waiting for one that is itself behind would deadlock.
 - **Failed attempts:** Holding whole periodic commits was rejected on paper: with opposing flows,
   each node's commit has copies for which the other's waits.
 - **Cost:** Opposing flows need one sync per alternation of their signals, 66 in 12 hours of

@@ -1,13 +1,15 @@
 """In an unpaced run, a release is written only after the next hop has synced its copy."""
 
 import numpy as np
+import pytest
 
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.recomputation import replay_frame_log
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
-from lighttime.plan.constants import EXPEDITED, NEVER
+from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
+from lighttime.store.ledger_archive import read_ledger_chunks
 from tests.support.local_nodes import start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
@@ -49,16 +51,19 @@ def test_opposing_flows_write_each_release_after_the_copy_and_do_not_deadlock():
     assert [count_written_bundles(store, schema.RELEASE) for store in simulation.stores] == [50, 50]
 
 
-def test_replay_keeps_a_release_in_the_queue_while_the_next_hop_has_not_synced():
-    run_config = make_run_config(
-        both_ways("a", "b", 0, 4000), [make_flow("a", "b")], payload_mode="virtual"
-    )
+CANNOT_WAIT = pytest.mark.xfail(strict=True, reason="a replay cannot wait at a scripted crash")
+
+
+@pytest.mark.parametrize("crashes", [[], pytest.param([("a", 3000, 10)], marks=CANNOT_WAIT)])
+def test_replay_writes_no_release_while_the_next_hop_has_not_synced(crashes):
+    contacts, flows = both_ways("a", "b", 0, 4000), [make_flow("a", "b", count=10, interval=200)]
+    run_config = make_run_config(contacts, flows, crashes=crashes, payload_mode="virtual")
     with start_local_nodes(run_config) as host:
         source, destination = host.syncs[0], host.syncs[1]
         log = source.inbox.log
         while True:
             sync = min(source, destination, key=lambda sync: sync.inbox.get_next_time())
-            if (time := sync.inbox.get_next_time()) > run_config.plan.end:
+            if (time := sync.inbox.get_next_time()) > 2900 * SECOND:
                 break
             sync.node.run_event(time)
             sync.collect_frames()
@@ -75,4 +80,7 @@ def test_replay_keeps_a_release_in_the_queue_while_the_next_hop_has_not_synced()
         committer = restarted.node.committer
         committer.queue_commit(restarted.node.now)
         committer.write_queued_commits(host.table.synced_times.data, True)
-        assert committer.get_prerequisite().node == 1
+        committer.store.close()
+        rows = view_rows(b"".join(read_ledger_chunks(host.contexts[0].store_directory)))
+        assert schema.ACCEPT in rows[:, 1]
+        assert schema.RELEASE not in rows[:, 1]
