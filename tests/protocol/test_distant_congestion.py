@@ -173,3 +173,23 @@ def test_progress_check_detects_a_sender_that_stops():
     rows = merge_ledgers(RecordedRun(run_config).simulation)
     assert not list(find_stalls(run_config, rows))
     assert list(find_stalls(run_config, [row for row in rows if row[1] <= 100 * SECOND]))
+
+
+@pytest.mark.parametrize("algorithm", ["cgr", "balanced"])
+def test_neighbor_whose_pass_comes_first_does_not_take_all_credit(algorithm):
+    contacts = []
+    for start in range(0, DAY_S, 4 * HOUR_S):
+        for hop, offset in (
+            (("a", "relay"), 3600),
+            (("b", "relay"), 8000),
+            (("relay", "c"), 12_000),
+        ):
+            contacts += both_ways(*hop, start + offset, start + offset + 600)
+    flows = [
+        make_flow("a", "c", size=10_000, count=700, interval=0.1),
+        make_flow("b", "c", size=10_000, count=40, start=5000),
+    ]
+    settings = [f"routing.algorithm={algorithm}"]
+    run = run_scenario(contacts, flows, storage={"relay": 1_000_000}, settings=settings)
+    assert run.sum_field(schema.DELIVER, stream=1) == 40
+    assert run.sum_field(schema.DELIVER) >= 6 * 94

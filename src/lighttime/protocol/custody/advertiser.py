@@ -63,7 +63,8 @@ class Advertiser(Timer):
         used = budget.used - self.reserved_size
         self._free_size = budget.capacity - used
         class_sizes = division.open_credits[peer] = {
-            key: division.measure_space(key, charge, used) for key, charge in self._list_classes()
+            key: division.measure_space(peer, key, charge, used)
+            for key, charge in self._list_classes()
         }
         default_sizes = [
             budget.measure_space(key, is_expedited, 0, used)
@@ -137,7 +138,7 @@ class Advertiser(Timer):
         # Credit would limit a relay that forwards at once to one store per round trip.
         self._division.update_shares()
         return any(
-            self._division.measure_space(key, charge, budget.used)
+            self._division.measure_space(self._span.peer, key, charge, budget.used)
             < max(charge, budget.class_usage.get(key, 0))
             for key, charge in self._list_classes()
         )
@@ -171,7 +172,7 @@ class Advertiser(Timer):
         self._division.update_shares()
         open_credits = self._division.open_credits.get(self._span.peer, {})
         for key, _, charge in self._division.requests.get_requests(self._span.peer).values():
-            space = self._division.measure_space(key, charge, used)
+            space = self._division.measure_space(self._span.peer, key, charge, used)
             if space // charge > max(0, open_credits.get(key, 0)) // charge:
                 return True
         return False

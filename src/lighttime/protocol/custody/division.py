@@ -111,14 +111,26 @@ class StorageDivision:
             credit = self.open_credits.get(peer, {}).get(traffic_class, 0)
         # Other open blocks do not count: each has its reservation, and is judged when it arrives.
         budget = self._budget
-        space = self.measure_space(traffic_class, charge, budget.get_stored_size(), credit)
+        space = self.measure_space(peer, traffic_class, charge, budget.get_stored_size(), credit)
         return min(count, min(space, budget.get_free_size()) // charge)
 
-    def measure_space(self, traffic_class: int, charge: int, used: int, credit: int = 0) -> int:
-        """Apply `StorageBudget.measure_space` to the bundles of a neighbor."""
+    def measure_space(
+        self, peer: int, traffic_class: int, charge: int, used: int, credit: int = 0
+    ) -> int:
+        """Apply `StorageBudget.measure_space` to the bundles of `peer`.
+
+        Up to half of the class's storage is kept for a neighbor that has waited a whole period of
+        contacts. A class that holds nothing may still add one bundle.
+        """
         key = get_storage_class(traffic_class, self._context.node)
         is_expedited = is_expedited_class(traffic_class)
-        return self._budget.measure_space(key, is_expedited, charge, used, credit)
+        space = self._budget.measure_space(key, is_expedited, charge, used, credit)
+        if is_expedited or key == LOCAL_CLASS or not self.requests.by_peer:
+            return space
+        time = self._context.now - self.forecast.get_period()
+        usage = self._budget.class_usage.get(key, 0)
+        kept_size = min(self.requests.measure_starved(key, peer, time), (usage + space) // 2)
+        return max(space - kept_size, min(space, max(0 if usage else charge, credit)))
 
     def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
         return self.requests.measure_backlog(traffic_class, next_hop)
@@ -133,7 +145,7 @@ class StorageDivision:
             self._division_time = 0
         if self.open_credits and traffic_class in self.open_credits.get(peer, {}):
             self.open_credits[peer][traffic_class] -= size
-        if self.requests.record_arrival(peer, traffic_class, size):
+        if self.requests.record_arrival(peer, traffic_class, size, self._context.now):
             self._division_time = 0
 
     def record_expedited_refusal(self, peer: int, charge: int, delay: int) -> None:

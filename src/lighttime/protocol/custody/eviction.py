@@ -302,7 +302,9 @@ class Evictor(Timer):
             if peer.has_standing_claim():
                 distances[peer] = limit  # the progress that an eviction makes must not end it
             for key, _, charge in peer.requests:
-                if not (is_ample and charge <= self._division.measure_space(key, charge, used)):
+                if not is_ample or charge > self._division.measure_space(
+                    peer.span.peer, key, charge, used
+                ):
                     distances[peer] = max(
                         distances[peer], node_distance, class_distances.get(key, 0)
                     )
