@@ -1,3 +1,4 @@
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -326,3 +327,43 @@ def test_node_without_the_plan_update_is_the_cause(tmp_path, original, revised, 
     """)
     run = create_run(tmp_path / "run", build_run_config(load_scenario(tmp_path)))
     assert_leading_cause(run, "Outdated plan at a", text)
+
+
+def sum_sizes_by_title(run):
+    return {finding.advice.title: finding.sizes.total() for finding in list_findings(run, 9)}
+
+
+def test_short_contact_is_blamed_for_no_more_than_its_outage_removed(tmp_path):
+    scenario = load_scenario(Path(__file__).parents[2] / "examples" / "relay")
+    run = create_run(tmp_path, build_run_config(scenario, load=6, payload_mode="virtual"))
+    sizes = sum_sizes_by_title(run)
+    assert sizes.pop("Short contact on rover->orbiter") == pytest.approx(105e6, rel=0.005)
+    assert list(sizes) == ["Insufficient contact capacity from rover"]
+
+
+@pytest.mark.parametrize(
+    ("downlink_rate", "downlink_loss"),
+    [
+        (1e6, 0),
+        (8000, 0),
+        pytest.param(1e6, 1, marks=pytest.mark.xfail(strict=True, reason="two causes")),
+    ],
+)
+def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
+    tmp_path, downlink_rate, downlink_loss
+):
+    contacts = [
+        *both_ways("a", "relay", 0, 1100),
+        *both_ways("relay", "b", 1200, 1400, downlink_rate),
+    ]
+    flows = [make_flow("a", "b", count=100, size=20_000, lifetime=2000)]
+    faults = [make_fault("relay", "b", loss=1.0)] * downlink_loss
+    small, large = (
+        create_run(
+            tmp_path / str(size),
+            make_run_config(contacts, flows, faults=faults, storage={"relay": size}, end=3000),
+        )
+        for size in (500_000, 10**9)
+    )
+    recovered_size = large.summary.bytes.delivered - small.summary.bytes.delivered
+    assert sum_sizes_by_title(small).get("Relay overflow at relay", 0) == recovered_size

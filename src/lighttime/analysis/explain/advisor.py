@@ -235,6 +235,12 @@ class Advisor:
             "waiting for contact time" if peer >= 0 else "and found no route with time and volume"
         )
         evidence = [f"{stored}, {state}."]
+        if diagnosis.waiting_node >= 0:
+            evidence = [
+                f"{format_bundle(run.plan, bundle)} waited at "
+                f"{run.get_name(diagnosis.waiting_node)} while {name} was full, and the contacts "
+                f"of {name} {interval} had too little unused volume for it and the older bundles."
+            ]
         for next_hop in [peer] if peer >= 0 else list_main_next_hops(run, node)[:1]:
             load = measure_hop_load(run, (node, next_hop), diagnosis.start, diagnosis.end)
             if load.is_saturated:

@@ -14,7 +14,11 @@ from lighttime.analysis.explain.losses import (
     is_block_refused,
     is_loss_negligible,
 )
-from lighttime.analysis.explain.overload import compute_explanatory_volume, measure_hop_load
+from lighttime.analysis.explain.overload import (
+    compute_explanatory_volume,
+    count_bytes_ahead,
+    measure_hop_load,
+)
 from lighttime.analysis.explain.planned_routes import PlannedRoutes
 from lighttime.analysis.explain.shortfalls import find_shortfall
 from lighttime.analysis.explain.timers import TimerStorm, find_timer_storms
@@ -156,12 +160,16 @@ class FailureClassifier:
             or self._has_skipped_contact(bundle, visit.end)
         )
         diagnosis = (
-            (self._find_overflow(bundle, visit.start, visit.end) if may_lack_storage else None)
+            (self._diagnose_full_relay(bundle, visit, end) if may_lack_storage else None)
             or hop_failure
             or self._find_storm(bundle)
             or self._find_crash([visit.node], visit.start, visit.end)
             or Diagnosis(fallback, visit.node, visit.peer, visit.start, visit.end)
         )
+        if diagnosis.waiting_node >= 0:
+            return diagnosis
+        if diagnosis.failure == Failure.SHORT_CONTACT and self._exceeds_outages(bundle, diagnosis):
+            return Diagnosis(Failure.NO_CAPACITY, visit.node, visit.peer, visit.start, visit.end)
         if diagnosis.failure == Failure.SHORT_CONTACT and self._is_overloaded(bundle, diagnosis):
             diagnosis = Diagnosis(
                 Failure.NO_CAPACITY, visit.node, diagnosis.peer, visit.start, visit.end
@@ -173,6 +181,48 @@ class FailureClassifier:
         if has_link_failed and was_late and longest != visit:
             return self._find_shortfall(bundle, [longest]) or diagnosis
         return diagnosis
+
+    def _diagnose_full_relay(
+        self, bundle: UndeliveredBundle, visit: Visit, end: int
+    ) -> Diagnosis | None:
+        """Blame a full relay only if unused contacts to and from it could have carried `bundle`."""
+        overflow = self._find_overflow(bundle, visit.start, visit.end)
+        if overflow is None or overflow.node == bundle.destination:
+            return overflow
+        relay = overflow.node
+        size = bundle.size + count_bytes_ahead(self.run, bundle, visit.start)
+
+        def has_idle_volume(node: int, start: int) -> bool:
+            peers = self._find_next_hops(node, bundle.stream) or None
+            return (
+                self.routes.find_idle_hop(replace(bundle, node=node), -1, start, peers)[0] >= size
+            )
+
+        arrival = self.routes.find_actual_arrival(visit.node, relay, visit.start)
+        if arrival > end or not has_idle_volume(visit.node, visit.start):
+            return None
+        if has_idle_volume(relay, arrival):
+            return overflow
+        planned = self.routes.find_arrival(
+            replace(bundle, destination=relay), visit.node, visit.start
+        )
+        if planned < arrival and has_idle_volume(relay, planned):
+            return None  # an outage before the relay delayed it
+        peers = self._find_next_hops(relay, bundle.stream)
+        shortfall = find_shortfall(self.run, relay, peers, arrival, end)
+        failure = Failure.SHORTFALL if shortfall else Failure.NO_CAPACITY
+        return Diagnosis(failure, relay, -1, arrival, end, shortfall, visit.node)
+
+    def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
+        """Return whether older bundles would have filled the volume that the hop's outages took."""
+        if len(self._select_records(bundle, schema.FORWARD)) or not self._is_link_fault(diagnosis):
+            return False
+        hop = (diagnosis.node, diagnosis.peer)
+        if not measure_hop_load(self.run, hop, bundle.created, bundle.expiry).is_saturated:
+            return False
+        # The older bundles may have met outages up to one lifetime earlier.
+        load = measure_hop_load(self.run, hop, bundle.created - bundle.lifetime, bundle.expiry)
+        return count_bytes_ahead(self.run, bundle, diagnosis.start) >= load.planned - load.actual
 
     def _is_overloaded(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether other bundles filled the hop, and no outage or idle path explains it."""

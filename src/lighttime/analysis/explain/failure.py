@@ -59,6 +59,7 @@ class Diagnosis:
     start: int = 0
     end: int = 0
     shortfall: Shortfall | None = None
+    waiting_node: int = -1  # the custodian, if that is before `node` on the path
 
 
 class Visit(NamedTuple):

@@ -4,9 +4,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.shortfalls import compute_volumes, count_sent_bits
 from lighttime.analysis.explain.undelivered import find_undelivered
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.metrics.outcomes import Outcome
 
 _MIN_UTILIZATION: Final = 0.8
 _MAX_EXPLAINED_FRACTION: Final = 0.25  # of the undelivered bytes
@@ -45,3 +47,15 @@ def compute_explanatory_volume(
         for time in (start - ranges.lifetime, np.int64(end))
     )
     return _MAX_EXPLAINED_FRACTION * float((last - first) @ ranges.size)
+
+
+def count_bytes_ahead(run: FinishedRun, bundle: UndeliveredBundle, time: int) -> int:
+    """Return the undelivered bytes at `bundle.node` that were older, and unexpired at `time`."""
+    ranges = find_undelivered(run)
+    ranges = ranges[(ranges.node == bundle.node) & (ranges.outcome != Outcome.REFUSED.value)]
+    ranges = ranges[ranges.destination == bundle.destination]
+    first, end = (
+        np.clip(-((ranges.created - limit) // ranges.interval.clip(1)), 0, ranges.count)
+        for limit in (time - ranges.lifetime, np.int64(bundle.created))
+    )
+    return int((end - first).clip(0) @ ranges.size)

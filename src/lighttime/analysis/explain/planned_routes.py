@@ -2,7 +2,7 @@
 
 import bisect
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Final
 
 import numpy as np
@@ -17,12 +17,13 @@ from lighttime.scenario.intervals import select_rows
 from lighttime.solvers.arrivals import ArrivalFinder, FlowArrivals
 
 _BITS_PER_BYTE: Final = 8
+_MAX_DETOUR_FINDER_COUNT: Final = 3  # each has a copy of the contacts
 
 
 class PlannedRoutes:
     def __init__(self, run: FinishedRun) -> None:
         self.run = run
-        self._detours: dict[int, ArrivalFinder] = {}  # the latest one, by the node that it avoids
+        self._get_detour_finder = lru_cache(_MAX_DETOUR_FINDER_COUNT)(self._create_detour_finder)
         self._known_arrivals: dict[int, FlowArrivals] = {}  # by the `id` of a revision's contacts
 
     @cached_property
@@ -34,6 +35,15 @@ class PlannedRoutes:
         finder = create_arrival_finder(self._arrivals, self.run, bundle.stream)
         return finder.find_arrival(node, bundle.destination, time)
 
+    @cached_property
+    def _actual_arrivals(self) -> ArrivalFinder:
+        plan = replace(self.run.plan, contacts=self.run.run_config.actual)
+        return ArrivalFinder(plan, self.run.run_config.settings)
+
+    def find_actual_arrival(self, node: int, destination: int, time: int) -> int:
+        """Return the earliest arrival on the actual contacts, whatever their volume."""
+        return self._actual_arrivals.find_arrival(node, destination, time)
+
     def find_planned_arrival(self, bundle: UndeliveredBundle) -> int:
         """Return the earliest delivery on the planned contacts, whatever their volume."""
         source = get_source(self.run.plan, bundle.stream)
@@ -43,14 +53,16 @@ class PlannedRoutes:
         """Return whether a report or a custody signal from `peer` can ever reach `node`."""
         return self._arrivals.unrestricted.find_arrival(peer, node, 0) <= self.run.plan.end
 
+    def _create_detour_finder(self, avoided_node: int) -> ArrivalFinder:
+        plan = self.run.plan
+        rows = np.flatnonzero(plan.link_source[plan.contacts.link] != avoided_node)
+        detour_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
+        return ArrivalFinder(detour_plan, self.run.run_config.settings)
+
     def _find_latest_departure(self, bundle: UndeliveredBundle, node: int, start: int) -> int:
         """Return when, after `start`, `node` loses its last timely route around the custodian."""
         plan = self.run.plan
-        if bundle.node not in self._detours:
-            rows = np.flatnonzero(plan.link_source[plan.contacts.link] != bundle.node)
-            detour_plan = replace(plan, contacts=select_rows(plan.contacts, rows))
-            self._detours = {bundle.node: ArrivalFinder(detour_plan, self.run.run_config.settings)}
-        arrivals = self._detours[bundle.node]
+        arrivals = self._get_detour_finder(bundle.node)
         expiry = min(bundle.expiry, plan.end)
         return start + SECOND * bisect.bisect_right(
             range(start, expiry, SECOND),
@@ -59,16 +71,19 @@ class PlannedRoutes:
         )
 
     def find_idle_hop(
-        self, bundle: UndeliveredBundle, failed_peer: int, start: int
+        self, bundle: UndeliveredBundle, failed_peer: int, start: int, peers: set[int] | None = None
     ) -> tuple[float, int]:
-        """Return the most unused bytes, and the peer, of another hop that arrives in time."""
+        """Return the most unused bytes, and the peer, of another hop that arrives in time.
+
+        `peers` limits the hops that are examined.
+        """
         run, node = self.run, bundle.node
         actual = run.run_config.actual
         bursts = run.read_records(schema.TRANSMIT, node)
         candidates = [(0.0, -1)]
         for link in run.plan.get_outbound_links(node):
             peer = int(run.plan.link_destination[link])
-            if peer == failed_peer:
+            if peer == failed_peer or (peers is not None and peer not in peers):
                 continue
             rows = slice(*actual.offsets[link : link + 2])
             end = self._find_latest_departure(bundle, peer, start)
