@@ -7,6 +7,8 @@
   carries no control segment or probe, and one block per round trip as a test. An answer clears the mark.
 - **Failed attempts:** At first any block could be the test. The repair then took the dead link each time,
   because the working one was radiating the report's acknowledgement. A block is now a test at most once.
+  Marking a link after any timeout doubled the latency at 30% planned loss, so the timeouts must be too many
+  for that loss.
 - **Cost:** One block per round trip is delayed by two round trips while the dead link is the faster one or
   the other is busy. After a lost checkpoint with no other in flight, a link carries one block for a round
   trip.

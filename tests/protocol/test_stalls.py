@@ -88,6 +88,16 @@ def test_silent_outage_of_a_parallel_link_only_delays(
     assert run.sum_field(schema.DELIVER) == run.sum_field(schema.RELEASE, node="a", stream=0) == 36
 
 
+def test_silent_outage_of_a_lossy_parallel_link_only_delays():
+    contacts = both_ways("a", "b", 0, DAY_S, 2e6, 240, 0.01, "m-band")
+    contacts.append(("a", "b", 0, DAY_S, 2e7, 240, 0.01, "a-band"))
+    flow = make_flow("a", "b", count=36, size=64_000, interval=600, lifetime=21_600)
+    run = RecordedRun(
+        fail_link(make_run_config(contacts, [flow], payload_mode="virtual"), "a-band")
+    )
+    assert run.sum_field(schema.DELIVER) == 36
+
+
 def test_parallel_link_is_used_again_after_its_outage():
     contacts = both_ways("a", "b", 0, DAY_S, 64_000, 240, 0, "s-band")
     contacts.append(("a", "b", 0, DAY_S, 2e6, 240, 0, "x-band"))

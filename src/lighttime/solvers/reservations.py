@@ -34,6 +34,7 @@ _MARGINS: Final = (
     Margins(False, False, 1e-2),
     Margins(False, False, 1e-2, False),
 )
+_SPANNING_MARGINS: Final = Margins(False, False, 1e-2, needs_one_window=False)
 
 _Paths = dict[Submission, list[Transfer]]
 
@@ -82,7 +83,20 @@ def build_reservation_table(
         is_final = all(failure_counts[item] > _PRECEDENCE_FAILURE_COUNT for item in failures)
         if is_final or (round_index and len(failures) > _MAX_FAILURE_COUNT):
             break
-    return {"reservations": _tabulate_paths(*best)} if best and best[1] else {}
+    if not best or not best[1]:
+        return {}
+    _reserve_spanning_paths(*best, submissions)
+    return {"reservations": _tabulate_paths(*best)}
+
+
+def _reserve_spanning_paths(
+    resources: Resources, paths: _Paths, submissions: list[Submission]
+) -> None:
+    """Add to `paths` the other `submissions` that fit if a hop may use several windows."""
+    for item in submissions:
+        if item not in paths and (path := resources.find_path(item, _SPANNING_MARGINS, None)):
+            paths[item] = path
+            resources.reserve_path(item, path)
 
 
 def _list_submissions(plan: Plan, settings: Settings) -> list[Submission]:

@@ -43,6 +43,7 @@ class Margins(NamedTuple):
     needs_ample_storage: bool = True  # or the sender may lack credit
     failure_probability: float = 1e-5  # that a hop needs more repairs than it has time for
     needs_early_storage: bool = True  # from `Transfer.first_departure` on
+    needs_one_window: bool = True  # or a hop may take the submission's bundles in several
 
 
 class Window(NamedTuple):
@@ -204,7 +205,7 @@ class Resources:
         intervals = _list_airtime(
             windows, transfer.first_departure, transfer.start, submission.size
         )
-        intervals.append((transfer.start, transfer.end))
+        intervals += _list_airtime(windows, transfer.start, transfer.end, NEVER)
         if submission.priority != EXPEDITED:
             self._preemptible[transfer.sender, transfer.receiver] += intervals
         for start, end in intervals:
@@ -238,11 +239,18 @@ class Resources:
         self, submission: Submission, margins: Margins, sender: int, receiver: int, time: int
     ) -> Transfer | None:
         """Return the earliest transfer from `time` on. Only its first transmission is reserved."""
-        window = _find_window(self._unreserved[sender][receiver], time, submission.size)
-        if window is None:
+        windows = self._unreserved[sender][receiver]
+        unit = submission.size if margins.needs_one_window else submission.bundle_charge
+        airtime = _find_airtime(windows, time, submission.size, unit)
+        if airtime is None:
             return None
-        start = max(time, window.start)
-        end = start + int(submission.size * window.byte_time)
+        window, start, end = airtime
+        if start < window.start:
+            planned = _list_airtime(
+                self._windows[sender][receiver], start, window.contact_end, NEVER
+            )
+            if planned != _list_airtime(windows, start, window.contact_end, NEVER):
+                return None  # its bundles would compete with those of other reservations
         arrival = end + window.latency
         forward, backward = self._windows[sender][receiver], self._windows[receiver].get(sender, [])
         if margins.needs_prompt_report and (
@@ -269,6 +277,22 @@ def _find_window(windows: list[Window], time: int, size: int) -> Window | None:
         window = windows[index]
         if max(time, window.start) + size * window.byte_time < window.end:
             return window
+    return None
+
+
+def _find_airtime(
+    windows: list[Window], time: int, size: int, unit: int
+) -> tuple[Window, int, int] | None:
+    """Return the last window, start and end of `size` bytes that leave in parts of `unit`."""
+    start = NEVER
+    for index in range(bisect_right(windows, (time, NEVER)), len(windows)):
+        window = windows[index]
+        first = max(time, window.start)
+        if first + size * window.byte_time < window.end:
+            return window, min(start, first), first + int(size * window.byte_time)
+        count = min(int((window.end - first) / window.byte_time), size - 1) // unit
+        if count:
+            start, size = min(start, first), size - count * unit
     return None
 
 

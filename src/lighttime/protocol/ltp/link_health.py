@@ -1,10 +1,15 @@
 """Which of several parallel links has lost requests."""
 
+from typing import Final
+
 from lighttime.protocol.ltp.round_trip import RoundTripModel
+
+# Consecutive timeouts are a failure once the planned loss explains them with this probability.
+MAX_LOSS_PROBABILITY: Final = 0.001
 
 
 class LinkHealth:
-    """A link counts as failed from a timeout of a request that it carried until an answer to one.
+    """A link counts as failed from timeouts of the requests that it carried until an answer.
 
     While a parallel link can replace it, it carries one checkpoint per round trip, as a test.
     """
@@ -13,6 +18,13 @@ class LinkHealth:
         self._round_trip = round_trip
         self.failure_time = 0  # of the latest timeout, or 0
         self.next_test_time = 0
+        self.loss = 0.0  # planned, in the contact of the latest burst
+        self._loss_probability = 1.0  # of all timeouts since the latest answer
+
+    def record_timeout(self, now: int) -> None:
+        self._loss_probability *= min(0.5, 2 * self.loss)  # the request or its answer was lost
+        if self._loss_probability <= MAX_LOSS_PROBABILITY:
+            self.failure_time = now
 
     def record_request(self, departure: int) -> None:
         if self.failure_time:
@@ -20,3 +32,4 @@ class LinkHealth:
 
     def record_answer(self) -> None:
         self.failure_time = self.next_test_time = 0
+        self._loss_probability = 1.0

@@ -71,7 +71,7 @@ class Request(Timer):
         if self.postpone():
             return
         if self.link is not None:
-            self.link.failure_time = self.prober.context.now
+            self.link.record_timeout(self.prober.context.now)
         if self.prober.policy.uses_probes:
             self.prober.add_overdue(self)
         else:

@@ -137,6 +137,8 @@ class Transmitter(Timer):
                 burst = Burst(transmission, now, rate)
                 burst.truncate_segments(burst.first + 1)
                 schedule.seek(burst.end_time - 1)
+        if self.health is not None:
+            self.health.loss = schedule.loss
         end_time = burst.end_time
         transmission.tail.departure = end_time
         transmission.tail.excess_delay = self._round_trip.inbound.excess_delay
