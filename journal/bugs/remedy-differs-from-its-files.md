@@ -10,6 +10,7 @@
 - **Fix:** Each trial of a remedy writes its files and loads them. A scenario keeps its contacts
   from before `start`; added passes and the writer use those, and the files keep `start`. The writer
   omits the settings of names that the files lack.
+- **Twin:** With `--target`, trials lack the stated stores, so one more replay checks the files.
 - **Failed attempts:** None.
 - **Cost:** Each such trial writes and loads a scenario once.
 - **Test:** `tests/tuner/test_stated_results.py`.

@@ -1,5 +1,7 @@
 """Proofs, tables and limits agree with the replays; options of the wrong type are refused."""
 
+import re
+
 import pytest
 from msgspec import structs
 
@@ -8,12 +10,15 @@ from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import load_settings
+from lighttime.plan.units import parse_duration
 from lighttime.scenario.changes import change_settings
+from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.tuner.learning.corrections import Findings
 from lighttime.tuner.output.page import build_tuning_page
 from lighttime.tuner.output.tables import tabulate_comparison, tabulate_contingencies
+from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.remedies.contingencies import Contingency
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.proposals import restore_stated_limits
@@ -21,7 +26,7 @@ from lighttime.tuner.search.validation import Validation
 from lighttime.tuner.trials.samples import Sample
 from tests.support.commands import capture_command
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config, make_scenario
-from tests.support.tuning import make_relay_scenario
+from tests.support.tuning import make_relay_scenario, replay_scenario
 
 
 @pytest.mark.parametrize(
@@ -119,3 +124,31 @@ def test_starting_settings_can_be_a_path(tune, tmp_path):
     scenario = make_relay_scenario(settings=["timers.margin=3s"])
     result = tune(scenario, settings=str(path), is_plan_only=True)
     assert result.settings == structs.replace(scenario.settings, custody_signal_delay=15 * SECOND)
+
+
+def test_longer_crash_that_only_the_start_survives_is_stated(tune):
+    contacts = [
+        row
+        for start in range(0, 5760, 720)
+        for row in both_ways("a", "b", start + 90, start + 450, 2e6, 60)
+    ]
+    flows = [make_flow("a", "b", count=6, size=100_000, interval=60, lifetime=1800)]
+    start = load_settings(assignments=["timers.policy=fixed", "timers.round_trip=20s"])
+    result = tune(make_scenario(contacts, flows, end=5760), settings=start)
+    assert result.settings.timers.policy == "plan"
+    (line,) = (line for line in list_verdicts(result) if "tolerates longer crashes" in line)
+    downtime = parse_duration(re.search("b down for (.*) from 0", line)[1]) / SECOND
+    crashed = make_scenario(contacts, flows, end=5760, crashes=[("b", 0, downtime)])
+    before, after = (replay_scenario(crashed, item).bundles for item in (start, result.settings))
+    assert f"cost {before.delivered - after.delivered} more missed submissions" in line
+
+
+@pytest.mark.parametrize(("storage", "is_verified"), [(2_000_000, True), (300_000, False)])
+def test_remedy_for_a_target_is_verified_only_if_run_delivers(tune, tmp_path, storage, is_verified):
+    flows = [make_flow("a", "b", count=20, size=50_000)]
+    contacts = both_ways("a", "b", 60, 120, 1e5)
+    result = tune(make_scenario(contacts, flows, storage={"a": storage}, end=900), target="ion")
+    (line,) = (line for line in result.diagnosis.lines if "remedies/extended-passes" in line)
+    assert line.startswith("Fix, verified") == is_verified
+    summary = replay_scenario(load_scenario(tmp_path / "remedies" / "extended-passes"), None)
+    assert summary.is_fully_delivered == is_verified

@@ -77,6 +77,7 @@ class TuningResult:
     changes: list[MeasuredChange] = field(default_factory=list)
     tradeoffs: list[MeasuredChange] = field(default_factory=list)  # not adopted
     stress_costs: str = ""  # of `changes`, where they miss more than the start
+    downtime_costs: str = ""  # the same, under the shortest crashes at which `settings` miss
     reasons: dict[str, str] = field(default_factory=dict)  # by dotted key
     tried_count: int = 0  # combinations of changes that the search replayed
     is_search_finished: bool = False

@@ -79,6 +79,11 @@ class TuningSession:
             result.contingencies = self._losses.rank_losses(result.settings)
             if not result.has_misses and self._options.target not in TARGET_MODELS:
                 self._size_settings(required)
+            if changes := result.changes[len(self._required_changes) :]:
+                crashes = self._losses.find_shortest_fatal_crashes(result.settings)
+                result.downtime_costs = search.describe_stress_costs(
+                    changes if crashes else [], crashes
+                )
         except OutOfTimeError:
             result.notes.append(
                 f"The budget ended before all {'stages' if result.validation else 'first replays'} "

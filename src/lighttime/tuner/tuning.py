@@ -15,12 +15,13 @@ from lighttime.scenario.changes import Change
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
-from lighttime.tuner.confirmation import run_confirmation
+from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, run_confirmation
 from lighttime.tuner.export.checks import check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.remedies.diagnosis import check_stated_remedies
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.limits import forecast_limits
@@ -137,6 +138,9 @@ def tune_scenario(
             result.replay_count = runner.replay_count
         if target_model:
             check_target_result(stated, model, options, result, deadline)
+            if result.diagnosis:
+                seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
+                check_stated_remedies(result.diagnosis, stated, result.settings, seconds)
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, stated, options.target, result)
     return result

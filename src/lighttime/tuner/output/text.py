@@ -76,6 +76,10 @@ def list_verdicts(result: TuningResult) -> list[str]:
         lines.append(f"{text} were found among {result.tried_count} tried.")
     if result.stress_costs:
         lines.append(f"The changes reduce misses, but cost {result.stress_costs}.")
+    if result.downtime_costs:
+        lines.append(
+            f"The start tolerates longer crashes: the changes cost {result.downtime_costs}."
+        )
     lines += [
         f"Not adopted: {join_names(item.change.assignments)} gives {item.gain}, "
         f"but {item.cost or 'slows a class of flows'}."

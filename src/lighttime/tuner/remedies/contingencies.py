@@ -1,5 +1,6 @@
 """Silent losses of one pass, relay or station, and other stresses on the scenario itself."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from itertools import cycle
@@ -10,7 +11,7 @@ from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome, Pass
-from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE
+from lighttime.plan.constants import MAX_SHORT_DELAY, MINUTE, SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size, format_duration
@@ -20,6 +21,7 @@ from lighttime.scenario.intervals import find_passes
 from lighttime.scenario.run_config import Crash
 from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.stages import Outcomes, measure_samples
+from lighttime.tuner.trials.bracket import Bracket
 from lighttime.tuner.trials.runner import TrialRunner
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import Trial, build_trial_model, list_trials
@@ -30,6 +32,8 @@ STRESS_LOADS: Final = (1.5, 2, 3, 4, 8)
 OUTAGE_DIVISORS: Final = (32, 16, 8, 4, 2)  # of the plan's duration
 CRASH_COUNT: Final = 16  # temporary crashes under which a change must be no worse
 CRASH_DIVISOR: Final = 8
+DOWNTIME_STEP_COUNT: Final = 32  # over the plan, in the search for the shortest fatal crash
+DOWNTIME_NODE_COUNT: Final = 2  # of the relays, and of the destinations
 _LABEL: Final = "Replaying single losses"
 
 
@@ -202,6 +206,39 @@ class SingleLosses:
         plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
         outages = self._create_samples(_list_outages(plan, outcome) if outcome else [])
         return list(filter(None, [outages, self._list_loads()]))
+
+    def find_shortest_fatal_crashes(self, settings: Settings) -> list[Sample]:
+        """Return the shortest crash from time 0 at which `settings` miss, for the busiest nodes.
+
+        Settings that recover more slowly than others differ from them there first.
+        """
+        plan, outcome = self.runner.model.scenario.plan, self._replay_scenario(settings)
+        if not (outcome and outcome.is_on_time):
+            return []
+        sizes = Counter[int]()
+        for flow in plan.flows:
+            sizes[flow.destination.node] += flow.count_bytes(plan.end)
+        nodes = _rank_relays(plan, outcome)[:DOWNTIME_NODE_COUNT]
+        nodes += [node for node, _ in sizes.most_common(DOWNTIME_NODE_COUNT)]
+
+        def create_sample(node: int, step: int) -> Sample:
+            crash = Crash(node, 0, plan.end * (step + 1) // DOWNTIME_STEP_COUNT // SECOND * SECOND)
+            return self._create_samples([Change(_describe_crash(plan, crash), crash=crash)])[0]
+
+        count = DOWNTIME_STEP_COUNT
+        brackets = {node: Bracket(count, count - 1, count) for node in nodes}
+        while batch := [
+            (node, step) for node in brackets for step in brackets[node].list_next_steps(2)
+        ]:
+            trials = list_trials(settings, [create_sample(*item) for item in batch])
+            outcomes = self.runner.run_trials(_LABEL, trials)
+            for (node, step), item in zip(batch, outcomes, strict=True):
+                brackets[node].results[step] = not (item and item.is_on_time)
+        return [
+            create_sample(node, bracket.upper_step)
+            for node, bracket in brackets.items()
+            if bracket.upper_step < count
+        ]
 
     def list_later_trials(self, settings: Settings) -> list[Trial]:
         """Return the trials of `rank_losses`, and the first of each of the increasing stresses."""

@@ -1,5 +1,6 @@
 """Explains why submissions are missed, and finds the smallest changes that deliver them."""
 
+import time
 from dataclasses import dataclass, field, replace
 from typing import Final
 
@@ -8,12 +9,15 @@ from msgspec import structs
 
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.model import Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
+from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.intervals import select_rows
-from lighttime.scenario.resolve import resolve_plan
+from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, describe_bottleneck
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import (
@@ -22,7 +26,7 @@ from lighttime.tuner.remedies.plan_changes import (
     find_binding_resources,
     list_remedy_series,
 )
-from lighttime.tuner.remedies.sizes import Remedy, find_curing_steps, validate_steps
+from lighttime.tuner.remedies.sizes import Remedy, find_curing_steps, is_cured, validate_steps
 from lighttime.tuner.search.combinations import Combination, Experiment
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import Outcomes, sort_worst_first
@@ -117,6 +121,25 @@ def _add_remedy(diagnosis: Diagnosis, settings: Settings, remedy: Remedy) -> Non
         diagnosis.remedies.append(remedy.changes)
         if remedy.name == LIFETIME_GROUP:
             diagnosis.relaxed_settings = change_settings(settings, remedy.changes)
+
+
+def check_stated_remedies(
+    diagnosis: Diagnosis, stated: Scenario, settings: Settings, seconds: float
+) -> None:
+    """Replay the files of each remedy for a target, whose trials lacked the limits of `stated`."""
+    deadline = time.monotonic() + seconds
+    for index, remedy in enumerate(diagnosis.requests):
+        changes = remedy.changes
+        scenario = load_changed_scenario(stated, change_settings(settings, changes), changes)
+        run_config = build_run_config(scenario, payload_mode="virtual")
+        outcome = measure_replay(run_config, ReplayLimits(deadline - time.monotonic())).outcome
+        if not (outcome and is_cured(changes, [outcome])):
+            diagnosis.requests[index] = unverified = replace(remedy, is_run_verified=False)
+            texts = remedy.describe_result(), unverified.describe_result()
+            diagnosis.lines = [line.replace(*texts) for line in diagnosis.lines]
+            diagnosis.remedies = [item for item in diagnosis.remedies if item != changes]
+            if remedy.name == LIFETIME_GROUP:
+                diagnosis.relaxed_settings = None
 
 
 def _build_sample_plan(model: SampleModel, trial: Trial) -> Plan:

@@ -1,6 +1,7 @@
 """What a team can request so that its traffic arrives, each kind in increasing sizes."""
 
 import math
+from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Final
@@ -174,22 +175,24 @@ def _request_pass(
     return text, contacts
 
 
+def _has_overlap(sorted_contacts: list[AddedContact], contact: AddedContact) -> bool:
+    index = bisect_left(sorted_contacts, contact)
+    neighbors = sorted_contacts[max(0, index - 1) : index + 1]
+    return any(item.start < contact.end and contact.start < item.end for item in neighbors)
+
+
 def _list_pass_steps(
     plan: Plan, links: Sequence[int], outcomes: list[Outcome], *, is_extension: bool
 ) -> Iterator[Change]:
     passes = find_passes(plan.contacts)
     requests: dict[str, list[AddedContact]] = {}
-    requested = defaultdict[int, list[AddedContact]](list)  # by link
+    requested = defaultdict[int, list[AddedContact]](list)  # by link, sorted
     for item in _rank_passes(plan, passes, links, outcomes):
         text, added = _request_pass(plan, passes, item, is_extension=is_extension)
-        if added and not any(
-            new.start < old.end and old.start < new.end
-            for new in added
-            for old in requested[new.link]
-        ):
+        if added and not any(_has_overlap(requested[new.link], new) for new in added):
             requests[text] = added
             for contact in added:
-                requested[contact.link].append(contact)
+                insort(requested[contact.link], contact)
     verb, group = ("extend", "extended-passes") if is_extension else ("add", "added-passes")
     for step in range(STEP_COUNT):
         texts = list(requests)[: math.ceil(len(requests) ** (step / (STEP_COUNT - 1)))]

@@ -28,6 +28,7 @@ class Remedy:
     name: str  # of its directory
     changes: Combination
     validation: Validation
+    is_run_verified: bool = True  # False if only the model of a target has delivered with it
 
     @property
     def description(self) -> str:
@@ -35,6 +36,8 @@ class Remedy:
 
     def describe_result(self) -> str:
         label = "Fix, verified" if self.validation.has_passed else "Possible fix, NOT verified"
+        if not self.is_run_verified:
+            label = "Possible fix in the target's model, NOT verified for lighttime run"
         if self.validation.has_failed:
             label = "Not enough"
         return f"{label}: {self.description}. With it, {self.validation.describe_evidence()}"
