@@ -12,7 +12,7 @@ from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.search import validation
 from lighttime.tuner.search.stages import UNKNOWN_GAIN
 from lighttime.tuner.trials import runner, worker
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 
 REPLAY_SECONDS = 8 * 60
 
@@ -58,9 +58,10 @@ def test_budget_of_five_replays_confirms_the_corrections(
 
 
 def test_no_partial_result_contradicts_the_final_one(tune, tmp_path):
-    # Without a return contact, only the search finds the repeats that deliver everything.
-    contacts = [("a", "b", start, start + 100, 1e6, 1, 0.1) for start in range(0, 9000, 1000)]
-    scenario = make_scenario(contacts, [make_flow("a", "b", count=80, interval=1)])
+    # Without a return contact, only the search finds the repeats that an unplanned loss needs.
+    contacts = [("a", "b", start, start + 100, 1e6, 1) for start in range(0, 9000, 1000)]
+    flows = [make_flow("a", "b", count=80, size=2000, interval=1)]
+    scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=0.1)])
     results = [tune(scenario, budget_seconds=12 * REPLAY_SECONDS)]
     while results[-1].notes and len(results) < 30:
         results.append(tune(scenario, budget_seconds=12 * REPLAY_SECONDS))

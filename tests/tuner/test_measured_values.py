@@ -57,6 +57,13 @@ def test_corrected_plan_is_not_corrected_again(starts):
     assert list_downlink_values(model.contacts) == [(100_000, 5)]
 
 
+@pytest.mark.parametrize("start", [99, 120])
+def test_pass_of_several_rows_is_compared_row_by_row(start):
+    contacts = both_ways("a", "b", 0, 100, 4e5, 1) + both_ways("a", "b", 100, 200, 1e5, 5)
+    scenario = make_scenario(contacts, [make_flow("a", "b", start=start, size=500_000)])
+    assert learn_from_scenario(scenario, scenario)[1] == []
+
+
 def test_run_that_agrees_with_its_own_plan_contradicts_another_for_the_same_passes():
     model, contradictions = learn_from_scenario(
         make_downlink(list_contacts(400_000, 1)), make_downlink()

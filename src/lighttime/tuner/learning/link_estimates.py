@@ -25,7 +25,7 @@ class LinkEstimates:
     links: pl.DataFrame  # link, burst, lost_segments, segments
     # The parts of the used passes that have constant values: link, pass_start, pass_end, start,
     # end, the run's planned rate, delay and loss, measured_rate and measured_delay (null if
-    # unknown), burst_count, size
+    # unknown), burst_count, size, and the first burst's burst_start
     periods: pl.DataFrame
     # link, start, end, pass_start, pass_end; an outage extends to the nearest receptions
     outages: pl.DataFrame
@@ -37,6 +37,7 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
     table, passes = plan.contacts, find_passes(plan.contacts)
     contact_names = ("link", "start", "rate", "delay", "loss", "burst")
     contacts = pl.DataFrame({name: getattr(table, name) for name in contact_names})
+    contacts = contacts.with_columns(contact_end=table.end)
     windows = pl.DataFrame({"link": passes.link, "start": passes.start, "pass_end": passes.end})
     receptions = (
         pl.DataFrame(dict(read_records(RECEIVE)))
@@ -62,7 +63,8 @@ def _match_bursts(plan: Plan, processing_delay: int, read_records: RecordReader)
 def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
     """Return `LinkEstimates.periods`. Each extends to the next one, or to its pass's bounds."""
     airtime, pass_key = pl.col("end") - pl.col("start"), ("link", "pass_start")
-    is_timed = airtime >= MIN_TIMED_AIRTIME * pl.col("segment_count")
+    is_in_contact = pl.col("end") <= pl.col("contact_end")  # the next row may have other values
+    is_timed = is_in_contact & (airtime >= MIN_TIMED_AIRTIME * pl.col("segment_count"))
     measured_rate = pl.when(is_timed).then(pl.col("size") * (8.0 * SECOND) / airtime)
     rate_step = ((pl.col("measured_rate") / pl.col("rate")).log() / RATE_RESOLUTION).round()
     constant_names = (*pass_key, "pass_end", "rate", "delay", "loss")
@@ -74,9 +76,10 @@ def _list_periods(bursts: pl.DataFrame) -> pl.DataFrame:
         .agg(
             pl.col(*constant_names, "start").first(),
             pl.col("measured_rate").median(),
-            pl.col("measured_delay").max(),
+            pl.col("measured_delay").filter(is_in_contact).max(),
             pl.col("size").sum(),
             burst_count=pl.len(),
+            burst_start=pl.col("start").first(),
         )
     )
     is_first = pl.col("start") == pl.col("start").first().over(pass_key)

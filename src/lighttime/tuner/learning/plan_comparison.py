@@ -34,9 +34,9 @@ def _compare_periods(plan: Plan, periods: pl.DataFrame) -> pl.DataFrame:
     contacts = pl.DataFrame({name: getattr(table, name) for name in ("link", "start", *names)})
     references = {}
     for name in names:
-        values = contacts.select("link", "start", pl.col(name).alias(f"current_{name}"))
-        periods = periods.sort("start").join_asof(
-            values.sort("start"), on="start", by="link", check_sortedness=False
+        values = contacts.select("link", pl.col(name).alias(f"current_{name}"), burst_start="start")
+        periods = periods.sort("burst_start").join_asof(
+            values.sort("burst_start"), on="burst_start", by="link", check_sortedness=False
         )
         values = contacts.select("link", name, pl.col(name).alias(f"nearest_{name}"))
         periods = periods.sort(name).join_asof(
@@ -80,7 +80,8 @@ def estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
     has_epochs = plan.has_epoch and run.plan.has_epoch
     offset = (run.plan.start_unix_time - plan.start_unix_time) * has_epochs
     times = pl.col("start", "end", "pass_start", "pass_end")
-    periods = _mark_shared_passes(plan, periods.with_columns(times + offset))
+    periods = periods.with_columns(times + offset, pl.col("burst_start") + offset)
+    periods = _mark_shared_passes(plan, periods)
     if periods["is_shared"].any():
         outages = outages.with_columns(times + offset)
     else:
