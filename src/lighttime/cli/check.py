@@ -12,16 +12,19 @@ from lighttime.plan.units import describe_size, parse_duration
 
 if TYPE_CHECKING:
     from lighttime.plan.model import Plan
+    from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
 
 
-def _print_resources(plan: "Plan", payload_mode: Literal["real", "virtual"]) -> list[str]:
+def _print_resources(
+    plan: "Plan", settings: "Settings", payload_mode: Literal["real", "virtual"]
+) -> list[str]:
     """Print the disk and memory that a run needs; return what this machine lacks."""
     from lighttime.cluster.launch.preflight import check_resources, estimate_resources
     from lighttime.cluster.local.resources import describe_machine
 
-    estimate = estimate_resources(plan, payload_mode)
+    estimate = estimate_resources(plan, payload_mode, settings=settings)
     machine = describe_machine(Path.cwd())
     typer.echo(
         f"Disk needed:    about {describe_size(estimate.expected_disk_bytes)} with "
@@ -68,9 +71,10 @@ def check_command(
     plan = resolve_plan(plan, settings, traffic_end, load)
     warnings = scenario.warnings + describe_unused_patterns(settings, plan)
     problems += check_traffic_limit(scenario, plan, settings)
+    run_plan = plan
     if (scenario.backlog_lines or may_exceed_traffic_limit(plan)) and not problems:
         try:  # that limit, and the storage that a backlog takes, depend on the run's fragment sizes
-            build_run_config(scenario, settings, duration=traffic_end, load=load)
+            run_plan = build_run_config(scenario, settings, duration=traffic_end, load=load).plan
         except InputError as error:
             problems += error.problems
     with ThreadPoolExecutor(1) as executor:  # NumPy and the route searches release the GIL
@@ -88,7 +92,7 @@ def check_command(
     if capacity:
         text, capacity_warnings = describe_capacity(capacity.result(), delivered_size)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
-        warnings += capacity_warnings + _print_resources(plan, payload)
+        warnings += capacity_warnings + _print_resources(run_plan, settings, payload)
         if (shortened := tabulate_shortened_passes(plan, _MAX_PASS_COUNT)).rows:
             typer.echo(f"\n{shortened.title}\n{shortened.format_text()}\n")
     for warning in group_messages(warnings):

@@ -92,7 +92,7 @@ class Launcher:
             if hosts_file:
                 key = read_key(hosts_file.key_file)
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
-            model = ResourceModel(run_config.plan, run_config.payload_mode)
+            model = ResourceModel(run_config.plan, run_config.payload_mode, run_config.settings)
             layout = provisioning.create_layout(run_config, model, hosts_file, machines)
             if hosts_file:
                 machines = [machines[hosts_file.hosts.index(host)] for host in layout.hosts]
