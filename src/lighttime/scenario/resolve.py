@@ -33,7 +33,7 @@ from lighttime.scenario.intervals import (
     subtract_contacts,
 )
 from lighttime.scenario.model import MAX_SEED, Scenario
-from lighttime.scenario.revisions import merge_revisions
+from lighttime.scenario.revisions import find_believed_contacts, merge_revisions
 from lighttime.scenario.run_config import Crash, PayloadMode, RunConfig
 from lighttime.scenario.traffic_limit import check_traffic_limit
 from lighttime.scenario.usable_time import restore_schedule
@@ -70,14 +70,18 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
     for fault in scenario.faults:
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
+    believed = find_believed_contacts(scenario.plan, scenario.revisions)
     if actual is planned:
-        return radio, actual
+        return believed, actual
     actual, planned_rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)
     # Radio rows are split only where the rate changes, so that they do not reveal silent outages.
     rows = np.flatnonzero(actual.rate != planned.rate[planned_rows])
     if len(rows):
         columns = {name: getattr(actual, name)[rows] for name in ("start", "end", "rate")}
         radio = overlay_contacts(planned, select_rows(planned, planned_rows[rows], **columns))
+    if believed is not planned:
+        radio = subtract_contacts(radio, subtract_contacts(planned, believed))
+        radio = overlay_contacts(believed, radio)
     announced = [fault for fault in scenario.faults if fault.outage and fault.announced]
     for fault in announced:
         radio = apply_fault(radio, fault)

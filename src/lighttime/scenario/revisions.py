@@ -69,6 +69,22 @@ def build_revised_plan(
     return replace(plan, contacts=in_force), revisions
 
 
+def find_believed_contacts(plan: Plan, revisions: list[PlanRevision]) -> ContactTable:
+    """Return `plan.contacts`, as known at the time to each transmitter without an antenna limit.
+
+    The two differ where an update reallocates the antenna that a transmission needs on arrival.
+    """
+    if not (revisions and any(node.antennas for node in plan.nodes)):
+        return plan.contacts
+    is_unlimited = np.array([not node.antennas for node in plan.nodes])[plan.link_source]
+    contacts = plan.contacts
+    for revision in revisions:
+        is_informed = revision.nodes is None or np.isin(plan.link_source, revision.nodes)
+        is_revised = is_unlimited & is_informed
+        contacts = _splice_contacts(contacts, revision.contacts, revision.time, is_revised)
+    return contacts
+
+
 def merge_revisions(plan: Plan, revisions: list[PlanRevision]) -> Plan:
     """Return `plan` with all contact time that it or any of `revisions` plans."""
     tables = (revision.contacts for revision in revisions)

@@ -82,7 +82,10 @@ def _check_transmissions(shard: Shard) -> None:
     require, plan = shard.findings.require, shard.run_config.plan
     bursts = shard.records[TRANSMIT]
     require("link.wrong_node", bursts, plan.link_source.take(bursts.link) == bursts.node)
-    planned = find_contacts(plan.contacts, bursts.link, bursts.start, bursts.end)
+    # A transmitter may be unaware of an update that takes the receiver's antenna.
+    schedule = plan.schedule if shard.run_config.revisions else None
+    contacts = schedule.contacts if schedule else plan.contacts
+    planned = find_contacts(contacts, bursts.link, bursts.start, bursts.end)
     radio = find_contacts(shard.run_config.radio, bursts.link, bursts.start, bursts.end)
     is_inside = planned.is_found & radio.is_found
     require("link.outside_plan", bursts, is_inside)
