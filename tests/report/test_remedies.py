@@ -89,17 +89,16 @@ def test_overflow_is_not_blamed_on_an_outage_toward_the_source(run_network):
 
 @pytest.mark.parametrize("key", ["block_size", "custody_timeout"])
 def test_remedies_for_loss_on_a_one_way_link_help(run_network, key):
-    contacts = [
-        both_ways("a", "b", start, start + 50, 1e6, 1, 0.02)[0] for start in (200, 400, 600)
-    ]
+    contacts = [both_ways("a", "b", start, start + 50)[0] for start in (200, 400, 600)]
+    options = {"faults": [make_fault("a", "b", loss=0.02)], "end": 1000}  # the plan states no loss
     flows = [make_flow("a", "b", count=1000, size=500, interval=0.1, lifetime=800)]
     settings = ["ltp.block_size=20kB", "custody.partial_blocks=false"]
-    before = run_network(contacts, flows, end=1000, settings=settings)
+    before = run_network(contacts, flows, settings=settings, **options)
     (finding,) = list_findings(before, 3)
     assert "No planned route leads from b back to a" in finding.advice.evidence[1]
     assert "the link lost segments" in explain_bundle(before, finding.example).format_text()
     settings += find_assignments(before, key)
-    after = run_network(contacts, flows, end=1000, settings=settings)
+    after = run_network(contacts, flows, settings=settings, **options)
     assert 3 * count_undelivered(after) < count_undelivered(before)
 
 
