@@ -154,9 +154,9 @@ def check_case(case: FaultCase, is_verbose: bool, checks_progress: bool = False)
     try:
         run_config = build_run_config(case.scenario)
     except InputError as error:
-        if "can never leave" not in str(error):
+        if "the backlog at" not in str(error):
             raise
-        return SeedResult(counts=Counter({"seeds with an immovable backlog": 1}))
+        return SeedResult(counts=Counter({"seeds with a refused backlog": 1}))
     simulation = simulate_case(case, run_config)
     if is_verbose:
         print_ledgers(simulation)

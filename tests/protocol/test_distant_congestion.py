@@ -126,10 +126,10 @@ def test_credit_ends_with_the_last_return_contact(algorithm):
     assert run.sum_field(schema.DELIVER, stream=1) == 24
 
 
-def run_opposing_backlogs(size, count, lifetime=10 * DAY_S):
+def run_opposing_backlogs(size, count, lifetime=10 * DAY_S, contacts=()):
     options = {"submissions": [(0, size)] * count, "is_backlog": True, "lifetime": lifetime}
     return run_scenario(
-        both_ways("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240),
+        [*both_ways("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240), *contacts],
         [make_flow("orbiter", "earth", **options), make_flow("earth", "orbiter", **options)],
         storage={"orbiter": 1_000_000, "earth": 1_000_000},
     )
@@ -144,6 +144,17 @@ def test_backlogs_that_leave_no_space_for_a_fragment_are_refused_unless_they_exp
     with pytest.raises(InputError, match="the backlog at 'orbiter' can never leave"):
         run_opposing_backlogs(9744, 100)
     assert run_opposing_backlogs(9744, 100, lifetime=DAY_S).sum_field(schema.EXPIRE)
+
+
+def test_backlogs_are_fragmented_although_a_third_node_has_space():
+    run = run_opposing_backlogs(64_000, 15, contacts=both_ways("orbiter", "rover", 0, 100))
+    assert run.sum_field(schema.DELIVER) == 30
+
+
+@pytest.mark.xfail(strict=True, reason="the third node's link ends before the eviction starts")
+def test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node():
+    run = run_opposing_backlogs(9744, 100, contacts=both_ways("orbiter", "rover", 0, 100))
+    assert run.sum_field(schema.DELIVER) == 200
 
 
 def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():

@@ -1,6 +1,7 @@
 """The checks of a backlog against the storage budgets."""
 
 from collections import defaultdict
+from collections.abc import Container
 from dataclasses import replace
 from functools import partial
 
@@ -58,9 +59,12 @@ class _BacklogStorage:
             self.max_charges[node] = max(largest, self.max_charges.get(node, 0))
             self.min_charges[node] = min(smallest, self.min_charges.get(node, smallest))
 
-    def find_blocked_nodes(self, charges: dict[int, int]) -> set[int]:
-        """Return the nodes whose neighbors all lack space for `charges`, and are blocked too."""
-        neighbors = {node: self._list_receivers(node) for node in self.flows}
+    def find_blocked_nodes(self, charges: dict[int, int], receivers: Container[int]) -> set[int]:
+        """Return the nodes whose neighbors in `receivers` are blocked and lack `charges`."""
+        neighbors = {
+            node: [peer for peer in self._list_receivers(node) if peer in receivers]
+            for node in self.flows
+        }
         blocked = {
             node
             for node, peers in neighbors.items()
@@ -80,7 +84,8 @@ class _BacklogStorage:
 def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
     """Return `plan` with smaller fragments, if full neighbors can then exchange their backlogs."""
     storage = _BacklogStorage(plan, settings)
-    blocked = storage.find_blocked_nodes(storage.max_charges)
+    # The links of a third node without a backlog may end before an eviction can use them.
+    blocked = storage.find_blocked_nodes(storage.max_charges, storage.flows)
     max_size = max([storage.max_charges[node] for node in blocked], default=0)
     max_size -= BUNDLE_STORAGE_OVERHEAD
     divisor = 2
@@ -95,7 +100,7 @@ def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
         storage = _BacklogStorage(candidate, settings)
         if min(storage.free_sizes.values()) < 0:
             break
-        if not storage.find_blocked_nodes(storage.max_charges):
+        if not storage.find_blocked_nodes(storage.max_charges, storage.flows):
             return candidate
         divisor += 1 + divisor // 4
     return plan
@@ -109,7 +114,7 @@ def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -
         for node, charge in storage.min_charges.items()
     }
     problems = []
-    for node in sorted(storage.find_blocked_nodes(charges)):
+    for node in sorted(storage.find_blocked_nodes(charges, range(len(plan.nodes)))):
         flows = storage.flows[node]
         location = scenario.flow_locations.get(flows[0].name, scenario.name)
         if scenario.backlog_lines:
