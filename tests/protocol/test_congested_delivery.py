@@ -34,7 +34,7 @@ def make_small_relay(**options):
         *options.pop("contacts", []),
     ]
     flows = [make_flow(node, "earth", count=300, size=10_000) for node in ("captive", "flexible")]
-    storage = {"small": 3_050_000}
+    storage = {"small": 3_050_000, **options.pop("storage", {})}
     return make_run_config(contacts, flows, storage=storage, payload_mode="virtual", **options)
 
 
@@ -51,6 +51,11 @@ def test_short_lived_bundles_get_the_early_contact():
 
 def test_storage_of_unconfirmed_copies_is_counted():
     assert run_and_audit(make_small_relay()).delivered >= 585
+
+
+def test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay():
+    """The program is skipped if a source can be full."""
+    assert run_and_audit(make_small_relay(storage={"captive": 3_000_000})).delivered >= 540
 
 
 def test_bundles_of_a_lost_contact_take_a_later_one():

@@ -93,6 +93,8 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
                 "quotas": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
+    if fills_store and truncated_flows:
+        return {}  # the flow omits the copies that await a custody signal, and has no slack
     if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
         return {}  # that node's own bookings cover all contacts
     parts = []
