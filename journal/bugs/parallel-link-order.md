@@ -8,6 +8,8 @@
 - **Fix:** The fastest link is served first, and takes over a session that would arrive sooner on it. Lower
   priorities wait on all permitted links while an expedited block has unsent segments. `priority.interleaved`
   covers parallel links.
+- **Failed attempts:** Taking over every block let a slow link with a longer delay start each of them, and so
+  made all of them late. Such a link now keeps its block, unless that is expedited.
 - **Cost:** A parallel link idles while another radiates the only expedited block. Runs of earlier releases
   that sent bulk in that time now fail the audit: 31 of 600 random plans, of which most had parallel links.
 - **Test:** `tests/protocol/test_expedited_hops.py`, and the defect `ignore_parallel_links`.

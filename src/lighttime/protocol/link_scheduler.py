@@ -54,7 +54,7 @@ class LinkScheduler:
         ]
         self._substitution_end = 0  # until when one of them replaces this link, which has failed
 
-    def get_service_key(self) -> tuple[int, int, int]:
+    def get_service_key(self) -> tuple[int, int, int, float]:
         return self._transmitter.get_service_key()
 
     def serve(self) -> None:

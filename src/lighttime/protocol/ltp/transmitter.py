@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.plan.constants import MINUTE, NEVER, UNLIMITED
+from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, UNLIMITED
 from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, Transmission
@@ -15,6 +15,8 @@ from lighttime.protocol.ltp.send_queue import ControlTransmission, DataSender, S
 from lighttime.protocol.timers import Timer
 
 MAX_BURST_TIME: Final = MINUTE
+# A block stays on a slower link whose delay is longer by over 1/n of the airtime to be saved.
+MAX_DELAY_DIVISOR: Final = 32
 
 
 class Transmitter(Timer):
@@ -47,11 +49,11 @@ class Transmitter(Timer):
     def get_failure_time(self) -> int:
         return 0 if self.health is None else self.health.failure_time
 
-    def get_service_key(self) -> tuple[int, int, int]:
+    def get_service_key(self) -> tuple[int, int, int, float]:
         """Return a sort key that is least for the fastest of the links that have not failed."""
         schedule = self.radio.schedule
         schedule.seek(self._context.now)
-        return self.get_failure_time(), -schedule.rate, schedule.delay
+        return self.get_failure_time(), -schedule.rate, schedule.delay, schedule.loss
 
     def find_segment_rate(self, size: int) -> int:
         """Return the rate of a segment of `size` bytes that starts now, or 0 if it must wait.
@@ -85,7 +87,7 @@ class Transmitter(Timer):
             time = schedule.end
 
     def is_slower_than(self, other: Transmitter) -> bool:
-        """Return whether the rest of this burst's transmission would arrive sooner on `other`."""
+        """Return whether the rest of this burst's transmission should continue on `other`."""
         burst, schedule, now = self._burst, other.radio.schedule, self._context.now
         schedule.seek(now)
         if burst is None or schedule.start >= burst.end_time or schedule.rate <= burst.rate:
@@ -93,8 +95,12 @@ class Transmitter(Timer):
         transmission = burst.transmission
         index = burst.find_segment(max(now, schedule.start) - 1) + 1
         size = transmission.size - transmission.get_size_before(min(index, transmission.count))
-        arrival = compute_airtime(size, schedule.rate) + schedule.delay
-        return size > 0 and arrival < compute_airtime(size, burst.rate) + self._burst_delay
+        gain = compute_airtime(size, burst.rate) - compute_airtime(size, schedule.rate)
+        excess_delay = self._burst_delay - schedule.delay
+        # This link would start the next block, so that each one gets its excess delay.
+        if transmission.priority != EXPEDITED and excess_delay > gain // MAX_DELAY_DIVISOR:
+            return False
+        return size > 0 and gain + excess_delay > 0
 
     def preempt(self) -> None:
         """End the current burst with the segment that is being radiated."""
