@@ -1,6 +1,8 @@
 """A client's submission is fragmented for a route that it can still take."""
 
+import tarfile
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +12,7 @@ from lighttime.plan.constants import NORMAL, SECOND
 from lighttime.plan.model import Endpoint, Policy
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.resolve import build_run_config
+from lighttime.scenario.run_config_files import load_run_config
 from tests.support.cluster import wait_until
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
@@ -53,6 +56,15 @@ def test_size_is_kept_if_the_lifetime_is_too_short_for_all_fragments():
     run_config = build_run_config(make_relay_scenario(50_000, 60_000))
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 60 * SECOND, SIZE, 0, SIZE, 0)
     assert FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, 0) == 1_000_000
+
+
+@pytest.mark.parametrize("archive_name", ["version-1-runs.tar.xz", "version-2-runs.tar.xz"])
+def test_size_is_chosen_with_the_tables_of_an_earlier_release(archive_name, tmp_path):
+    with tarfile.open(Path(__file__).parent / "data" / archive_name) as archive:
+        archive.extractall(tmp_path, filter="data")
+    run_config = load_run_config(tmp_path / "interrupted/input")
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, run_config.plan.end, 2000, 0, 2000, 0)
+    assert FragmentSizer(run_config, 0).limit_fragment_size(header, 4000, 0) == 4000
 
 
 def test_file_arrives_through_short_passes_after_the_only_wide_one(tmp_path):

@@ -11,16 +11,19 @@ from tests.client.test_send_recv import read_files
 from tests.client.test_tcpcl import make_bundle
 from tests.support.cluster import TIMEOUT_S, reserve_port, wait_for_status
 from tests.support.commands import run_main
-from tests.support.live_run import make_chain_scenario, start_live_run
+from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
+from tests.support.scenarios import both_ways, make_scenario
+from tests.support.stores import damage_payload
 from tests.support.tcpcl_peer import Peer
 
 
 @pytest.fixture
-def listening_run(tmp_path):
-    """A lossy chain, and the ports of rover and earth."""
+def listening_run(request, tmp_path):
+    """A chain that is lossy by default, and the ports of rover and earth."""
     with reserve_port() as first, reserve_port() as second:
         options = [f"--tcpcl=rover:{first}", f"--tcpcl=earth:{second}:200"]
-        with start_live_run(tmp_path, make_chain_scenario(0.05), *options) as run:
+        scenario = make_chain_scenario(getattr(request, "param", 0.05))
+        with start_live_run(tmp_path, scenario, *options) as run:
             wait_for_status(run.directory, "running")
             yield run, (first, second)
 
@@ -50,6 +53,49 @@ def test_bundle_that_two_nodes_accept_is_delivered_once(listening_run, tmp_path)
     for command, *options in (["extract"], ["recv", "--endpoint", "earth"]):
         assert run_main(command, run.directory, "--out", tmp_path / command, *options) == 0
         assert read_files(tmp_path / command) == {"bundle-000003": payloads[2]}
+
+
+@pytest.mark.parametrize("listening_run", [0.0], indirect=True)
+@pytest.mark.parametrize(
+    ("command", "is_handed_over"),
+    [("live recv", False), ("live recv", True), ("recv", False), ("extract", True)],
+)
+def test_intact_copy_replaces_a_damaged_one(listening_run, tmp_path, command, is_handed_over):
+    run, ports = listening_run
+    payload = Random(0).randbytes(20_000)
+    bundle = make_bundle("ipn:3.1", payload)
+    send_to_nodes(ports[1:], bundle)
+    with Client(run.directory) as client:
+        if is_handed_over:
+            with client.open_receiver("earth") as receiver:
+                receiver.receive(TIMEOUT_S)
+        damage_payload(run.directory / "nodes/earth", payload)
+        send_to_nodes(ports[:1], bundle)
+        client.submit("rover", "earth:9", b"follows the second copy", priority="bulk")
+        with client.open_receiver("earth:9") as receiver:
+            receiver.acknowledge(receiver.receive(TIMEOUT_S))
+    options = ["--out", tmp_path / "out"]
+    if command == "live recv":
+        assert run_main("recv", run.directory, "--endpoint", "earth", "--count", 2, *options) == 1
+    else:
+        run.stop()
+        options += ["--endpoint", "earth"] * (command == "recv")
+        assert run_main(command, run.directory, *options) == 0
+    assert list(read_files(tmp_path / "out").values()) == [payload]
+
+
+def test_extract_prefers_an_intact_copy_at_its_source(tmp_path):
+    payload = Random(0).randbytes(20_000)
+    scenario = make_scenario(both_ways("rover", "earth", PLAN_END - 1, PLAN_END), end=PLAN_END)
+    with reserve_port() as first, reserve_port() as second:
+        options = [f"--tcpcl=rover:{first}", f"--tcpcl=earth:{second}"]
+        with start_live_run(tmp_path, scenario, *options) as run:
+            wait_for_status(run.directory, "running")
+            send_to_nodes((first, second), make_bundle("ipn:2.1", payload))
+            run.stop()
+    damage_payload(run.directory / "nodes/earth", payload)
+    assert run_main("extract", run.directory, "--out", tmp_path / "out") == 0
+    assert list(read_files(tmp_path / "out").values()) == [payload]
 
 
 def test_peer_gets_the_priority_and_the_lost_green_ranges(listening_run):

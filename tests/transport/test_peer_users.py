@@ -36,3 +36,11 @@ def test_tcp_peer_has_a_user_until_it_closes_its_socket():
             peer.close()  # the kernel now reports user 0
             with pytest.raises(ConnectionError):
                 find_tcp_peer_user(stream)
+
+
+def test_tcp_peer_may_be_bound_to_the_loopback_interface():
+    with socket.socket() as peer, create_listener(("127.0.0.1", 0)) as listener:
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        peer.connect(listener.getsockname())
+        with listener.accept()[0] as stream:
+            assert find_tcp_peer_user(stream) == os.geteuid()

@@ -1,5 +1,6 @@
 """Serves a receiver from what its node held when the run ended."""
 
+import contextlib
 import fcntl
 import os
 from collections import defaultdict
@@ -9,13 +10,18 @@ from pathlib import Path
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
 from lighttime.client.errors import EndpointBusyError
-from lighttime.client.held_bundles import HeldBundles, HeldCopy, load_held_bundles
+from lighttime.client.held_bundles import (
+    DamagedExportError,
+    HeldBundles,
+    HeldCopy,
+    load_held_bundles,
+)
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import attribute_errors, sync_path
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.mailbox import Mailbox, register_external_bundle
+from lighttime.protocol.mailbox import Mailbox, find_repeated_submission, register_external_bundle
 from lighttime.protocol.ranges import find_present
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.file_io import create_directory
@@ -49,15 +55,33 @@ class EndedNode(MailboxReader):
             if copy.header.destination == node and copy.header.subject is None:
                 self._copies[copy.header.stream, copy.sequence][copy.header.offset] = copy
         for identity, copies in self._copies.items():
-            if self._is_ready(list(copies.values())) and self.register_copy(copies[0]):
-                mailbox = self.get_mailbox("bundles", copies[0].header.destination_service)
+            if not self._is_ready(list(copies.values())):
+                continue
+            mailbox = self.get_mailbox("bundles", copies[0].header.destination_service)
+            repeated = self.find_repeated_submission(copies[0])
+            if repeated is None:
+                self.register_copy(copies[0])
                 # A lagging node accepts submissions whose creation is ahead of its plan time.
                 time = max(self.held.index.time, copies[0].header.origin)
                 mailbox.append((*identity, time))
+            elif self.has_damaged_copy(repeated) and not self.has_damaged_copy(identity):
+                # The entry keeps its number, so that later damage renumbers nothing.
+                self.register_copy(copies[0])
+                mailbox.replace_submission(repeated, identity)
 
-    def register_copy(self, copy: HeldCopy) -> bool:
-        """Return False if the first fragment `copy` repeats a registered external bundle."""
-        return register_external_bundle(self._journal, copy.header, copy.sequence)
+    def find_repeated_submission(self, copy: HeldCopy) -> Identity | None:
+        """Return the registered submission whose external bundle the first fragment repeats."""
+        return find_repeated_submission(self._journal, copy.header, copy.sequence)
+
+    def register_copy(self, copy: HeldCopy) -> None:
+        register_external_bundle(self._journal, copy.header, copy.sequence)
+
+    def has_damaged_copy(self, identity: Identity) -> bool:
+        """Return whether a fragment of the submission at this node is damaged or unreadable."""
+        copies = self._copies.get(identity, {}).values()
+        with contextlib.suppress(DamagedExportError, OSError):
+            return any(self.held.read_payload(copy) is None for copy in copies)
+        return True
 
     def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""

@@ -48,8 +48,8 @@ class Inventory:
         copies.sort(key=lambda item: (item[1].header.origin, item[1].header.offset))
         for index, copy in copies:
             self._add_copy(index, copy)
-        self._remove_repetitions()
         self._remove_damaged_copies()
+        self._remove_repetitions()
 
     def number_submissions(self) -> dict[tuple[int, int], dict[int, Identity]]:
         """Return the submissions by destination node and service, and then by number.
@@ -134,11 +134,33 @@ class Inventory:
                 self.reports.setdefault(identity, report)
 
     def _remove_repetitions(self) -> None:
-        """Keep one submission of each external bundle, and prefer a complete one."""
+        """Keep one submission of each external bundle, and prefer a complete, intact one."""
         for identity in sorted(self.submissions, key=lambda i: not self.describe_submission(i, 0)):
-            for _, copy in self.submissions[identity].get(0, [])[:1]:
-                if not self._nodes[copy.header.destination].register_copy(copy):
+            for _, copy in self.submissions.get(identity, {}).get(0, [])[:1]:
+                node = self._nodes[copy.header.destination]
+                repeated = node.find_repeated_submission(copy)
+                if repeated is None:
+                    node.register_copy(copy)
+                elif self._is_damaged(repeated, node) and self._is_intact(identity):
+                    node.register_copy(copy)
+                    self.submissions.pop(repeated, None)
+                    if repeated in self._entries:
+                        self._entries[identity] = self._entries.pop(repeated)
+                else:
                     del self.submissions[identity]
+
+    def _is_damaged(self, identity: Identity, destination: EndedNode) -> bool:
+        """A receiver also acknowledges a damaged submission, which stays in the store."""
+        if identity in self.submissions:
+            return not self._is_intact(identity)
+        return destination.has_damaged_copy(identity)
+
+    def _is_intact(self, identity: Identity) -> bool:
+        with contextlib.suppress(CorruptPayloadError):
+            size = sum(map(len, self.read_payload(identity)))
+            entry = self.describe_submission(identity, 0)
+            return entry is not None and entry.size == size
+        return False
 
     def _remove_damaged_copies(self) -> None:
         """Ensure that the first copy of each fragment has the gaps of an intact one, if any is."""

@@ -6,6 +6,7 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.routing.graph import BYTE_TIME, RATE
+from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.scenario.run_config import PlanRevision, RunConfig
@@ -50,6 +51,7 @@ class FragmentSizer:
         """Return the arrival of `size` bytes, or NEVER, and the lowest rate on their route."""
         revision = [known for known in self._revisions if known.time <= now][-1]
         if self._routing is None or self._routing[0] is not revision:
+            upgrade_tables(self._run_config.plan, revision.routing_tables)
             delay = self._run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
             self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)

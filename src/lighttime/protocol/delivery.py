@@ -20,7 +20,13 @@ from lighttime.protocol.custody.classes import LOCAL_CLASS
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, Holding, RangeOwner
 from lighttime.protocol.custody.journal import Journal
-from lighttime.protocol.mailbox import Mailbox, get_active_services, register_external_bundle
+from lighttime.protocol.mailbox import (
+    Mailbox,
+    find_repeated_submission,
+    get_active_services,
+    register_external_bundle,
+    unregister_external_bundle,
+)
 from lighttime.protocol.queues import ReadyQueue
 from lighttime.protocol.ranges import add_range, find_present, measure_ranges
 from lighttime.protocol.timers import CallbackTimer
@@ -203,7 +209,10 @@ class Delivery:
         return True
 
     def discard_expired(self, bundle_range: BundleRange) -> None:
-        """Forget the assemblies of an expired range."""
+        """Forget the assemblies of an expired or corrupt range."""
+        if bundle_range.owner is _HANDED_OVER:
+            header = bundle_range.holding.header
+            unregister_external_bundle(self._journal, header, bundle_range.first)
         if self._assemblies:
             for sequence in range(bundle_range.first, bundle_range.first + bundle_range.count):
                 self._assemblies.pop((bundle_range.holding.stream, sequence), None)
@@ -273,7 +282,10 @@ class Delivery:
                 self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
     def _hand_over_submission(self, head: BundleRange) -> bool:
-        """Return False, and release it, if it repeats an external bundle that was handed over."""
+        """Return False, and release it, if it repeats an external bundle that was handed over.
+
+        A repetition of a submission that is damaged and unacknowledged is handed over too.
+        """
         holding = head.holding
         assembly = self._assemblies.get((holding.stream, head.first))
         ranges = (assembly or self._add_fragment(holding, head.first)).list_ranges()
@@ -282,11 +294,23 @@ class Delivery:
             bundle_range.move_to(_HANDED_OVER)
         self._journal.request_sync()
         header = self.list_handed_over(holding.stream, head.first)[0].holding.header
-        if not register_external_bundle(self._journal, header, head.first):
+        if self._is_redundant(header, head.first):
             self._release_submission(holding.stream, head.first)
             return False
+        register_external_bundle(self._journal, header, head.first)
         mailbox = self.get_mailbox("bundles", holding.header.destination_service)
         mailbox.append((holding.stream, head.first, self._context.now))
+        return True
+
+    def _is_redundant(self, header: Header, sequence: int) -> bool:
+        """Return whether the first fragment `header` repeats an acknowledged or intact bundle."""
+        repeated = find_repeated_submission(self._journal, header, sequence)
+        if repeated is None:
+            return False
+        payloads = self._context.payloads
+        for part in self.list_handed_over(repeated[0], repeated[1]):
+            if payloads.read_bundle(part.holding.header, part.first, part.gaps) is None:
+                return False
         return True
 
     def _deliver_ranges(self, fragments: list[BundleRange]) -> None:

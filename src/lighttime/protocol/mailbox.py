@@ -29,6 +29,13 @@ class Mailbox:
         number = self._journal.increment_counter(f"{self._name}/last") + 1
         self._journal.set_value(f"{self._name}/{number}", entry)
 
+    def replace_submission(self, old: tuple[int, int], new: tuple[int, int]) -> None:
+        """Give the unacknowledged entry of the submission `old` to the submission `new`."""
+        for number in range(self.get_acknowledged_number() + 1, self.get_last_number() + 1):
+            entry = self.get_entry(number)
+            if entry[:2] == old:
+                self._journal.set_value(f"{self._name}/{number}", (*new, *entry[2:]))
+
     def acknowledge(self, number: int) -> list[tuple[int, ...]]:
         """Remove and return the entries up to and including `number`."""
         number = min(number, self.get_last_number())
@@ -42,17 +49,36 @@ class Mailbox:
         return entries
 
 
-def register_external_bundle(journal: Journal, header: Header, sequence: int) -> bool:
-    """Return False if another submission of the same external bundle was registered earlier.
-
-    `header` is that of the first fragment. Only a TCPCL listener, at service 0, sets an identity.
-    """
+def _get_external_name(header: Header) -> str:
+    """Only a TCPCL listener, at service 0, sets an identity, and only in the first fragment."""
     if header.source_service or not (identity := decode_metadata(header.metadata).identity):
-        return True
-    name = f"bundles/external/{identity.hex()}"
-    if name not in journal.values:
+        return ""
+    return f"bundles/external/{identity.hex()}"
+
+
+def find_repeated_submission(
+    journal: Journal, header: Header, sequence: int
+) -> tuple[int, int] | None:
+    """Return the stream and sequence of another registered submission of the same external bundle.
+
+    `header` is that of the first fragment.
+    """
+    registered = journal.values.get(_get_external_name(header))
+    if registered is None or registered == (header.stream, sequence):
+        return None
+    return registered[0], registered[1]
+
+
+def register_external_bundle(journal: Journal, header: Header, sequence: int) -> None:
+    """Make this the submission that represents its external bundle, if it has one."""
+    if name := _get_external_name(header):
         journal.set_value(name, (header.stream, sequence))
-    return journal.values[name] == (header.stream, sequence)
+
+
+def unregister_external_bundle(journal: Journal, header: Header, sequence: int) -> None:
+    name = _get_external_name(header)
+    if journal.values.get(name) == (header.stream, sequence):
+        journal.set_value(name, ())
 
 
 def get_active_services(journal: Journal) -> tuple[int, ...]:

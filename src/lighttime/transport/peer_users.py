@@ -5,6 +5,8 @@ import struct
 from typing import Final
 
 _CREDENTIALS: Final = struct.Struct("iII")  # ucred: pid, uid, gid
+# The same in every network namespace. It matches unbound sockets, and those bound to the interface.
+_LOOPBACK_INDEX: Final = 1
 # The rest is from sock_diag(7).
 _NETLINK_SOCK_DIAG: Final = 4
 _SOCK_DIAG_BY_FAMILY: Final = 20
@@ -14,7 +16,7 @@ _ALL_STATES: Final = 0xFFFFFFFF
 _NO_COOKIE: Final = 0xFFFFFFFF
 _HEADER: Final = struct.Struct("=IHH8x")  # nlmsghdr: size, type, flags
 _ADDRESSES: Final = struct.Struct(">HH16s16s")  # the ports, then the addresses, of a socket
-_REQUEST: Final = struct.Struct(f"=BB2xI{_ADDRESSES.size}s4xII")  # inet_diag_req_v2
+_REQUEST: Final = struct.Struct(f"=BB2xI{_ADDRESSES.size}sIII")  # inet_diag_req_v2
 _REPLY: Final = struct.Struct("=xB62xII")  # inet_diag_msg: state, uid, inode
 
 
@@ -34,9 +36,8 @@ def find_tcp_peer_user(stream: socket.socket) -> int:
     addresses = _ADDRESSES.pack(
         peer_port, port, socket.inet_aton(peer_host), socket.inet_aton(host)
     )
-    request = _REQUEST.pack(
-        socket.AF_INET, socket.IPPROTO_TCP, _ALL_STATES, addresses, _NO_COOKIE, _NO_COOKIE
-    )
+    socket_id = (addresses, _LOOPBACK_INDEX, _NO_COOKIE, _NO_COOKIE)
+    request = _REQUEST.pack(socket.AF_INET, socket.IPPROTO_TCP, _ALL_STATES, *socket_id)
     header = _HEADER.pack(_HEADER.size + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
         netlink.send(header + request)

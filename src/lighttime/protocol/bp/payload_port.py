@@ -51,5 +51,11 @@ class PayloadPort:
         """Return whether generated payloads, outside `gaps`, are intact or could be repaired."""
         raise NotImplementedError
 
+    def read_bundle(
+        self, header: Header, sequence: int, gaps: tuple[int, ...]
+    ) -> memoryview | None:
+        """Return a client bundle's verified payload with zeros in its `gaps`, or None."""
+        raise NotImplementedError
+
     def release_bundles(self, header: Header, first: int, count: int) -> None:
         raise NotImplementedError

@@ -12,7 +12,6 @@ from lighttime.protocol.routing.reservations import load_reservations
 from lighttime.protocol.routing.route import WindowLoads
 from lighttime.protocol.routing.search import RouteSearch
 
-_NO_HOP_COSTS: Final = [MIN_HOP_COST] * 2
 _MIN_PRUNE_COUNT: Final = 64
 
 FallbackKey = tuple[int, int, int, int]
@@ -42,8 +41,7 @@ class BalancedRouter(Router):
         self.reservations = load_reservations(tables.get("reservations"), node)
         self.loads = WindowLoads()
         # For bulk and normal bundles, for expedited ones, and for those without slack.
-        hop_costs = tables["hop_costs"].tolist() if "hop_costs" in tables else _NO_HOP_COSTS
-        self.hop_costs: list[int] = [*hop_costs, MIN_HOP_COST]
+        self.hop_costs: list[int] = [*tables["hop_costs"].tolist(), MIN_HOP_COST]
         self.outages = OutageTable()
         self._plan = plan
         self._inbound_keys: dict[int, dict[int, list[int]]] = {}  # by receiver

@@ -6,7 +6,7 @@ import numpy as np
 
 from lighttime.plan.constants import BUNDLE_HEADER_SIZE
 from lighttime.plan.model import IntArray, Plan
-from lighttime.protocol.routing.graph import END, index_windows
+from lighttime.protocol.routing.graph import END, MIN_HOP_COST, index_windows
 
 _OLD_QUOTA_RELEASE_TIME: Final = 5  # a field of 0.1.0 only
 _OLD_QUOTA_FIELD_COUNT: Final = 6  # in 0.2.0, which has no start time
@@ -19,6 +19,8 @@ def upgrade_tables(plan: Plan, tables: dict[str, IntArray]) -> None:
         tables.update(index_windows(plan, tables["windows"]))
         if "quotas" in tables:
             tables["quotas"] = np.delete(tables["quotas"], _OLD_QUOTA_RELEASE_TIME, axis=0)
+    if "hop_costs" not in tables:
+        tables["hop_costs"] = np.full(2, MIN_HOP_COST)
     if "flow_schedule" in tables:
         tables["quotas"] = _convert_schedule(plan, tables["windows"], tables.pop("flow_schedule"))
     if "quotas" in tables and len(tables["quotas"]) == _OLD_QUOTA_FIELD_COUNT:
