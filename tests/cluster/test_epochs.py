@@ -1,8 +1,14 @@
 import pytest
+from msgspec.structs import replace
 
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.provisioning import _can_continue_epoch
-from lighttime.cluster.placement.epochs import HostInventory, LaunchRecord, plan_epoch
+from lighttime.cluster.placement.epochs import (
+    HostInventory,
+    LaunchRecord,
+    check_host_names,
+    plan_epoch,
+)
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.plan.errors import InputError
 
@@ -31,6 +37,32 @@ def test_node_follows_its_store_to_a_renamed_host():
     hosts = [A, HostEntry("127.0.0.1", 3, "new"), HostEntry("127.0.0.1", 2, "renamed")]
     layout = plan_epoch(UNMIRRORED, hosts, inventories, DETACHED)
     assert (layout.node_hosts, layout.has_stores) == ([0, 2], True)
+
+
+def test_disks_are_current_after_an_epoch_that_began_without_them():
+    layout = plan_epoch(UNMIRRORED, [A, B], [HostInventory()] * 2, DETACHED)
+    disks = [HostInventory("a", 0, 0, {0: 0}), HostInventory("b", 0, 0, {1: 0})]
+    layout = plan_epoch(layout, [A, B], disks, DETACHED)
+    assert (layout.epoch, layout.required_epoch, layout.lacks_replicas) == (2, 0, False)
+
+
+@pytest.mark.parametrize(("has_reached_all_hosts", "expected"), [(False, 0), (True, 1)])
+def test_old_disk_of_an_upgraded_run_is_outdated_once_its_clock_was_seen(
+    has_reached_all_hosts, expected
+):
+    layout = Layout("0" * 16, ["x"], [0], 1.0, [A], epoch=1, has_stores=True)
+    record = LaunchRecord(True, True, has_reached_all_hosts)
+    disks = [HostInventory("a", 0, stores={0: 0})]
+    assert plan_epoch(layout, [A], disks, record).required_epoch == expected
+
+
+def test_disk_may_return_to_its_former_name():
+    renamed = HostEntry("127.0.0.1", 3, "c")
+    layout = replace(UNMIRRORED, hosts=[renamed, B], former_hosts=[A])
+    check_host_names(layout, [A, B], ["c", "b"])
+    check_host_names(layout, [renamed, B], ["a", "b"])  # the rename has not reached the host
+    with pytest.raises(InputError, match="has the run's files of host c"):
+        check_host_names(layout, [B], ["c"])
 
 
 @pytest.mark.parametrize("is_active", [True, False])

@@ -127,6 +127,35 @@ def test_paced_clock_that_arrived_late_is_advanced_and_never_set_back(hosts, lat
         assert host.get_status().elapsed_time >= HOUR // 2
 
 
+def test_clock_waits_for_a_node_that_restarted_after_the_poll(hosts):
+    for host in hosts:
+        host.state.active_path.touch()
+    with closing(Deployment(replace(LAYOUT, speed=100), hosts)) as deployment:
+        statuses = deployment.poll_hosts()
+        get_row(hosts[1])[context.STATUS_PHASE] = context.PHASE_STARTING
+        deployment.synchronize_pace(statuses)
+        assert [host.get_status().elapsed_time for host in hosts] == [None, None]
+        get_row(hosts[1])[context.STATUS_PHASE] = context.PHASE_RUNNING
+        deployment.synchronize_pace(deployment.poll_hosts())
+    assert all(host.get_status().elapsed_time is not None for host in hosts)
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_clock_of_an_epoch_that_lacked_replicas_needs_a_record(hosts, is_recorded):
+    for host in hosts:
+        host.state.active_path.touch()
+    with closing(Deployment(replace(LAYOUT, speed=100, lacks_replicas=True), hosts)) as deployment:
+        deployment.synchronize_pace(deployment.poll_hosts(), is_recorded=is_recorded)
+    assert (hosts[0].get_status().elapsed_time is not None) == is_recorded
+
+
+def test_damaged_service_record_stands_for_the_epoch_of_its_assignment(hosts):
+    hosts[0].state.served_path.write_bytes(bytes(1))
+    assert hosts[0].get_inventory().served_epoch == 0
+    hosts[0].install_assignment(Assignment(replace(LAYOUT, epoch=1), 0))
+    assert hosts[0].get_inventory().served_epoch == 0
+
+
 def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
     tmp_path, hosts, monkeypatch
 ):

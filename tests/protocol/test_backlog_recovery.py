@@ -1,15 +1,18 @@
 """A node restarts with enough client bundles to recover them in slices."""
 
 import random
+from itertools import chain
 
 import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
 from lighttime.plan.constants import SECOND
 from lighttime.protocol.bp.header import Header, make_stream
-from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT
+from lighttime.protocol.custody.backlog_table import MIN_BACKLOG_COUNT, BacklogTable
 from lighttime.protocol.custody.record_index import RecordIndex
+from lighttime.protocol.custody.recovery import DurableState
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_run_config
 from verification.leaks import find_accounting_errors
@@ -231,6 +234,26 @@ def test_slice_that_planning_expands_has_its_queue_records():
     run = replay_backlog(make_headers(4950, 5300, (2,)), downstream, faults=[outage])
     queued = run.select_records(schema.QUEUE, node="relay", stream=STREAM, time=910 * SECOND)
     assert {record.first for record in queued} == set(range(BUNDLE_COUNT))
+
+
+def test_slices_do_not_depend_on_the_order_of_the_stored_records():
+    """That order depends on the wall time of the store's last snapshot."""
+    header = replace_header(make_headers()[0], origin=0)
+
+    def list_slices(sequences):
+        simulation = Simulation(make_run_config(UPSTREAM + both_ways("relay", "sink", 5000, 9000)))
+        simulation.run_until(0)
+        node = simulation.nodes[0]
+        for sequence in sequences:
+            store_submission(node, header, sequence, node.context.settings.max_bundle_size, SECOND)
+            node.commit_if_requested()
+        node.committer.write_commit(node.now, True)
+        state = DurableState(simulation.stores[0].recover().records)
+        table = BacklogTable(state, node.context.plan, 0, 2 * SECOND)
+        return [state.index.sequences[rows].tolist() for rows in table.partition_rows(True)]
+
+    sequences = list(range(2 * MIN_BACKLOG_COUNT))
+    assert [*chain(*list_slices(sequences[::-1]))] == sequences
 
 
 def test_slice_has_bundles_of_one_traffic_class():

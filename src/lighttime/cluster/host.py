@@ -63,7 +63,7 @@ class Host(Protocol):
         """Replace the supervisor if it has died and no host daemon does that."""
 
     def record_service(self, epoch: int) -> None:
-        """Durably record that the clock may start in `epoch`. Refuse unless that is active here."""
+        """Durably record that the clock may start in `epoch`. Refuse unless its nodes run."""
 
     def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
         """Start or advance a paced run's wall clock in `epoch`. It never moves backward."""

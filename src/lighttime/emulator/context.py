@@ -66,6 +66,7 @@ class NodeContext:
     shared_objects: SharedObjects | None = None  # None disables checkpoints
     run_id: str = ""
     epoch: int = 0
+    has_left_fast_forward: bool = False  # the clock may start at any time, or has started
 
 
 @dataclass(frozen=True)

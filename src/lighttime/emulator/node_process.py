@@ -146,9 +146,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
     """Recover the node from its store if pacing has begun, else from a checkpoint or time 0."""
     run_config = context.run_config
     log = None
-    if run_config.speed is None or (
-        run_config.fast_forward and not context.status[STATUS_WALL_ORIGIN]
-    ):
+    if run_config.speed is None or (run_config.fast_forward and not context.has_left_fast_forward):
         log = open_frame_log(context)
     if log is not None and run_config.speed is None:
         store, state = open_unpaced_store(context, log)

@@ -116,13 +116,14 @@ class Deployment:
 
         return "".join(self.map_hosts(collect_host_stacks))
 
-    def synchronize_pace(self, statuses: list[HostStatus]) -> None:
+    def synchronize_pace(self, statuses: list[HostStatus], *, is_recorded: bool = False) -> None:
         """Give a paced run's wall clock to the hosts that lack it or are behind.
 
         A delayed message can only make a copy late, so they copy the most advanced clock. If no
         host has one, it starts at the nodes' latest plan time once all nodes are running, and
         every host with a replica has recorded that. It starts no earlier than the creation of a
         stored bundle, or later submissions would be routed before that bundle.
+        `is_recorded` says whether `run.json` has this epoch as its `served_epoch`.
         """
         speed = self.layout.speed
         current = {
@@ -140,7 +141,9 @@ class Deployment:
         source = current[min(origins, key=origins.__getitem__)] if origins else HostStatus()
         nodes = merge_node_statuses(self.layout, statuses)
         if source.elapsed_time is None and (
-            any(node.phase < PHASE_RUNNING for node in nodes) or not self._record_service(current)
+            any(node.phase < PHASE_RUNNING for node in nodes)
+            or (self.layout.lacks_replicas and not is_recorded)
+            or not self._record_service(current)
         ):
             return
         initial_time = int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)

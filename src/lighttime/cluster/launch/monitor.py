@@ -138,7 +138,8 @@ class Monitor:
         changes: dict[str, object] = {}
         if phase >= PHASE_RUNNING and not manifest.has_started:
             changes["has_started"] = True
-        if has_clock and manifest.served_epoch < manifest.layout.epoch:
+        may_serve = has_clock or (manifest.layout.lacks_replicas and phase >= PHASE_RUNNING)
+        if may_serve and manifest.served_epoch < manifest.layout.epoch:
             changes["served_epoch"] = manifest.layout.epoch
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
@@ -164,7 +165,8 @@ class Monitor:
             elif status.is_active:  # its disk has returned from an earlier epoch
                 host.kill_nodes(manifest.layout.epoch - 1)
 
-        self.deployment.synchronize_pace(statuses)
+        is_recorded = manifest.served_epoch == manifest.layout.epoch
+        self.deployment.synchronize_pace(statuses, is_recorded=is_recorded)
         self.deployment.notify_hosts(direct_host)
 
     def _record_progress(self, nodes: list[NodeStatus]) -> None:

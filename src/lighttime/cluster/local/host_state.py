@@ -131,7 +131,11 @@ class HostState:
         return read_record(self.assignment_path, Assignment)
 
     def read_served_epoch(self) -> int:
-        epoch = read_record(self.served_path, int)
+        try:
+            epoch = read_record(self.served_path, int)
+        except InputError:  # a damaged record disproves nothing
+            assignment = self.read_assignment()
+            epoch = assignment.layout.epoch if assignment else None
         return NO_EPOCH if epoch is None else epoch
 
     def read_failure(self) -> str:

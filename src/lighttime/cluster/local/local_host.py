@@ -33,6 +33,7 @@ from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.context import (
     PHASE_CLOSED,
+    PHASE_RUNNING,
     PHASE_STARTING,
     STATUS_PHASE,
     STATUS_PROGRESS_TIME,
@@ -124,6 +125,8 @@ class LocalHost:
             self.kill_nodes(assignment.layout.epoch)
             if installed is not None:
                 adopt_replicas(state, installed)
+                if state.served_path.exists():  # if damaged, it stands for `installed`
+                    write_record(state.served_path, state.read_served_epoch())
             progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
             state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
             state.write_snapshot(progress)
@@ -164,14 +167,21 @@ class LocalHost:
                     pipe.write(msgspec.msgpack.encode(request))
 
     def record_service(self, epoch: int) -> None:
+        self._write_served_epoch(epoch, PHASE_RUNNING)
+
+    def _write_served_epoch(self, epoch: int, min_phase: int) -> None:
         state = self.state
-        # The startup lock orders this with `kill_nodes` in another launcher's process.
+        # The startup lock orders this with `kill_nodes` in another launcher's process, and with a
+        # restarted node's choice between a recomputation and its store.
         with self.lock, hold_file_lock(state.startup_lock_path):
             assignment = state.read_assignment()
             if not (assignment and assignment.layout.epoch == epoch and state.active_path.exists()):
                 raise RunError(f"{state.directory} is not active in epoch {epoch}")
-            if state.read_served_epoch() != epoch:
-                write_record(state.served_path, epoch)
+            if state.read_served_epoch() == epoch:
+                return
+            if any(node.phase < min_phase for node in state.read_statuses(assignment.get_nodes())):
+                raise RunError(f"a node in {state.directory} has restarted in epoch {epoch}")
+            write_record(state.served_path, epoch)
 
     def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
         origin = time.monotonic_ns() - elapsed_time
@@ -182,7 +192,7 @@ class LocalHost:
             previous_origin = table.get_row(0)[STATUS_WALL_ORIGIN]
             if assignment is None or (previous_origin and previous_origin <= origin):
                 return
-            self.record_service(epoch)
+            self._write_served_epoch(epoch, PHASE_STARTING)
             nodes = assignment.get_nodes()
             for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete on every host
                 table.get_row(node)[STATUS_WALL_ORIGIN] = origin

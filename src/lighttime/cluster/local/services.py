@@ -6,6 +6,7 @@ from functools import partial
 from itertools import chain
 
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, CoordinatorContext, NodeContext
@@ -69,8 +70,16 @@ class HostServices:
                 shared_objects=self._shared_objects,
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
+                has_left_fast_forward=self._has_left_fast_forward(),
             )
         )
+
+    def _has_left_fast_forward(self) -> bool:
+        """If this returns False, the clock cannot start until the calling node is running."""
+        if not self._run_config.fast_forward:
+            return False
+        with hold_file_lock(self._state.startup_lock_path):
+            return self._state.read_served_epoch() == self._layout.epoch
 
     def run_coordinator(self, status: memoryview) -> None:
         layout = self._layout

@@ -25,14 +25,15 @@ class LaunchRecord(NamedTuple):
 
     is_deployed: bool  # a launcher may have started its nodes
     has_served: bool  # a launcher has seen its clock
+    has_reached_all_hosts: bool = False  # certainly, although a release up to 0.3.0 began it
 
 
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:
-    """Raise InputError if one of `hosts` has another host's disk. A disk may get an unused name."""
-    names = {host.name for host in hosts}
-    used_names = {host.name for host in (*layout.hosts, *layout.former_hosts)}
+    """Raise InputError if one of `hosts` has another host's disk. A disk may get a free name."""
+    names, current_names = ({host.name for host in item} for item in (hosts, layout.hosts))
     for host, disk_name in zip(hosts, disk_names, strict=False):
-        if disk_name not in ("", host.name) and (disk_name in names or host.name in used_names):
+        is_taken = disk_name in names or {disk_name, host.name} <= current_names
+        if disk_name not in ("", host.name) and is_taken:
             raise InputError(
                 f"the daemon at {host.address} port {host.port} has the run's files of host "
                 f"{disk_name}; expected those of host {host.name}, or none. Give `resume --hosts` "
@@ -47,7 +48,7 @@ def may_have_served(layout: Layout, inventories: list[HostInventory], record: La
     """
     if record.has_served or any(item.served_epoch >= layout.epoch for item in inventories):
         return True
-    if not record.is_deployed:
+    if not record.is_deployed or layout.lacks_replicas:
         return False
     names = {layout.get_host_name(host) for host in layout.list_replica_hosts()}
     witnesses = names & {item.name for item in inventories if item.epoch == layout.epoch}
@@ -68,12 +69,16 @@ def plan_epoch(
     required_epoch = layout.required_epoch
     if layout.speed is not None and may_have_served(layout, inventories, record):
         required_epoch = layout.epoch
-        if not layout.has_identities:  # its launcher may have died before it reached all hosts
+        is_complete = record.has_reached_all_hosts or any(
+            item.served_epoch >= layout.epoch for item in inventories
+        )
+        if not (layout.has_identities or is_complete):  # its launcher may have died meanwhile
             names = {host.name for host in layout.hosts}
             required_epoch = min([layout.epoch, *(i.epoch for i in inventories if i.name in names)])
     nodes = range(len(layout.node_names))
     store_hosts: list[list[int]] = [[] for _ in nodes]
     mirror_hosts: list[list[int]] = [[] for _ in nodes]
+    lacks_replicas = False
     if required_epoch > NO_EPOCH:
         for host, inventory in enumerate(inventories):
             for holders, epochs in (
@@ -86,11 +91,13 @@ def plan_epoch(
         for node in nodes:
             if layout.hosts and not store_hosts[node] and not mirror_hosts[node]:
                 _check_omitted_hosts(layout, hosts, node)
+                lacks_replicas = True
     return msgspec.structs.replace(
         relocate_nodes(layout, hosts, store_hosts, mirror_hosts),
         has_stores=required_epoch > NO_EPOCH,
         required_epoch=required_epoch,
         has_identities=True,
+        lacks_replicas=lacks_replicas,
     )
 
 

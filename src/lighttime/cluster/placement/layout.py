@@ -44,6 +44,8 @@ class Layout(msgspec.Struct, frozen=True):
     has_stores: bool = False  # the clock may have started before this epoch began
     required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
     has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
+    # Some node had no current replica. The clock then starts only after `run.json` records that.
+    lacks_replicas: bool = False
     former_hosts: list[HostEntry] = []  # omitted in this or an earlier epoch
 
     def get_nodes(self, host: int) -> list[int]:

@@ -77,9 +77,11 @@ class BacklogTable:
         keys = [classes, self.index.depths, queues, bit_counts * ~self._is_local]
         if self._plan.policies:
             keys += [headers["source_service"] * ~self._is_local, headers["destination_service"]]
+        # The order must be total: that of the rows depends on when the store took its snapshot.
+        order_keys = [ranks, self.index.sequences, headers["offset"], headers["length"]]
         return [
             rows[start : start + MAX_SLICE_COUNT]
-            for rows in _group_rows(self.rows, keys, [ranks, headers["offset"]])
+            for rows in _group_rows(self.rows, keys, order_keys)
             for start in range(0, len(rows), MAX_SLICE_COUNT)
         ]
 
