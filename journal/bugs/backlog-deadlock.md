@@ -10,6 +10,9 @@
   unless a lifetime ends within the plan.
 - **Open:** If no fragment fits and a third node has space, the scenario runs. It still deadlocks if
   that node's link ends before the eviction starts (`--distant` seed 205891). Expected to fail:
-  `test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node`.
+  `test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node`. Where the free
+  storage is just one bundle, small last fragments can take it (seeds 207044 and 209483;
+  `test_nearly_full_backlogs_of_unequal_fragments_drain`). Those three were the only failures of
+  seeds 200000 to 209999; each had two backlogs of over 90% of a 100 kB store.
 - **Cost:** More fragments, only in such plans.
 - **Test:** `test_backlogs_that_leave_no_space_for_*` in `tests/protocol/test_distant_congestion.py`.

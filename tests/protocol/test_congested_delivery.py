@@ -23,7 +23,7 @@ def make_mixed_lifetimes(loss=0.0, **options):
     return make_run_config(contacts, flows, payload_mode="virtual", **options)
 
 
-def make_small_relay(**options):
+def make_small_relay(count=300, **options):
     """The custody signals for the first pass reach "small" after the second pass."""
     contacts = [
         *both_ways("flexible", "large", 400, 700),
@@ -33,7 +33,7 @@ def make_small_relay(**options):
         *both_ways("large", "earth", 9000, 9600),
         *options.pop("contacts", []),
     ]
-    flows = [make_flow(node, "earth", count=300, size=10_000) for node in ("captive", "flexible")]
+    flows = [make_flow(node, "earth", count=count, size=10_000) for node in ("captive", "flexible")]
     storage = {"small": 3_050_000, **options.pop("storage", {})}
     return make_run_config(contacts, flows, storage=storage, payload_mode="virtual", **options)
 
@@ -56,6 +56,12 @@ def test_storage_of_unconfirmed_copies_is_counted():
 def test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay():
     """The program is skipped if a source can be full."""
     assert run_and_audit(make_small_relay(storage={"captive": 3_000_000})).delivered >= 540
+
+
+@pytest.mark.xfail(strict=True, reason="288 arrive: the flow omits copies that await a signal")
+def test_quotas_deliver_no_less_than_routing_without_them():
+    """The program is skipped below 500 submissions. Without quotas, all 480 arrive."""
+    assert run_and_audit(make_small_relay(240)).delivered == 480
 
 
 def test_bundles_of_a_lost_contact_take_a_later_one():

@@ -157,6 +157,21 @@ def test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node(
     assert run.sum_field(schema.DELIVER) == 200
 
 
+@pytest.mark.xfail(strict=True, reason="small last fragments take the space for a whole one")
+def test_nearly_full_backlogs_of_unequal_fragments_drain():
+    flows = [
+        make_flow("a", "b", submissions=[(0, 4141)] * 21, is_backlog=True, priority=BULK),
+        make_flow("b", "a", submissions=[(0, 4986)] * 18, is_backlog=True),
+    ]
+    run = run_scenario(
+        both_ways("a", "b", 100, 7 * DAY_S, 1e6, 1060),
+        flows,
+        storage={"a": 100_000, "b": 100_000},
+        settings=["max_bundle_size=4000 B"],
+    )
+    assert run.sum_field(schema.DELIVER) == 39
+
+
 def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():
     contacts = [
         *both_ways("a", "b", 100, 5 * DAY_S, 1e6, 1320),
@@ -202,5 +217,5 @@ def test_neighbor_whose_pass_comes_first_does_not_take_all_credit(algorithm):
     ]
     settings = [f"routing.algorithm={algorithm}"]
     run = run_scenario(contacts, flows, storage={"relay": 1_000_000}, settings=settings)
-    assert run.sum_field(schema.DELIVER, stream=1) == 40
+    assert run.sum_field(schema.DELIVER, stream=1) >= 12  # 1/8 of the relay
     assert run.sum_field(schema.DELIVER) >= 6 * 94

@@ -21,6 +21,7 @@ from lighttime.protocol.timers import CallbackTimer
 FORECAST_DIVISOR: Final = 3
 # A class has a firm share if another lives this many times as long.
 LIFETIME_RATIO: Final = 8
+STARVED_DIVISOR: Final = 8  # at most 1/n of a class's storage is kept for a starved neighbor
 ITEMS_PER_MINUTE: Final = 100  # divisions are a minute apart for this many classes and requesters
 
 
@@ -119,7 +120,7 @@ class StorageDivision:
     ) -> int:
         """Apply `StorageBudget.measure_space` to the bundles of `peer`.
 
-        Up to half of the class's storage is kept for a neighbor that has waited a whole period of
+        Part of the class's storage is kept for a neighbor that has waited a whole period of
         contacts. A class that holds nothing may still add one bundle.
         """
         key = get_storage_class(traffic_class, self._context.node)
@@ -129,7 +130,9 @@ class StorageDivision:
             return space
         time = self._context.now - self.forecast.get_period()
         usage = self._budget.class_usage.get(key, 0)
-        kept_size = min(self.requests.measure_starved(key, peer, time), (usage + space) // 2)
+        kept_size = min(
+            self.requests.measure_starved(key, peer, time), (usage + space) // STARVED_DIVISOR
+        )
         return max(space - kept_size, min(space, max(0 if usage else charge, credit)))
 
     def measure_backlog(self, traffic_class: int, next_hop: int) -> int:
