@@ -15,3 +15,5 @@ collection and audit replace them, unless it has ended already.
 **Cost.** None.
 
 **Test.** `test_paused_launcher_leaves_the_next_run_in_its_path_alone`.
+`test_audit_writes_nothing_into_a_replaced_directory` is an expected failure for what remains, whose fix needs
+every write to go through a descriptor of the directory. That was not attempted.

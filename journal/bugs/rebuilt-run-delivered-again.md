@@ -13,3 +13,4 @@
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
   `test_directory_that_collects_again_or_first_serves_receivers`.
+  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector` is an expected failure.

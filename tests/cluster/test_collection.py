@@ -190,6 +190,34 @@ def test_interrupted_fetch_is_completed(held_run, tmp_path, is_store_damaged):
     assert read_files(tmp_path / "out") == CONTENTS
 
 
+@pytest.mark.xfail(strict=True, reason="releases up to 0.3.0 recorded no collector")
+def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
+    held_run, tmp_path, capsys
+):
+    options = ("--endpoint", "rover", "--out", tmp_path / "out")
+    held_run.run_command("stop")
+    held_run.run_command("recv", *options)
+    for host in held_run.hosts:
+        (host.state.control_directory / "collector.json").unlink()
+    shutil.rmtree(held_run.directory)
+    held_run.run_command("resume", "--hosts", held_run.hosts_path)
+    capture_command(capsys, "recv", held_run.directory, *options)
+    assert sorted(read_files(tmp_path / "out")) == sorted(CONTENTS)
+
+
+@pytest.mark.xfail(strict=True, reason="the audit writes by path, between two checks of the run")
+def test_audit_writes_nothing_into_a_replaced_directory(held_run, tmp_path, monkeypatch, capsys):
+    def audit_after_replacement(run_directory, *arguments):
+        shutil.copytree(run_directory.rename(tmp_path / "previous"), run_directory)
+        layout = msgspec.structs.replace(read_manifest(run_directory).layout, run_id="0" * 16)
+        update_manifest(run_directory, layout=layout)
+        return audit_run(run_directory, *arguments)
+
+    monkeypatch.setattr(launcher, "audit_run", audit_after_replacement)
+    assert "holds run" in capture_command(capsys, "stop", held_run.directory)[1]
+    assert not (held_run.directory / "summary.json").exists()
+
+
 def test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered(held_run, tmp_path):
     options = ("--endpoint", "rover", "--out", tmp_path / "out")
     held_run.run_command("stop")

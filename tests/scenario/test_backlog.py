@@ -6,6 +6,7 @@ import pytest
 from lighttime.analysis.backlog import find_backlog
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.submission_table import read_submissions
+from lighttime.ledger import schema
 from lighttime.plan.constants import HOUR, NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
@@ -218,6 +219,18 @@ def test_continuation_delivers_each_remaining_byte_once(load_backlog, tmp_path):
         latency = run.summary.flows[0].max_latency_s
         assert rest.summary.flows[0].max_latency_s == pytest.approx(latency, rel=0.05)
         assert find_backlog(rest, 0).rows.equals(rows)
+
+
+@pytest.mark.xfail(strict=True, reason="a backlog file has no rows for expiry reports")
+def test_continuation_delivers_a_pending_expiry_report(load_backlog, tmp_path):
+    tables = FLOW + 'size = "1 kB"\ncount = 1\nstart = 7000\n'
+    text = HEADER + "relay,0,rover,earth,1 kB,500,,data\n"  # its report leaves at 4,000 s
+    run = replay_scenario(load_backlog(text, tables=tables), tmp_path / "run")
+    assert len(run.read_records(schema.REPORT, 0)) == 1
+    rows = find_backlog(run, 1000 * SECOND).rows
+    scenario = load_backlog(rows.write_csv(), "start = 1000", tables)
+    rest = replay_scenario(scenario, tmp_path / "rest")
+    assert len(rest.read_records(schema.REPORT, 0)) == 1, "the report was lost"
 
 
 def test_fragments_are_listed_once_at_their_newest_custodian(load_backlog, tmp_path):
