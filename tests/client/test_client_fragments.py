@@ -11,6 +11,7 @@ from lighttime.emulator.client_fragments import FragmentSizer
 from lighttime.plan.constants import NORMAL, SECOND
 from lighttime.plan.model import Endpoint, Policy
 from lighttime.protocol.bp.header import Header
+from lighttime.scenario.model import LinkFault
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config
 from tests.support.cluster import wait_until
@@ -26,20 +27,23 @@ SHORT_PASSES = [
 ]
 
 
-def make_relay_scenario(start, end):
-    relay = both_ways("rover", "relay", start, end, 2e6) + both_ways("relay", "earth", 0, PLAN_END)
-    return make_scenario(SHORT_PASSES + relay, end=PLAN_END)
+def make_relay_scenario(start, end, pass_count=1, **options):
+    relay = both_ways("relay", "earth", 0, PLAN_END)
+    for offset in range(0, 2000 * pass_count, 2000):
+        relay += both_ways("rover", "relay", start + offset, end + offset, 2e6)
+    return make_scenario(SHORT_PASSES + relay, end=PLAN_END, **options)
 
 
 @pytest.mark.parametrize(
     ("relay_pass", "is_forbidden", "is_reduced"),
     [
-        ((2000, 3000), False, False),
-        ((2000, 3000), True, True),
+        ((2000, 3000, 2), False, False),
+        ((2000, 3000), False, True),
+        ((2000, 3000, 2), True, True),
         ((0, 100), False, True),
         ((50_000, 60_000), False, True),
     ],
-    ids=["usable", "forbidden", "ended", "after the lifetime"],
+    ids=["usable", "single", "forbidden", "ended", "after the lifetime"],
 )
 def test_size_is_reduced_only_if_the_wide_path_is_unusable(relay_pass, is_forbidden, is_reduced):
     run_config = build_run_config(make_relay_scenario(*relay_pass))
@@ -73,3 +77,38 @@ def test_file_arrives_through_short_passes_after_the_only_wide_one(tmp_path):
         wait_until(lambda: run.get_status().plan_time_s > 100, "the relay pass has ended")
         client.submit("rover", "earth", bytes(SIZE))
         assert client.open_receiver("earth").receive(30).payload == bytes(SIZE)
+
+
+def test_size_is_kept_if_the_short_passes_cannot_carry_the_submission():
+    contacts = both_ways("rover", "relay", 0, PLAN_END) + both_ways("relay", "earth", 0, PLAN_END)
+    run_config = build_run_config(make_scenario(SHORT_PASSES[:2] + contacts, end=PLAN_END))
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
+    assert FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, 0) == 1_000_000
+
+
+@pytest.mark.parametrize(
+    ("pass_count", "is_lost", "file_count"),
+    [
+        (2, False, 6),
+        (1, True, 1),
+        pytest.param(
+            2, True, 1, marks=pytest.mark.xfail(strict=True, reason="no fragmentation afterwards")
+        ),
+    ],
+)
+def test_files_that_miss_the_wide_passes_take_short_ones(tmp_path, pass_count, is_lost, file_count):
+    scenario = make_relay_scenario(40_000, 40_010, pass_count)
+    if is_lost:
+        links = scenario.plan.find_links(0, 2)
+        scenario = replace(scenario, faults=[LinkFault(links, outage=True)])
+    with start_live_run(tmp_path, scenario, speed=5000) as run, Client(run.directory) as client:
+        for _ in range(file_count):
+            receipt = client.submit("rover", "earth", bytes(SIZE))
+        if is_lost and pass_count > 1:  # a late submission would not show the expected failure
+            assert receipt.creation_time < 40_000
+        end_time = max(receipt.creation_time, 40_000) + 30_000
+        receiver = client.open_receiver("earth")
+        sizes = []
+        while len(sizes) < file_count and run.get_status().plan_time_s < end_time:
+            sizes += [bundle.size for bundle in receiver.receive_many(timeout=0.5)]
+        assert sizes == [SIZE] * file_count

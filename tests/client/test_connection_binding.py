@@ -179,6 +179,23 @@ def test_forked_processes_get_their_own_receipts_and_not_the_receiver(client, en
     assert {bundle.bundle_id: bundle.name for bundle in bundles} == expected
 
 
+def test_forked_process_gets_the_receiver_that_its_parent_closes(client, endpoint):
+    context = multiprocessing.get_context("fork")
+    is_closed = context.Event()
+
+    def receive_bundle():
+        assert is_closed.wait(TIMEOUT_S)
+        assert receiver.receive(TIMEOUT_S).payload == b"payload"
+
+    client.submit("earth", endpoint, b"payload")
+    with client.open_receiver(endpoint) as receiver:
+        process = context.Process(target=receive_bundle)
+        process.start()
+    is_closed.set()
+    process.join()
+    assert process.exitcode == 0
+
+
 @pytest.mark.parametrize("closes_client", [False, True])
 def test_close_from_another_thread_ends_a_call(live_run, endpoint, closes_client):
     with Client(live_run.directory, timeout=20) as client, ThreadPoolExecutor() as pool:

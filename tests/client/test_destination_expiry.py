@@ -19,7 +19,7 @@ from tests.support.cluster import (
     wait_for_status,
     wait_until,
 )
-from tests.support.live_run import PLAN_END, start_live_run
+from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
 
 IDLE_S = MAX_IDLE_CHECKS + 3
@@ -34,7 +34,7 @@ def test_paused_receivers_keep_their_bundles_but_one_that_does_not_ask_does_not(
     # A process that is paused in `receive(timeout=...)` sends nothing after this request.
     run_id = read_run_identity(live_run.directory).run_id
     paused = NodeConnection(live_run.directory, run_id, 2, "earth", TIMEOUT_S)
-    paused.call(Receive("bundles", 2, 0, 1, 0, "if_empty"), Entries)
+    paused.call(Receive("bundles", 2, 0, 1, 0), Entries)
     idle = client.open_receiver("earth:3")
     assert idle.receive_many(timeout=1.2) == []
     reports = client.open_report_receiver("earth")
@@ -57,6 +57,50 @@ def test_paused_receivers_keep_their_bundles_but_one_that_does_not_ask_does_not(
     (entry,) = paused.call(Receive("bundles", 2, 0, 1, 0), Entries)[0].bundles
     paused.close()
     assert entry.delivered <= entry.created + entry.lifetime
+
+
+def assert_receiver_is_active(client, endpoint):
+    """Submit a bundle with a short lifetime once an idle receiver would have become inactive."""
+    with client.open_receiver("earth:9") as idle, client.open_report_receiver("earth:9") as reports:
+        assert idle.receive_many(timeout=0) == []
+
+        def submit_bundle(destination):
+            return client.submit("earth:9", destination, b"", lifetime=SPEED).bundle_id
+
+        def has_bundle_expired():
+            submit_bundle("earth:9")
+            return reports.receive_many(timeout=1.5)
+
+        wait_until(has_bundle_expired, "the idle receiver is inactive")
+        kept_id, last_id = submit_bundle(endpoint), submit_bundle("earth:9")
+        while (report := reports.receive(TIMEOUT_S)).bundle_id != last_id:
+            assert report.bundle_id != kept_id
+
+
+def test_receiver_that_reconnects_with_an_acknowledgement_stays_active(tmp_path):
+    with start_live_run(tmp_path, make_chain_scenario()) as run, Client(run.directory) as client:
+        client.submit("earth", "earth", b"")
+        receiver = client.open_receiver("earth")
+        bundle = receiver.receive()
+        run.kill_node("earth")
+        receiver.acknowledge(bundle)
+        assert_receiver_is_active(client, "earth")
+
+
+def test_receiver_that_is_paused_in_a_short_call_stays_active(tmp_path, monkeypatch):
+    with start_live_run(tmp_path, make_chain_scenario()) as run, Client(run.directory) as client:
+        receiver = client.open_receiver("earth")
+        receive_reply = receiver._connection.receive_reply
+
+        def receive_after_pause(reply_type):
+            monkeypatch.undo()
+            reply = receive_reply(reply_type)
+            assert_receiver_is_active(client, "earth")
+            return reply
+
+        monkeypatch.setattr(receiver._connection, "receive_reply", receive_after_pause)
+        assert receiver.receive_many(timeout=0) == []
+        assert receiver.receive(TIMEOUT_S).number == 1
 
 
 def test_receiver_whose_reply_waits_for_a_paused_mirror_keeps_its_bundles(tmp_path):

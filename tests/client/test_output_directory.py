@@ -152,6 +152,16 @@ def test_staged_files_of_an_earlier_release_show_what_was_saved(tmp_path):
     assert read_files(tmp_path) == CONTENTS
 
 
+@pytest.mark.xfail(strict=True, reason="a hard-link backup of an unsaved file looks the same")
+def test_moved_file_of_an_earlier_release_is_not_repeated(tmp_path):
+    prefix = f".lighttime-{hashlib.sha256(b'/run/ipn:1.1').hexdigest()[:16]}"
+    (tmp_path / "out").mkdir()
+    (tmp_path / "moved").write_bytes(b"aaaa")
+    (tmp_path / f"out/{prefix}-1-1.000000000").hardlink_to(tmp_path / "moved")
+    with OutputDirectory(tmp_path / "out", "mailbox", "/run/ipn:1.1") as output:
+        assert save_bundles(output) == ["bbbb"]
+
+
 @pytest.fixture(scope="module")
 def ended_directory(tmp_path_factory):
     """Four unnamed bundles for earth, of which two are acknowledged and one is still at rover."""

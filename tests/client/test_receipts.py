@@ -133,7 +133,7 @@ def test_write_in_progress_is_detected_although_the_modification_time_stays(tmp_
     (path,) = write_inputs(tmp_path, {"file": bytes(2 * CHUNK_SIZE)})
     modification_time = time.time_ns() + TIMEOUT_S * 10**9
     os.utime(path, ns=(0, modification_time))
-    chunks = upload.read_chunks(path, 2 * CHUNK_SIZE)
+    chunks = upload.read_chunks(upload.measure_file(path), 2 * CHUNK_SIZE)
     next(chunks)
     path.write_bytes(b"\x01" * 2 * CHUNK_SIZE)
     os.utime(path, ns=(0, modification_time))
@@ -183,6 +183,32 @@ def test_send_lists_every_accepted_file_if_another_disappears(
     listed = [Path(line.partition(": accepted")[0]).name for line in output.splitlines()]
     assert listed == ["first", "pipe", "last"]
     assert receive_payloads(client, endpoint).keys() == set(listed)
+
+
+@pytest.mark.parametrize(("size", "new_size"), [(2000, 10), (2000, 2000), (5_000_000, 4_900_000)])
+def test_send_omits_a_file_that_changes_after_the_check(send_files, tmp_path, size, new_size):
+    (path,) = write_inputs(tmp_path, {"changed": bytes(size)})
+    os.utime(path, (0, 0))
+    os.mkfifo(tmp_path / "pipe")
+
+    def change_file():
+        with (tmp_path / "pipe").open("wb"):  # `send` opens it after it has checked all files
+            path.write_bytes(b"x" * new_size)
+
+    threading.Thread(target=change_file, daemon=True).start()
+    status, output, errors = send_files(tmp_path / "pipe", path)
+    assert status == 2 and "changed after it was checked" in errors
+    assert output.count(": accepted") == 1
+
+
+def test_large_file_that_changes_before_its_upload_is_not_sent(client, endpoint, tmp_path):
+    (path,) = write_inputs(tmp_path, {"changed": bytes(5_000_000)})
+    os.utime(path, (0, 0))
+    submissions = [Submission(endpoint, b""), Submission(endpoint, path)]
+    results = client.submit_stream("earth", submissions)
+    next(results)  # the file has been measured
+    path.write_bytes(b"x" * 5_000_000)
+    assert "changed" in str(next(results))
 
 
 def test_send_says_that_the_outcome_is_unknown_if_the_run_ends(send_files, tmp_path, monkeypatch):

@@ -111,3 +111,16 @@ def test_peer_gets_the_priority_and_the_lost_green_ranges(listening_run):
     assert green_size == 900_000 and gaps
     assert blocks[BLOCK_PAYLOAD][3:] == [CRC_NONE, expected]
     assert cbor2.loads(blocks[BLOCK_PRIORITY][4]) == [0, 2, 0, 0]
+
+
+@pytest.mark.parametrize("listening_run", [0.0], indirect=True)
+def test_report_of_a_repetition_does_not_deny_the_delivery(listening_run):
+    run, ports = listening_run
+    bundle = make_bundle("ipn:3.1", b"payload", lifetime=2000)
+    with Client(run.directory) as client:
+        with client.open_receiver("earth") as receiver:
+            assert receiver.receive_many(timeout=0) == []
+            send_to_nodes(ports[1:], bundle)
+            receiver.acknowledge(receiver.receive(TIMEOUT_S))
+        send_to_nodes(ports[:1], bundle)
+        assert client.open_report_receiver("rover:0").receive(TIMEOUT_S).may_be_delivered

@@ -4,8 +4,10 @@ import contextlib
 import importlib
 import io
 import os
+import signal
 import sys
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterator, Sequence
 from typing import Final, NoReturn
 
 from lighttime.plan.errors import InputError
@@ -15,6 +17,7 @@ from lighttime.plan.garbage_collection import reduce_garbage_collection
 EXIT_BAD_INPUT: Final = 2
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141  # as for SIGPIPE
+_INTERRUPT_RETRY_SECONDS: Final = 0.05
 
 # Subcommand NAME is the function `NAME_command` in the module `lighttime.cli.NAME`.
 COMMANDS: Final = {
@@ -48,6 +51,28 @@ def format_usage() -> str:
         f"Commands:\n{commands}\n\n"
         "`lighttime COMMAND --help` describes a command; `lighttime --version` prints the version."
     )
+
+
+@contextlib.contextmanager
+def _repeat_ignored_interrupts() -> Iterator[None]:
+    """Python ignores a KeyboardInterrupt in a finalizer or a ctypes callback, as in llvmlite."""
+    previous_hook = sys.unraisablehook
+
+    def handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
+        if unraisable.exc_type is not KeyboardInterrupt:
+            previous_hook(unraisable)
+            return
+        # An immediate signal would raise in this hook, and be ignored again.
+        arguments = (threading.main_thread().ident, signal.SIGINT)
+        timer = threading.Timer(_INTERRUPT_RETRY_SECONDS, signal.pthread_kill, arguments)
+        timer.daemon = True
+        timer.start()
+
+    sys.unraisablehook = handle_unraisable
+    try:
+        yield
+    finally:
+        sys.unraisablehook = previous_hook
 
 
 def run_subcommand(name: str, arguments: Sequence[str]) -> None:
@@ -108,7 +133,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
         sys.exit(EXIT_BAD_INPUT)
     else:
         try:
-            run_subcommand(name, rest)
+            with _repeat_ignored_interrupts():
+                run_subcommand(name, rest)
         except KeyboardInterrupt:  # during the imports; Typer handles later ones the same way
             sys.exit(EXIT_INTERRUPTED)
         except InputError as error:

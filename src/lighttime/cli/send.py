@@ -17,7 +17,7 @@ from lighttime.client.api import DEFAULT_TIMEOUT_SECONDS
 from lighttime.client.conversion import check_payload_size, convert_lifetime, encode_key
 from lighttime.client.endpoints import read_endpoints
 from lighttime.client.model import Priority
-from lighttime.client.upload import UnreadableFileError, read_file
+from lighttime.client.upload import UnreadableFileError, measure_file, read_file
 from lighttime.emulator.client_protocol import CHUNK_SIZE, MAX_KEY_SIZE
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import parse_size
@@ -25,10 +25,10 @@ from lighttime.plan.units import parse_size
 UNKNOWN_OUTCOME: Final = "files that are not listed may have been accepted too"
 
 
-def check_files(paths: list[str]) -> list[int]:
-    """Return the sizes, or raise `InputError` with a problem for each path that cannot be sent."""
+def check_files(paths: list[str]) -> list[os.stat_result]:
+    """Return the statuses, or raise `InputError` with a problem per path that cannot be sent."""
     problems = []
-    sizes = []
+    statuses = []
     for path in paths:
         try:
             status = os.stat(path)
@@ -37,14 +37,23 @@ def check_files(paths: list[str]) -> list[int]:
             if not os.access(path, os.R_OK):
                 raise InputError("is not readable")
             check_payload_size(status.st_size)
-            sizes.append(status.st_size)
+            statuses.append(status)
         except OSError as error:
             problems.append(f"{path}: {error.strerror}")
         except InputError as error:
             problems.append(f"{path}: {error}")
     if problems:
         raise InputError(*problems)
-    return sizes
+    return statuses
+
+
+def _check_unchanged(path: Path, status: os.stat_result) -> None:
+    """A file in /proc has the size 0, and its modification time means nothing."""
+    if stat.S_ISREG(status.st_mode):
+        file = measure_file(path)
+        is_modified = file.size > 0 and file.modification_time != status.st_mtime_ns
+        if is_modified or file.size != status.st_size:
+            raise UnreadableFileError(f"{path} changed after it was checked")
 
 
 def derive_file_key(key: str, path: str) -> str:
@@ -65,16 +74,16 @@ class FileSender:
         self.problems: list[str] = []  # of the files that are bad input
         self.refusal_count = 0
 
-    def check_files(self, files: Iterable[tuple[str, int]]) -> None:
-        """Record a problem for each path and size that the run cannot take."""
-        for path, size in files:
+    def check_files(self, files: Iterable[tuple[str, os.stat_result]]) -> None:
+        """Record a problem for each file that the run cannot take."""
+        for path, status in files:
             try:
-                submission = self._build_submission(path, Path(path), size)
-                self._client.check_submission(self._source, submission, size)
+                submission = self._build_submission(path, Path(path), status.st_size)
+                self._client.check_submission(self._source, submission, status.st_size)
             except InputError as error:
                 self.problems.append(f"{typer.format_filename(path)}: {error}")
 
-    def send_files(self, files: Iterable[tuple[str, int]]) -> None:
+    def send_files(self, files: Iterable[tuple[str, os.stat_result]]) -> None:
         for result in self._client.submit_stream(self._source, self._read_submissions(files)):
             name = self._unanswered_names.popleft()
             if isinstance(result, InputError):
@@ -86,16 +95,19 @@ class FileSender:
                 state = "already accepted" if result.is_duplicate else "accepted"
                 print(f"{name}: {state} as {result.bundle_id}", flush=True)
 
-    def _read_submissions(self, files: Iterable[tuple[str, int]]) -> Iterator[Submission]:
-        for path, size in files:
+    def _read_submissions(
+        self, files: Iterable[tuple[str, os.stat_result]]
+    ) -> Iterator[Submission]:
+        for path, status in files:
             name = typer.format_filename(path)
             try:
-                payload = Path(path) if size > CHUNK_SIZE else read_file(Path(path))
+                payload = Path(path) if status.st_size > CHUNK_SIZE else read_file(Path(path))
+                _check_unchanged(Path(path), status)
             except UnreadableFileError as error:
                 self.problems.append(f"{name}: {error}")
                 continue
             self._unanswered_names.append(name)
-            size = len(payload) if isinstance(payload, bytes) else size
+            size = len(payload) if isinstance(payload, bytes) else status.st_size
             yield self._build_submission(path, payload, size)
 
     def _build_submission(self, path: str, payload: bytes | Path, size: int) -> Submission:

@@ -15,6 +15,7 @@ from lighttime.emulator.client_protocol import (
     MAX_WAIT_SECONDS,
     PROTOCOL_VERSION,
     REPLY_DECODER,
+    EndCall,
     Failure,
     Hello,
     Reply,
@@ -92,6 +93,15 @@ class NodeConnection:
         if not isinstance(reply, reply_type):
             raise TypeError(f"expected a {reply_type.__name__} reply, received {reply!r}")
         return reply, payloads
+
+    def end_call(self) -> None:
+        """Send `EndCall` if there is a connection. Without one, no receiver is active."""
+        with self._lock:
+            if self._connection is not None:
+                try:
+                    self._connection.send(encode_message(EndCall()))
+                except OSError:
+                    self._disconnect()
 
     def discard_unanswered(self) -> None:
         """Forget the requests that an exception, such as KeyboardInterrupt, left unanswered."""

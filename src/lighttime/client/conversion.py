@@ -23,7 +23,7 @@ from lighttime.emulator.client_protocol import (
     describe_oversized_payload,
 )
 from lighttime.emulator.mailbox_reader import get_stream_nodes
-from lighttime.emulator.tcpcl.addressing import map_external_nodes
+from lighttime.emulator.tcpcl.addressing import LISTENER_SERVICE, map_external_nodes
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint
@@ -172,6 +172,9 @@ class Converter:
             may_be_delivered = is_corrupt
         else:  # after a lost custody signal, an earlier hop may have sent a copy around a relay
             may_be_delivered = may_be_forwarded or entry.reporter != source
+        if entry.source_service == LISTENER_SERVICE:  # another node may have accepted it too
+            listener_nodes = {listener.node for listener in self._run_config.tcpcl_listeners}
+            may_be_delivered |= source in listener_nodes and len(listener_nodes) > 1
         return ExpiryReport(
             number=entry.number,
             bundle_id=self.format_bundle_id(entry.stream, entry.sequence),

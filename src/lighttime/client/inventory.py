@@ -130,7 +130,8 @@ class Inventory:
         else:
             identity = (subject.stream, subject.first)
             if not self._is_acknowledged("reports", identity, header.destination):
-                report = ReportEntry(0, *identity, header.source, header.origin, subject.flags)
+                details = (subject.flags, subject.source_service)
+                report = ReportEntry(0, *identity, header.source, header.origin, *details)
                 self.reports.setdefault(identity, report)
 
     def _remove_repetitions(self) -> None:

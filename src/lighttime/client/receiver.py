@@ -4,6 +4,7 @@ import math
 import operator
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Final, Generic, Self, TypeVar
 
@@ -21,7 +22,6 @@ from lighttime.emulator.client_protocol import (
     MailboxKind,
     MailboxRequest,
     Receive,
-    Repetition,
 )
 from lighttime.plan.errors import InputError
 
@@ -50,6 +50,7 @@ class Receiver(Generic[ItemT]):
         self._convert_entries: Callable[[Entries, memoryview], list[ItemT]] = convert_entries
         self._received_number = 0
         self._is_continuous = False  # it has waited without a timeout
+        self._call_depth = 0
         self.acknowledged_number = 0
         try:
             self._call_node(Receive(*self._mailbox, 0, 0, 0))
@@ -87,20 +88,15 @@ class Receiver(Generic[ItemT]):
         max_count = min(operator.index(max_count), MAX_BATCH_COUNT)
         self._is_continuous |= timeout is None
         deadline = math.inf if timeout is None else time.monotonic() + float(timeout)
-        while True:
-            wait_seconds = min(MAX_WAIT_SECONDS, max(0, deadline - time.monotonic()))
-            is_last = wait_seconds < MAX_WAIT_SECONDS
-            repetition: Repetition = "never" if is_last else "if_empty"
-            if self._is_continuous:
-                repetition = "always"
-            request = Receive(
-                *self._mailbox, self._received_number, max_count, wait_seconds, repetition
-            )
-            items = self._convert_entries(*self._call_node(request))
-            if items:
-                self._received_number = items[-1].number
-            if items or (is_last and time.monotonic() >= deadline):
-                return items
+        with self._track_call():
+            while True:
+                wait_seconds = min(MAX_WAIT_SECONDS, max(0, deadline - time.monotonic()))
+                request = Receive(*self._mailbox, self._received_number, max_count, wait_seconds)
+                items = self._convert_entries(*self._call_node(request))
+                if items:
+                    self._received_number = items[-1].number
+                if items or (wait_seconds < MAX_WAIT_SECONDS and time.monotonic() >= deadline):
+                    return items
 
     def acknowledge(self, last: ItemT | int) -> None:
         """Let the node delete an item, given itself or by its number, and all earlier items."""
@@ -110,13 +106,25 @@ class Receiver(Generic[ItemT]):
     def close(self) -> None:
         self._connection.close()
 
+    @contextmanager
+    def _track_call(self) -> Iterator[None]:
+        """Tell the node when the outermost call ends, unless the receiver stays active."""
+        self._call_depth += 1
+        try:
+            yield
+        finally:
+            self._call_depth -= 1
+            if not self._call_depth and not self._is_continuous:
+                self._connection.end_call()
+
     def _call_node(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
         if self._connection.is_closed:
             raise ValueError("the receiver is closed")
         start_time = time.monotonic()
         while True:
             try:
-                entries, payloads = self._connection.call_mailbox(request)
+                with self._track_call():
+                    entries, payloads = self._connection.call_mailbox(request)
             except (EndpointBusyError, NodeDownError) as error:
                 is_busy = isinstance(error, EndpointBusyError)
                 timeout = BUSY_TIMEOUT_SECONDS if is_busy else self._connection.timeout

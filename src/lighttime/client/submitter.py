@@ -9,7 +9,13 @@ from lighttime.client.connection import NodeConnection
 from lighttime.client.conversion import Converter
 from lighttime.client.errors import ClientError, create_error
 from lighttime.client.model import Payload, Receipt, Submission
-from lighttime.client.upload import UnreadableFileError, measure_file, read_file, upload_payload
+from lighttime.client.upload import (
+    MeasuredFile,
+    UnreadableFileError,
+    measure_file,
+    read_file,
+    upload_payload,
+)
 from lighttime.emulator.client_protocol import (
     CHUNK_SIZE,
     MAX_BATCH_COUNT,
@@ -36,16 +42,16 @@ class _Batch:
         self.items: list[tuple[Offer, bool] | InputError] = []
         self.payloads: list[bytes] = []
         self.size = 0
-        self.upload: memoryview | Path | None = None  # the large payload of the only item
+        self.upload: memoryview | MeasuredFile | None = None  # the large payload of the only item
         self.error: Exception | None = None  # ended the submissions after these items
 
 
-def _prepare_payload(payload: Payload) -> tuple[bytes | memoryview | Path, int]:
+def _prepare_payload(payload: Payload) -> tuple[bytes | memoryview | MeasuredFile, int]:
     """Return the payload, as `bytes` only if it fits in one chunk, and its size."""
     if isinstance(payload, Path):
-        size = measure_file(payload)
-        if size > CHUNK_SIZE:
-            return payload, size
+        file = measure_file(payload)
+        if file.size > CHUNK_SIZE:
+            return file, file.size
         payload = read_file(payload)
     # The caller may reuse a mutable buffer for its next submission.
     data = payload if isinstance(payload, bytes) else memoryview(payload).tobytes()
@@ -128,7 +134,9 @@ class Submitter:
         self._connection.send_request(Submit(offers, self._released_keys), *batch.payloads)
         self._released_keys = []
 
-    def _upload_batch(self, batch: _Batch, payload: memoryview | Path) -> list[SubmitResult]:
+    def _upload_batch(
+        self, batch: _Batch, payload: memoryview | MeasuredFile
+    ) -> list[SubmitResult]:
         (item,) = batch.items
         assert not isinstance(item, InputError)
         try:

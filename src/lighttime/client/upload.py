@@ -5,7 +5,7 @@ import stat
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from xxhash import xxh3_64
 
@@ -34,14 +34,20 @@ class UnreadableFileError(InputError):
     """A payload's file cannot be read, or changed while it was read. Nothing was accepted."""
 
 
-def measure_file(path: Path) -> int:
+class MeasuredFile(NamedTuple):
+    path: Path
+    size: int
+    modification_time: int  # in nanoseconds
+
+
+def measure_file(path: Path) -> MeasuredFile:
     try:
         status = path.stat()
     except OSError as error:
         raise UnreadableFileError(f"cannot read {path}: {error.strerror}") from error
     if not stat.S_ISREG(status.st_mode):
         raise UnreadableFileError(f"{path} is not a regular file")
-    return status.st_size
+    return MeasuredFile(path, *_get_version(status))
 
 
 def _get_version(status: os.stat_result) -> tuple[int, int]:
@@ -79,15 +85,15 @@ def read_file(path: Path) -> bytes:
     return payload
 
 
-def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memoryview]:
-    """Yield the `size` bytes of `payload`, or raise if its file changes meanwhile."""
+def read_chunks(payload: memoryview | MeasuredFile, size: int) -> Iterator[bytes | memoryview]:
+    """Yield `size` bytes of `payload`, or raise if its file changes after its measurement."""
     offsets = range(0, size, CHUNK_SIZE)
     if isinstance(payload, memoryview):
         yield from (payload[offset : offset + CHUNK_SIZE] for offset in offsets)
         return
+    path, modification_time = payload.path, payload.modification_time
     try:
-        with payload.open("rb") as file:
-            modification_time = os.fstat(file.fileno()).st_mtime_ns
+        with path.open("rb") as file:
             is_new = time.time() - modification_time / 1e9 < MAX_WRITE_SECONDS
             digest = xxh3_64()
             for offset in offsets:
@@ -99,14 +105,14 @@ def read_chunks(payload: memoryview | Path, size: int) -> Iterator[bytes | memor
                         is_intact &= _hash_file(file.fileno(), size) == digest.intdigest()
                 version = _get_version(os.fstat(file.fileno()))
                 if not is_intact or version != (size, modification_time):
-                    raise UnreadableFileError(f"{payload} changed while it was read")
+                    raise UnreadableFileError(f"{path} changed while it was read")
                 yield chunk
     except OSError as error:
-        raise UnreadableFileError(f"cannot read {payload}: {error.strerror}") from error
+        raise UnreadableFileError(f"cannot read {path}: {error.strerror}") from error
 
 
 def _attempt_upload(
-    connection: NodeConnection, offer: Offer, payload: memoryview | Path
+    connection: NodeConnection, offer: Offer, payload: memoryview | MeasuredFile
 ) -> Accepted | Failure:
     digest = create_digest(offer)
     chunks = enumerate(read_chunks(payload, offer.size))
@@ -127,7 +133,7 @@ def _attempt_upload(
 
 
 def upload_payload(
-    connection: NodeConnection, offer: Offer, payload: memoryview | Path
+    connection: NodeConnection, offer: Offer, payload: memoryview | MeasuredFile
 ) -> Accepted | Failure:
     """Return the node's decision. `connection` must have no unanswered request."""
     while True:

@@ -1,11 +1,13 @@
 """Chooses a client's fragment size for the routes that its submission can still take."""
 
+from collections.abc import Iterator
+from itertools import accumulate, islice
 from typing import Final
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
 from lighttime.protocol.bp.header import Header
-from lighttime.protocol.routing.graph import BYTE_TIME, RATE
+from lighttime.protocol.routing.graph import BYTE_TIME, END, LINK, RATE, START, TAIL, WINDOW_OFFSET
 from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
@@ -16,6 +18,19 @@ _OVERHEAD_DIVISOR: Final = 8
 # Fragments get 1/n of a size that has a route, so that a pass carries several.
 _SIZE_DIVISOR: Final = 4
 _MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
+# Each pass costs a route search. This many passes for the planned size count as sufficient.
+_MAX_LARGE_PASS_COUNT: Final = 16
+_MAX_SMALL_PASS_COUNT: Final = 256
+
+
+def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, int, int]:
+    """Return the volume after `start`, the link key and the end of the pass from `window` on."""
+    windows = search.windows
+    link: int = windows.item(LINK, window)
+    duration: int = windows.item(END, window) - max(start, windows.item(START, window))
+    volume = int(duration * windows.item(RATE, window) / BYTE_TIME) + windows.item(TAIL, window)
+    last = window + int(windows[TAIL, window : search.links.item(WINDOW_OFFSET, link + 1)].argmin())
+    return volume, search.get_link_key(link), windows.item(END, last)
 
 
 class FragmentSizer:
@@ -26,20 +41,32 @@ class FragmentSizer:
         self._revisions = run_config.list_revisions(node)
         self._routing: tuple[PlanRevision, RouteSearch, PolicyRestrictions] | None = None
 
-    def limit_fragment_size(self, header: Header, planned_size: int, now: int) -> int:
-        """Return `planned_size`, or a smaller size if only that has a route within the lifetime."""
+    def limit_fragment_size(
+        self, header: Header, planned_size: int, now: int, stored_size: int = 0
+    ) -> int:
+        """Return `planned_size`, or a smaller size if the submission may need smaller passes.
+
+        That is so unless the passes for `planned_size`, without their largest, which may be lost,
+        can carry both the submission and the `stored_size` bytes that its source holds.
+        """
         size = min(planned_size, header.total_length)
         if size <= MIN_FRAGMENT_SIZE or header.source == header.destination:
             return planned_size
-        if self._find_route(header, size, now)[0] < NEVER:
+        ready_times: dict[int, int] = {}
+        volumes: list[int] = []
+        for volume in self._take_passes(header, size, now, ready_times):
+            volumes.append(volume)
+            is_sufficient = sum(volumes) - max(volumes) >= header.total_length + stored_size
+            if is_sufficient or len(volumes) == _MAX_LARGE_PASS_COUNT:
+                return planned_size
+        if volumes:
+            shortfall = header.total_length - sum(volumes)
+            required_volume = shortfall if shortfall > 0 else header.total_length
+            size = self._find_reserve_size(header, size, now, ready_times, required_volume)
+        else:
+            size = self._find_routable_size(header, size, now)
+        if not size:
             return planned_size
-        arrival, rate = NEVER, 1
-        while arrival >= NEVER and size > MIN_FRAGMENT_SIZE:
-            size //= 2
-            arrival, rate = self._find_route(header, size, now)
-        airtime = (header.total_length - size) * BYTE_TIME // rate
-        if arrival + airtime >= min(NEVER, header.origin + header.lifetime):
-            return planned_size  # at most some of the fragments could arrive
         min_size = max(MIN_FRAGMENT_SIZE, header.total_length // _MAX_FRAGMENT_COUNT)
         size = max(min_size, size // _SIZE_DIVISOR)
         capacity = get_endpoint_capacity(self._run_config.plan, header.source, header.destination)
@@ -47,8 +74,57 @@ class FragmentSizer:
             size *= 2
         return min(size, planned_size)
 
-    def _find_route(self, header: Header, size: int, now: int) -> tuple[int, int]:
-        """Return the arrival of `size` bytes, or NEVER, and the lowest rate on their route."""
+    def _find_routable_size(self, header: Header, size: int, now: int) -> int:
+        """Halve `size` until it has a route. Return 0 if at most some fragments could arrive."""
+        while size > MIN_FRAGMENT_SIZE:
+            size //= 2
+            arrival, windows, search = self._find_route(header, size, now, {})
+            if arrival < NEVER:
+                rate = min(search.windows.item(RATE, window) for window in windows)
+                airtime = (header.total_length - size) * BYTE_TIME // rate
+                return size if arrival + airtime < header.origin + header.lifetime else 0
+        return 0
+
+    def _find_reserve_size(
+        self, header: Header, size: int, now: int, ready_times: dict[int, int], volume: int
+    ) -> int:
+        """Halve `size` until the passes after `ready_times` carry `volume` bytes, or return 0."""
+
+        def has_volume(size: int) -> bool:
+            passes = self._take_passes(header, size, now, dict(ready_times), is_divisible=True)
+            return any(v >= volume for v in accumulate(islice(passes, _MAX_SMALL_PASS_COUNT)))
+
+        if not has_volume(MIN_FRAGMENT_SIZE):
+            return 0
+        size //= 2
+        while size > MIN_FRAGMENT_SIZE and not has_volume(size):
+            size //= 2
+        return size
+
+    def _take_passes(
+        self,
+        header: Header,
+        size: int,
+        now: int,
+        ready_times: dict[int, int],
+        is_divisible: bool = False,
+    ) -> Iterator[int]:
+        """Yield the volume of each successive route's smallest pass, and add it to `ready_times`.
+
+        Unless `is_divisible`, only whole fragments of `size` bytes count.
+        """
+        while True:
+            arrival, windows, search = self._find_route(header, size, now, ready_times)
+            if arrival >= NEVER:
+                return
+            volume, key, end = min(_measure_pass(search, w, header.origin) for w in windows)
+            ready_times[key] = end
+            yield volume if is_divisible else volume // (size + size // _OVERHEAD_DIVISOR) * size
+
+    def _find_route(
+        self, header: Header, size: int, now: int, ready_times: dict[int, int]
+    ) -> tuple[int, list[int], RouteSearch]:
+        """Return the arrival of `size` bytes, or NEVER, their route, and the search that has it."""
         revision = [known for known in self._revisions if known.time <= now][-1]
         if self._routing is None or self._routing[0] is not revision:
             upgrade_tables(self._run_config.plan, revision.routing_tables)
@@ -62,8 +138,8 @@ class FragmentSizer:
             header.origin,
             size=size + size // _OVERHEAD_DIVISOR,
             storage_size=size + BUNDLE_STORAGE_OVERHEAD,
-            ready_times=policies.get_bundle_restrictions(header),
+            ready_times=ready_times | (policies.get_bundle_restrictions(header) or {}),
             hop_cost=revision.routing_tables["hop_costs"].item(int(header.priority == EXPEDITED)),
             deadline=min(NEVER, header.origin + header.lifetime),
         )
-        return arrival, min((search.windows.item(RATE, window) for window in windows), default=1)
+        return arrival, windows, search

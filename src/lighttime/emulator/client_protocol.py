@@ -35,8 +35,6 @@ _SIZE: Final = struct.Struct("<I")
 Natural = Annotated[int, Meta(ge=0, le=NEVER)]
 Service = Annotated[int, Meta(ge=0, le=MAX_SERVICE)]
 MailboxKind = Literal["bundles", "reports"]
-# After which replies to a `Receive` its receiver asks again without being told to.
-Repetition = Literal["never", "if_empty", "always"]
 FailureReason = Literal[
     "invalid",
     "key_conflict",
@@ -128,7 +126,6 @@ class Receive(Message):
     after: Natural
     max_count: Annotated[int, Meta(ge=0, le=MAX_BATCH_COUNT)]
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
-    repetition: Repetition = "never"
 
 
 class Acknowledge(Message):
@@ -146,6 +143,10 @@ class Download(Message):
     service: Service
     number: Natural
     offset: Natural
+
+
+class EndCall(Message):
+    """A receiver is active from each mailbox request until it sends this. There is no reply."""
 
 
 class Failure(Message):
@@ -189,6 +190,7 @@ class ReportEntry(Message):
     reporter: int
     time: int
     flags: int = 0  # as in `ReportSubject`
+    source_service: int = -1  # of the submission; releases up to 0.3.0 stored none
 
 
 class Entries(Message):
@@ -201,7 +203,9 @@ MailboxRequest = Receive | Download | Acknowledge
 Request = Hello | Submit | Upload | FinishUpload | MailboxRequest
 Reply = Hello | Submitted | Entries | Failure
 
-REQUEST_DECODER: Final[msgspec.msgpack.Decoder[Request]] = msgspec.msgpack.Decoder(Request)
+REQUEST_DECODER: Final[msgspec.msgpack.Decoder[Request | EndCall]] = msgspec.msgpack.Decoder(
+    Request | EndCall
+)
 REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
 
 

@@ -12,6 +12,7 @@ from lighttime.emulator.application import ApplicationPort, MailboxOwner
 from lighttime.emulator.client_protocol import (
     REQUEST_DECODER,
     Accepted,
+    EndCall,
     Entries,
     Failure,
     FinishUpload,
@@ -61,7 +62,11 @@ class ClientConnection(Connection):
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             self._send_reply(Failure("invalid", f"malformed request: {error}"))
         else:
-            self.handle_request(request, payloads, may_wait=True)
+            if isinstance(request, EndCall):
+                self._owner.is_waiting = False
+            else:
+                self._owner.is_waiting = True
+                self.handle_request(request, payloads, may_wait=True)
 
     def on_close(self, error: OSError | None) -> None:
         self._end_requests()
@@ -136,9 +141,6 @@ class ClientConnection(Connection):
         self, request: MailboxRequest, reply: Reply, parts: list[memoryview], may_wait: bool
     ) -> None:
         is_empty = isinstance(reply, Entries) and not reply.bundles and not reply.reports
-        if isinstance(request, Receive):
-            repetition = request.repetition
-            self._owner.is_waiting = repetition == "always" or (is_empty and repetition != "never")
         if not (isinstance(request, Receive) and is_empty and may_wait and request.wait_seconds):
             self._send_reply(reply, *parts)
         elif self not in self._service.waiting:

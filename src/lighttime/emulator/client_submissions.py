@@ -329,8 +329,9 @@ class ClientSubmissions:
         )
         node = self._node_loop.node
         size = node.agent.admission.choose_fragment_size(header)
+        stored_size = node.agent.custodian.budget.get_stored_size()
         return fragment_header(
-            header, self._fragment_sizer.limit_fragment_size(header, size, node.now)
+            header, self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
         )
 
     def _allocate_creation_time(self) -> int:

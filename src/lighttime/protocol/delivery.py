@@ -376,7 +376,8 @@ class Delivery:
         if is_client and not self.find_delivered(-stream, first, first + 1):
             self._mark_delivered(-stream, first, 1)
             mailbox = self.get_mailbox("reports", header.destination_service)
-            mailbox.append((stream, first, header.source, header.origin, subject.flags))
+            details = (subject.flags, subject.source_service)
+            mailbox.append((stream, first, header.source, header.origin, *details))
             self._journal.request_sync()
             self.client_arrival_count += 1
         self._mark_delivered(header.stream, bundle_range.first, bundle_range.count)

@@ -9,7 +9,8 @@ class Mailbox:
     """A view of the journal's values for one `service`. Entries are numbered from 1.
 
     With `kind` "bundles", an entry starts with the stream, sequence number and handover time of a
-    submission. With "reports", it is a stream, sequence number, reporter, time and optional flags.
+    submission. With "reports", it is a stream, sequence number, reporter, time and, optionally,
+    the flags and the source service.
     """
 
     def __init__(self, journal: Journal, kind: str, service: int) -> None:
