@@ -223,3 +223,25 @@ def test_max_load_agrees_with_the_bounds_of_scaled_traffic(seed):
         flows = [replace(flow, size=round(factor * max_load * flow.size)) for flow in plan.flows]
         scaled = path_bound.compute_path_bound(dataclasses.replace(plan, flows=flows), Settings())
         assert min(256, scaled.max_load * factor * max_load) == pytest.approx(max_load, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("lifetime", "storage", "rate", "expected"),
+    [(300, 10**12, 10**5, 45), (300, 10**12, 10**6, 256), (10**5, 10**7, 10**6, 256)],
+)
+def test_stated_multiple_shortens_intervals_as_the_load_option_does(
+    lifetime, storage, rate, expected
+):
+    flows = [make_flow("a", "b", count=8, size=10**6, interval=3600, lifetime=lifetime)]
+    contacts = both_ways("a", "b", 0, 36_000, rate, 1)
+    plan = make_scenario(contacts, flows, storage={"a": storage}).plan
+    text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
+    assert float(text.split(" at ")[1].split()[0]) == pytest.approx(expected, rel=0.05)
+    assert text.startswith("no link" if expected == 256 else "a->b")
+
+
+def test_stated_multiple_ignores_added_submissions_without_a_route():
+    flows = [make_flow("a", "b", count=1, size=10_000, interval=3600, lifetime=20)]
+    plan = make_scenario(both_ways("a", "b", 0, 10, 40_000, 0), flows, end=3600).plan
+    text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
+    assert text == "a->b (50 kB), at 5 times the forecast traffic"

@@ -1,22 +1,28 @@
 """The capacity bound and the bottleneck of a scenario, as `check` and reports state them."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
+from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import describe_size
-from lighttime.solvers.capacity import describe_bottleneck
+from lighttime.solvers.capacity import LOAD_PRECISION, MAX_LOAD, CapacityBound, describe_bottleneck
 from lighttime.solvers.path_bound import compute_path_bound
 
 _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
 # The actual contacts set the bottleneck if the lesser of the two loads is below this share of the
 # greater, or if only one of them admits the forecast traffic.
 _MAX_ACTUAL_LOAD_SHARE: Final = 0.9
+_MAX_SCALING_STEP_COUNT: Final = 4
+_MIN_SHARE_RATIO: Final = 0.99
 
 
 @dataclass(frozen=True)
@@ -39,13 +45,51 @@ def _have_equal_capacity(first: ContactTable, second: ContactTable) -> bool:
     return all(np.array_equal(getattr(first, name), getattr(second, name)) for name in names)
 
 
+def _compute_deliverable_share(bound: CapacityBound) -> float:
+    return max(1, bound.deliverable_bytes) / max(1, bound.offered_bytes)
+
+
+def _compute_bound(plan: Plan, settings: Settings) -> CapacityBound:
+    """Return the path bound, with a `max_load` that also holds for `scale_traffic`.
+
+    The solvers multiply each submission's size. `scale_traffic` shortens the interval of a periodic
+    flow instead, which admits more if single submissions saturate a resource.
+    """
+    bound = compute_path_bound(plan, settings)
+    if not 1 <= bound.max_load < MAX_LOAD or all(flow.submissions for flow in plan.flows):
+        return bound
+
+    def bound_scaled_traffic(load: float) -> CapacityBound:
+        scaled = compute_path_bound(scale_traffic(plan, load), settings)
+        return structs.replace(scaled, max_load=load * scaled.max_load)
+
+    with suppress(InputError):  # `--load` refuses a multiple past the limits on traffic too
+        fitting_load = bound.max_load * LOAD_PRECISION
+        scaled = bound_scaled_traffic(fitting_load)
+        # `max_load` omits traffic without a route, such as added submissions between contacts.
+        share_ratio = _compute_deliverable_share(scaled) / _compute_deliverable_share(bound)
+        if scaled.max_load <= fitting_load * LOAD_PRECISION or share_ratio < _MIN_SHARE_RATIO:
+            return bound
+        load = float(MAX_LOAD)
+        for _ in range(_MAX_SCALING_STEP_COUNT):
+            scaled = bound_scaled_traffic(load)
+            if scaled.max_load >= MAX_LOAD:
+                return structs.replace(bound, max_load=float(MAX_LOAD), bottlenecks=[])
+            has_converged = scaled.max_load * LOAD_PRECISION >= load
+            load = max(scaled.max_load, fitting_load)
+            if has_converged:
+                break
+        return structs.replace(bound, max_load=load, bottlenecks=scaled.bottlenecks)
+    return bound
+
+
 def assess_capacity(plan: Plan, actual: ContactTable, settings: Settings) -> CapacityAssessment:
     """Bound the delivery of `plan.flows`, and name the links or stores nearest their limit."""
     plans = [plan]
     if not _have_equal_capacity(plan.contacts, actual):
         plans.append(replace(plan, contacts=actual))
     with ThreadPoolExecutor() as executor:  # NumPy releases the GIL
-        bounds = list(executor.map(partial(compute_path_bound, settings=settings), plans))
+        bounds = list(executor.map(partial(_compute_bound, settings=settings), plans))
     planned_bound, actual_bound = bounds[0], bounds[-1]
     least_load, greatest_load = sorted((planned_bound.max_load, actual_bound.max_load))
     bottleneck = describe_bottleneck(plan, planned_bound)

@@ -31,7 +31,7 @@ _MAX_GRID_COUNT: Final = 400
 # Destinations also get a maximum flow each while their number times the arcs stays below this.
 _MAX_TOTAL_ARC_COUNT: Final = 1_000_000
 _MAX_GROUP_COUNT: Final = 3
-_MAX_LOAD: Final = 256
+MAX_LOAD: Final = 256
 LOAD_PRECISION: Final = 1.03
 _DESCRIBED_BOTTLENECK_COUNT: Final = 4
 _MIN_DESCRIBED_SHARE: Final = 0.05  # of the largest part of the cut
@@ -165,7 +165,7 @@ def compute_capacity_bound(
         if len(partitions[-1]) < len(groups) <= _MAX_TOTAL_ARC_COUNT // max(1, len(graph.tail)):
             partitions.append(groups)
 
-    deliverable, max_load = offered, float(_MAX_LOAD)
+    deliverable, max_load = offered, float(MAX_LOAD)
     overloaded: list[Bottleneck] = []
     limiting: list[Bottleneck] = []
     for graph, groups in product(graphs, partitions):
