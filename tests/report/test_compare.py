@@ -90,12 +90,29 @@ def compare_flows(directory, *flows):
         ("ab", {"count": 1, "size": 2000}, False),
         ("ab", {"name": "renamed"}, True),
         ("ab", {"lifetime": 10}, True),
+        ("ab", {"retry": True}, True),
+        ("ab", {"green_size": 100}, True),
+        ("ab", {"count": 3}, False),
     ],
 )
 def test_equal_byte_totals_are_not_equal_traffic(tmp_path, nodes, options, is_ranked):
     defaults = {"count": 2, "size": 1000}
     flows = make_flow("a", "b", **defaults), make_flow(*nodes, **defaults | options)
     assert ("not ranked" not in compare_flows(tmp_path, *flows).format_ranking()) == is_ranked
+
+
+@pytest.mark.parametrize(("last_time", "is_ranked"), [(2, True), (3, False)])
+def test_periodic_flow_equals_a_list_of_its_submissions(tmp_path, last_time, is_ranked):
+    listed = make_flow("a", "b", submissions=[(time, 1000, 500) for time in (0, 1, last_time)])
+    comparison = compare_flows(tmp_path, make_flow("a", "b", count=3, size=1000), listed)
+    assert ("not ranked" not in comparison.format_ranking()) == is_ranked
+
+
+@pytest.mark.parametrize("options", [{"retry": True}, {"green_size": 100}])
+def test_differences_name_the_flow_option(tmp_path, options):
+    flows = make_flow("a", "b"), make_flow("a", "b", **options)
+    patterns = [family.pattern for family in compare_flows(tmp_path, *flows).families]
+    assert patterns == [f"{key} of *" for key in options]
 
 
 def test_late_bundles_are_a_different_result(tmp_path):

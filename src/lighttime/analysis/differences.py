@@ -153,16 +153,17 @@ def _hash_contacts(run: FinishedRun) -> tuple[str, ...]:
 
 
 def hash_traffic(plan: Plan, flow: Flow) -> str:
-    """Return a checksum of what `flow` submits, without its name, lifetime and deadline."""
+    """Return a checksum of what `flow` submits, in terms of nodes, priority, times and sizes."""
     count = flow.count_submissions(plan.end)
     endpoints = flow.source, flow.bundle_source, flow.destination
     names = [plan.nodes[endpoint.node].name for endpoint in endpoints]
-    details = repr((names, flow.priority, count, flow.green_size, flow.retry)).encode()
-    # Two submissions define a periodic flow.
+    details = repr((names, flow.priority, count)).encode()
+    # Two submissions define a periodic flow, or a list that equals one.
     rows = np.arange(count if flow.submissions else min(count, 2))
-    return xxh3_64_hexdigest(
-        details + flow.get_times(rows).tobytes() + flow.get_sizes(rows).tobytes()
-    )
+    times, sizes = flow.get_times(rows), flow.get_sizes(rows)
+    if not (np.diff(times, 2).any() or np.diff(sizes).any()):
+        times, sizes = times[:2], sizes[:2]
+    return xxh3_64_hexdigest(details + times.tobytes() + sizes.tobytes())
 
 
 def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
@@ -179,6 +180,8 @@ def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
         counts = run.flow_summaries[stream].bundles
         weight = _INPUT_WEIGHT + 1 - counts.delivered / (counts.offered or 1)
         yield _Value("traffic of *", flow.name, text, weight, hash_traffic(plan, flow))
+        yield _Value("retry of *", flow.name, str(flow.retry).lower(), _INPUT_WEIGHT)
+        yield _Value("green_size of *", flow.name, f"{flow.green_size:,} B", _INPUT_WEIGHT)
         deadline = format_duration(flow.deadline) if flow.deadline < NEVER else "none"
         yield _Value("deadline of *", flow.name, deadline, _MINOR_WEIGHT)
     updates = [
