@@ -60,7 +60,7 @@ def test_budget_of_five_replays_confirms_the_corrections(
 def test_no_partial_result_contradicts_the_final_one(tune, tmp_path):
     # Without a return contact, only the search finds the repeats that an unplanned loss needs.
     contacts = [("a", "b", start, start + 100, 1e6, 1) for start in range(0, 9000, 1000)]
-    flows = [make_flow("a", "b", count=80, size=2000, interval=1)]
+    flows = [make_flow("a", "b", count=80, interval=1)]
     scenario = make_scenario(contacts, flows, faults=[make_fault("a", "b", loss=0.1)])
     results = [tune(scenario, budget_seconds=12 * REPLAY_SECONDS)]
     while results[-1].notes and len(results) < 30:

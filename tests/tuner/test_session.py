@@ -349,7 +349,7 @@ def test_remedies_are_scenarios_that_deliver(tune, tmp_path, downlink_end, stora
 
 def test_result_delivers_no_less_than_the_start_when_nothing_delivers_everything(tune):
     # Without a return contact, only expiry frees the source's storage.
-    contacts = [("a", "b", 0, 1200, 1e6, 1, 1e-9)]
+    contacts = [("a", "b", 0, 1200, 1e6, 1)]
     flow = make_flow("a", "b", count=10, size=4000, interval=100, lifetime=300)
     faults = [make_fault("a", "b", loss=0.05)]  # the planned loss would get enough repeats
     scenario = make_scenario(contacts, [flow], storage={"a": 40_000}, faults=faults)

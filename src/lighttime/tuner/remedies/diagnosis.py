@@ -10,7 +10,7 @@ from msgspec import structs
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
-from lighttime.plan.model import Plan
+from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.changed_files import load_changed_scenario
@@ -73,7 +73,7 @@ def describe_proof(plan: Plan, proof: CapacityBound, scope: str) -> Diagnosis:
     return Diagnosis(True, proof.offered_bytes, None, proof.deliverable_bytes, lines)
 
 
-def _describe_use(plan: Plan, outcome: Outcome) -> Diagnosis:
+def _describe_use(plan: Plan, actual: ContactTable, outcome: Outcome) -> Diagnosis:
     nodes, links = find_binding_resources(plan, None, outcome)
     names = [f"{plan.nodes[node].name} storage" for node in nodes]
     names += [describe_links(plan, links)] * bool(links)
@@ -83,7 +83,7 @@ def _describe_use(plan: Plan, outcome: Outcome) -> Diagnosis:
     ]
     unrepairable = tuple(
         link
-        for link in sorted(set(plan.contacts.link[plan.contacts.loss > 0].tolist()))
+        for link in sorted(set(actual.link[actual.loss > 0].tolist()))
         if outcome.airtime[link]
         and not plan.find_links(plan.link_destination[link], plan.link_source[link])
     )
@@ -173,14 +173,19 @@ def diagnose_misses(
         subject = "With the measured values, the scenario"
     if sample.stress:
         subject = f"Without {sample.stress.description}, the scenario"
+    sample_plan = _build_sample_plan(model, Trial(settings, sample))
     if not proof and not outcome.is_complete:
-        proof = prove_impossible(_build_sample_plan(model, Trial(settings, sample)), settings)
+        proof = prove_impossible(sample_plan, settings)
         scope = "with the scripted or measured outages and link values"
         if sample.stress:
             scope = f"in the scenario itself without {sample.stress.description}"
         elif model.has_random_outages() and sample not in model.list_observed_samples():
             scope = "for one sample only, whose outages were drawn at random and not observed"
-    diagnosis = describe_proof(plan, proof, scope) if proof else _describe_use(plan, outcome)
+    diagnosis = (
+        describe_proof(plan, proof, scope)
+        if proof
+        else _describe_use(plan, sample_plan.contacts, outcome)
+    )
     diagnosis.delivered_bytes = outcome.delivered_bytes
     diagnosis.lines.append(_describe_misses(subject, outcome))
     if names := [

@@ -181,14 +181,15 @@ def list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Chan
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
     passes = find_passes(hops.plan.contacts)
-    if repetitions := {
-        hop.name: _find_longest_pass(hops.plan, passes, hop)
-        for group in hops.groups
-        for hop in group
-        if hop.loss and not hop.return_rate
-    }:
+    one_way_hops = [hop for group in hops.groups for hop in group if not hop.return_rate]
+    # A hop can lose too few segments for a measured rate, so its `loss` may be 0.
+    lossy_hops = [hop for hop in one_way_hops if hop.loss]
+    for selected_hops in filter(None, [lossy_hops, one_way_hops * (one_way_hops != lossy_hops)]):
+        repetitions = {
+            hop.name: _find_longest_pass(hops.plan, passes, hop) for hop in selected_hops
+        }
         assignments = format_assignments(hops.plan, "hops", "custody_timeout", repetitions)
-        reason = "Repeat each bundle in every pass of the lossy hops that have no return link"
+        reason = "Repeat each bundle in every pass of hops that have no return link"
         yield Change(reason, ("timers.policy=fixed", *assignments), "policy")
     bundle_size = min(settings.max_bundle_size, max(flow.max_size for flow in hops.plan.flows))
     for divisor in BUNDLE_SIZE_DIVISORS:
