@@ -120,7 +120,6 @@ def test_each_table_has_its_own_nodes(load_report, text, expected):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        (format_table("a-To-b") + format_table("", 7), ":7: no .* precede the pass"),
         (format_table("a-To-b") + format_table("a to c", 7), ":7: no .* precede the pass"),
         (format_table("a-To-b") + format_table("a-To-b-To-c"), ":5: .* more than two objects"),
         (format_table("a-To-b").replace("3 Mar", "Mar 3"), ":3: .* times such as 03 Mar 2031"),
@@ -135,3 +134,18 @@ def test_pass_is_not_skipped_or_given_to_other_nodes(load_report, text, message)
 def test_local_iso_time_is_read_by_its_offset(load_report, unit):
     text = format_stk(unit, "2031-03-03T08:00:00.000+02:00", "2031-03-03T08:18:00.000+02:00")
     assert load_report(text).epoch == parse_timestamp("2031-03-03T06:00:00Z")
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (format_table("", 7), ":6: a table without a heading continues"),
+        (format_table("a-To-b (X band)", 7), ":5: the text after the heading"),
+        (format_table("a-To-b", 7) + f"Interval {START} to {STOP}", ":9: the line has two times"),
+    ],
+)
+def test_further_text_of_one_pair_causes_a_warning(load_report, text, message):
+    contacts = load_report(format_table("a-To-b") + text, delay=SECOND)
+    assert [contact[:2] for contact in contacts.list_contacts()[::2]] == [("a", "b")] * 2
+    (warning,) = contacts.warnings
+    assert message in warning

@@ -63,6 +63,11 @@ def test_untitled_column_is_a_loss_rate_only_in_the_ccsds_layout(tmp_path):
     assert "untitled column 8 is ignored" in contacts.warnings[0]
 
 
+def test_ccsds_titles_match_without_punctuation(tmp_path):
+    titles = ",".join(CCSDS_HEADER[:7]).replace("_", " ").title().replace("Bps", "bps")
+    assert load_plan_text(tmp_path, f"{titles}\na,b,0,9,8,1,X,0.01").loss.tolist() == [0.01]
+
+
 def test_cell_beyond_an_empty_one_after_the_last_title_is_refused(tmp_path):
     with pytest.raises(InputError, match=":2: more cells than the header"):
         load_plan_text(tmp_path, f"{PLAN_TITLES}\na,b,0,9,8,1,,,0.2")

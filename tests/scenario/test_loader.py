@@ -160,8 +160,9 @@ def test_ccsds_mars_is_loaded_unmodified():
 @requires_reference_scenarios
 def test_ccsds_leo_link_type_mismatch_names_both_types():
     scenario = load_scenario(REFERENCE_SCENARIOS / "ccsds-leo")
-    assert "json:7: unknown link type 'hi_dl'; did you mean 'high_dl'?" in scenario.warnings[0]
-    assert "permits no link" in scenario.warnings[1]
+    assert "actual_contacts.csv:67: contacts that end when they start" in scenario.warnings[0]
+    assert "json:7: unknown link type 'hi_dl'; did you mean 'high_dl'?" in scenario.warnings[1]
+    assert "permits no link" in scenario.warnings[2]
     assert scenario.plan.policies[0].link_mask == 0
 
 

@@ -61,6 +61,13 @@ def test_time_of_day_beside_an_unknown_day_column_is_refused(tmp_path, title, da
         load_plan_text(tmp_path, format_day_plan(title, days))
 
 
+@pytest.mark.parametrize(
+    ("title", "cells"), [("Day/Night", ("Day", "Night")), ("Mode", ("2-Way",))]
+)
+def test_text_beside_clock_offsets_is_not_a_day(tmp_path, title, cells):
+    assert load_plan_text(tmp_path, format_day_plan(title, cells)).start[0] == HOUR
+
+
 def test_clock_offsets_beside_any_other_column_cause_a_warning(tmp_path):
     warnings = load_plan_text(tmp_path, format_day_plan("Jour", (44, 45))).warnings
     assert "the column 'Jour' is ignored" in warnings[0]
@@ -116,9 +123,19 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
                 "Times in UTC+10",
                 "Pass schedule (local time)",
                 "Week 7 (AEDT)",
+                "Time zone: JST (UTC + 9)",
+                "Time zone: local, format yyyy-mm-dd hh:mm:ss",
+                "Time zone: PST; add 8 h for UTC",
+                "Time zone: UTC + 2",
+                "Time zone: UTC\u221208:00",
+                "TZ: America/Los_Angeles",
+                "UTC offset: -08:00",
+                "Times are Pacific",
+                "Schedule in PST",
             )
         ),
         f"{PLAN_TITLES}\n# All times in TAI\n{DATED_ROW}",
+        f"{PLAN_TITLES}\n# Times are PST\n{DATED_ROW}",
         f"{PLAN_TITLES},Zone\n{DATED_ROW},EST",
     ],
 )
@@ -139,8 +156,14 @@ def test_other_time_zone_is_refused(tmp_path, text):
                 "All times in ISO 8601",
                 "Pass times for DSS-14 (DRAFT)",
                 "Light times in seconds",
+                "Pass times in January 2030",
+                "All times approximate",
+                "Time zone: Coordinated Universal Time",
+                "UTC offset: +00:00",
+                "# DSS-14 was down three times in March",
             )
         ),
+        ("Passes of Hubble (HST)", "a,b,2030-01-01 11:00Z,2030-01-01 12:30Z,8,1"),
         ("All times in MET", "a,b,0,5400,8,1"),
         ("All times in AEST", "a,b,2030-01-01 11:00+10:00,2030-01-01 12:30+10:00,8,1"),
     ],

@@ -74,6 +74,7 @@ class _ReportParser:
         self._names = {"Target": "", "Observer": ""}
         self._columns: dict[str, tuple[int, str]] = {}
         self._has_passes = False  # since the last heading
+        self._has_unread_text = False  # since the last pass
         self._title_sensors: set[tuple[str, str]] = set()  # (owner, sensor) of the last title
         sensors = Counter(sensor for _, sensor in set(_STK_SENSOR.findall(text)))
         self._shared_sensors = {sensor for sensor, count in sensors.items() if count > 1}
@@ -82,18 +83,27 @@ class _ReportParser:
         if match := re.fullmatch(r"(Target|Observer):\s*(.+)", line):
             self._names[match[1]], self._has_passes = match[2], False
         elif (match := re.match(_STK_NAME, line)) and re.search(r".-T[oO]-.", match[0]):
-            self._read_heading(line, re.split("-T[oO]-", match[0]))
+            heading, *annotation = re.split(r" [-(\[]", match[0], maxsplit=1)
+            if annotation:
+                self._reader.add_warning("the text after the heading's two names is ignored")
+            self._read_heading(line, re.split("-T[oO]-", heading))
         elif re.search(r"(?i)start time.*stop time", line):
             self._columns = _split_titles(line)
-            if self._has_passes:  # a heading applies to one table
+            if self._has_passes and self._has_unread_text:  # perhaps a heading in another form
                 self._names["Observer"] = ""
+            elif self._has_passes and "observer" not in self._columns:
+                self._reader.add_warning("a table without a heading continues the previous one")
         elif re.match(r"Pass Number\s+Observer", line):
             raise InputError("the report lists samples, not passes; write a ContactRangeReport")
         elif self._is_pass(line):
-            self._has_passes = True
+            self._has_passes, self._has_unread_text = True, False
             self._add_pass(_CELL.findall(line))
         elif self._columns and re.match(r"(?!M.. Duration|[A-Za-z ]+:)(.*?\d:\d\d:\d\d){2}", line):
-            raise InputError(_ROW_MESSAGE)
+            if len(_TIMESTAMP.findall(line)) < 2:
+                raise InputError(_ROW_MESSAGE)
+            self._reader.add_warning("the line has two times but is not a pass, and is skipped")
+        elif re.search(r"[^\W\d]", line):
+            self._has_unread_text = True
 
     def _read_heading(self, line: str, labels: list[str]) -> None:
         self._names, self._has_passes = dict.fromkeys(self._names, ""), False

@@ -180,7 +180,7 @@ def _read_row(lines: list[str], separator: str) -> tuple[list[str], int]:
 
 def _remove_comment(title: str, fields: dict[str, Field]) -> str:
     """Return a known title without the comment that follows it, and any other title whole."""
-    prefix = title.partition(" # ")[0]
+    prefix = re.split(r"\s#\s", title)[0]
     return prefix if prefix != title and _parse_titles([prefix], fields) else title
 
 

@@ -36,6 +36,7 @@ CCSDS_HEADER: Final = (
     "link_type",
     "loss_rate",
 )
+_CCSDS_LETTERS: Final = re.sub(r"[\W_]", "", "".join(CCSDS_HEADER[:7]))
 _NODE_SUFFIX: Final = "(node|object)?(label|name|id)?"
 _FIELDS: Final = {
     "source": Field(rf"(source|src|from|sender|transmitter|tx){_NODE_SUFFIX}", "label"),
@@ -70,7 +71,7 @@ def _find_contact_header(path: str, text: str) -> Header:
             f"if the file is not CSV, give {describe_option('format')}"
         )
     titles = header.titles
-    if [re.sub(r"\s", "", title.lower()) for title in titles[:7]] != list(CCSDS_HEADER[:7]):
+    if re.sub(r"[\W_]", "", "".join(titles[:7]).lower()) != _CCSDS_LETTERS:
         return header
     # The CCSDS layout defines "BPS", and the meaning of an eighth column.
     if not any(titles[7:]):

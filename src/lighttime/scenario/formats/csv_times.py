@@ -12,7 +12,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
-from lighttime.scenario.formats.time_zones import ZONE_NAME, ZoneStatement
+from lighttime.scenario.formats.time_zones import MONTH, ZONE_NAME, ZoneStatement
 
 _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
 _UTC_ZONE: Final = r"(?i)^((etc/)?(utc|gmt|z|zulu))?([+-]?0+([:.]0+)?)?$"
@@ -22,9 +22,8 @@ _NONZERO_OFFSET: Final = r":\d\d(\.\d+)? ?(UTC|GMT)?[+-](0[1-9]|1\d)(:?\d\d)?$"
 _DAY_TITLE: Final = re.compile(
     r"((?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))(?i:sol|date|(week)?day|doy|m?jd)(?![a-z])"
 )
-_DATE_CELL: Final = re.compile(
-    r"\d{1,4}([-/. ])(\d\d?|[A-Za-z]{3})\1\d{2,4}|\d\d?[- ][A-Z][a-z]{2}"
-)
+_DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
+_DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
 _ANY_DATE: Final = "2030-01-01"
 _MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
 # Spreadsheet dates from 2000 to 2080, which include the Modified Julian Dates up to 2039.
@@ -88,7 +87,7 @@ class TimeParser:
             else:
                 continue
             table.reject_cells(meaning, ~is_utc, times.describe_other_time_system)
-        if (statement := self._find_zone_statement()) and self._has_local_times():
+        if (statement := self._find_zone_statement()) and self._has_local_times(statement):
             raise InputError(
                 f"{table.path}:{statement.line}: {statement.text!r} names a time system other than "
                 "UTC; convert the times to UTC or give each its offset, and remove that text"
@@ -99,18 +98,21 @@ class TimeParser:
         for position, cells in header.other_cells.items():
             if "zone" in header.titles[position].lower():
                 for cell in filter(re.compile(ZONE_NAME).fullmatch, cells):
-                    return ZoneStatement(header.line, cell)
+                    return ZoneStatement(header.line, cell, True)
         return header.zone_statement
 
-    def _has_local_times(self) -> bool:
+    def _has_local_times(self, statement: ZoneStatement) -> bool:
         """Return whether the zone matters: whether a date or clock time lacks its own offset."""
         table = self._table
-        columns = (key for key, item in table.header.columns.items() if item.kind == "time")
-        return any(
-            (cells.str.contains(_CLOCK_OR_DATE) & ~cells.str.contains(_NONZERO_OFFSET)).any()
-            for cells in map(table.cells.get_column, columns)
-            if cells.dtype == pl.String
-        )
+        offset = _NONZERO_OFFSET if statement.is_certain else times.UTC_OFFSET
+        for meaning, column in table.header.columns.items():
+            cells = table.cells[meaning]
+            is_utc = not statement.is_certain and re.search("(?i)utc|gmt|zulu", column.title)
+            if column.kind == "time" and cells.dtype == pl.String and not is_utc:
+                is_local = cells.str.contains(_CLOCK_OR_DATE) & ~cells.str.contains(offset)
+                if is_local.any():
+                    return True
+        return False
 
     def parse_cell(self, cell: str) -> int:
         if times.is_timestamp(cell):
@@ -173,8 +175,12 @@ class TimeParser:
         """Check for days beside the clock times of `meaning`, of which `row` has the first."""
         table = self._table
         for position, cells in table.header.other_cells.items():
-            if _DAY_TITLE.search(table.header.titles[position]) or any(
-                _DATE_CELL.fullmatch(cell) or times.is_valid_timestamp(cell) for cell in cells
+            has_day_title = _DAY_TITLE.search(table.header.titles[position])
+            if any(
+                (has_day_title and _DAY_CELL.search(cell))
+                or _DATE_CELL.fullmatch(cell)
+                or times.is_valid_timestamp(cell)
+                for cell in cells
             ):
                 self._reject_column(
                     meaning,

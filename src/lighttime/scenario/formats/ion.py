@@ -8,6 +8,7 @@ import bisect
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 from typing import Final, Literal
 
@@ -275,22 +276,29 @@ def _find_range_bounds(contacts: list[Contact]) -> dict[frozenset[str], list[int
     return {pair: sorted(set(times)) for pair, times in bounds.items()}
 
 
-def _format_contacts(contacts: list[Contact], byte_rates: list[int]) -> Iterator[str]:
-    """Yield each contact and its ranges. ION routes over a contact only during its first range."""
-    bounds, ranges = _find_range_bounds(contacts), set[str]()
-    for contact, byte_rate in zip(contacts, byte_rates, strict=True):
-        times, pair = bounds[frozenset(contact[:2])], f"{contact.source} {contact.destination}"
-        first, last = (
-            bisect.bisect_right(times, contact.start),
-            bisect.bisect_left(times, contact.end),
-        )
-        for start, end in pairwise(times[first - 1 : last + 1]):
-            part = max(start, contact.start) // SECOND, min(end, contact.end) // SECOND
-            yield f"a contact +{part[0]} +{part[1]} {pair} {byte_rate}"
-            line = f"a range +{start // SECOND} +{end // SECOND} {pair} {contact.delay // SECOND}"
-            if line not in ranges:
-                ranges.add(line)
-                yield line
+def split_contacts(contacts: list[Contact]) -> Iterator[tuple[Contact, int, int]]:
+    """Yield the parts of `contacts` with the start and end of the range of each.
+
+    ION routes over a contact only during the range that is in force at its start.
+    """
+    bounds = _find_range_bounds(contacts)
+    for contact in contacts:
+        times = bounds[frozenset(contact[:2])]
+        first = bisect.bisect_right(times, contact.start)
+        for start, end in pairwise(times[first - 1 : bisect.bisect_left(times, contact.end) + 1]):
+            part = contact._replace(start=max(start, contact.start), end=min(end, contact.end))
+            yield part, start, end
+
+
+def _format_contacts(contacts: list[Contact]) -> Iterator[str]:
+    ranges = set[str]()
+    for part, start, end in split_contacts(contacts):
+        pair = f"{part.source} {part.destination}"
+        yield f"a contact +{part.start // SECOND} +{part.end // SECOND} {pair} {part.rate // 8}"
+        line = f"a range +{start // SECOND} +{end // SECOND} {pair} {part.delay // SECOND}"
+        if line not in ranges:
+            ranges.add(line)
+            yield line
 
 
 def format_ion(contacts: ContactList, nodes: list[Node]) -> tuple[str, list[str]]:
@@ -309,5 +317,5 @@ def format_ion(contacts: ContactList, nodes: list[Node]) -> tuple[str, list[str]
             losses.append("the epoch's fraction of a second")
         if count := np.count_nonzero(contacts.end >= _MAX_DATE - contacts.epoch):
             losses.append(f"{count} contacts that end after 2038-01-19, the last date in ION")
-    lines += _format_contacts(contacts.list_contacts(), byte_rates.tolist())
+    lines += _format_contacts(replace(contacts, rate=8 * byte_rates).list_contacts())
     return "\n".join([*lines, ""]), losses

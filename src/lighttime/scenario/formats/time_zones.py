@@ -6,40 +6,43 @@ from typing import Final, NamedTuple
 from lighttime.scenario.formats.times import TIME_UNITS, UTC_FORMATS
 
 # The abbreviations of zones and time scales, and UTC with an offset.
+_OFFSET: Final = r" ?[-+\u2212] ?0*[1-9]"
 ZONE_NAME: Final = (
-    r"(?:(?:[A-Z]{1,2}[SDE]|[ECMPT])T|TAI|TDB|GPS|UT1|(?:UTC|GMT) ?[+-]0?[1-9][\d:]*)(?!\w)"
+    rf"(?:(?:[A-Z]{{1,2}}[SDE]|[ECMPT])T|TAI|TDB|GPS|UT1|(?:UTC|GMT){_OFFSET}[\d:]*)(?!\w)"
 )
-_NAMED_ZONE: Final = re.compile(
-    rf"(?i:\blocal time\b|\btimes\b.{{0,20}}?\blocal\b)|(?i:\btimes\b).{{0,20}}?\b{ZONE_NAME}"
-    rf"|\({ZONE_NAME}\)"
-)
-# Whatever follows one of these phrases must be UTC, a unit or a format.
+_UTC: Final = rf"(?:{UTC_FORMATS}|z|(?:coordinated )?universal|greenwich|0+)\b(?!{_OFFSET})"
+_UNIT: Final = rf"(?:{'|'.join(TIME_UNITS)}|h+:mm|yyyy|unix)\b"
+MONTH: Final = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\b"
+# These state the zone of the times: a name, or anything but UTC where one is expected.
 _DECLARATION: Final = re.compile(
-    r"(?i)\b(?:time[ _]?(?:zone|system|scale)|times(?: \w+){0,2}? in"
-    r"|all times(?: are)?(?=\W+\w+\W*$))"
-    r"\b\W*+(\w+)[^\n]{0,60}"
+    rf"(?i:\btimes\b).{{0,20}}?\b(?:{ZONE_NAME}|(?i:local\b))"
+    rf"|(?i:\b(?:time[ _]?(?:zone|system|scale)|(?:tz|(?:utc|gmt) offset)(?= ?[:=,;\t]))\b"
+    rf"(?: is\b)?+\W*+(?!{_UTC})\w+)"
+    rf"|(?i:\ball times(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|this\b|the\b)\w+)"
 )
-_UTC: Final = re.compile(rf"(?i)\b(?:{UTC_FORMATS}|z|h+:mm|yyyy|unix)\b(?! ?[+-]0?[1-9])")
+# These may do so, unless the line also has UTC.
+_MENTION: Final = re.compile(
+    rf"(?:\(|\bin ){ZONE_NAME}\)?|(?i:\blocal time\b)"
+    rf"|(?i:\btimes(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|{MONTH}|\d)\w+)"
+    rf"|\b(?i:all times|times are)(?: are)? [A-Z]\w*\W*$"
+)
 
 
 class ZoneStatement(NamedTuple):
     line: int
     text: str
-
-
-def _find_declaration(line: str) -> re.Match[str] | None:
-    match = _DECLARATION.search(line)
-    if match and (_UTC.search(match[0]) or match[1].lower() in TIME_UNITS):
-        return None
-    return match
+    is_certain: bool  # otherwise it is void if the times themselves state UTC
 
 
 def find_zone_statement(title_rows: list[str], text: str) -> ZoneStatement | None:
-    """Return the first such statement in `title_rows`, or in a comment of the file `text`."""
-    for line_number, line in enumerate(title_rows, 1):
-        if match := _NAMED_ZONE.search(line) or _find_declaration(line):
-            return ZoneStatement(line_number, match[0].rstrip(" \t,;|"))
-    for comment in re.finditer(r"\n#.*", text):
-        if match := _find_declaration(comment[0]):
-            return ZoneStatement(text.count("\n", 0, comment.end()) + 1, match[0].rstrip(" \t,;|"))
+    """Return the most certain statement in `title_rows`, or in a comment of the file `text`."""
+    lines = list(enumerate(title_rows, 1))
+    if "\n#" in text:
+        lines += [item for item in enumerate(text.split("\n"), 1) if item[1].startswith("#")]
+    for number, line in lines:
+        if match := _DECLARATION.search(line):
+            return ZoneStatement(number, match[0], True)
+    for number, line in lines:
+        if (match := _MENTION.search(line)) and not re.search(r"(?i)\b(utc|gmt|zulu)\b", line):
+            return ZoneStatement(number, match[0].rstrip(" \t\n,;|"), False)
     return None

@@ -6,13 +6,14 @@ from dataclasses import replace
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import UNLIMITED
-from lighttime.plan.units import describe_duration, format_count
+from lighttime.plan.units import describe_duration, format_count, format_size
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.formats.times import describe_plan_time
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS
+from lighttime.tuner.export.ion import find_max_ion_bundle_size
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
@@ -98,6 +99,13 @@ def check_target_result(
     restricted = model.scenario
     result.refusals += _describe_cancellations(model, result)
     _check_rates(model, result)
+    if model.target == "ion":
+        size = find_max_ion_bundle_size(restricted.plan, result.settings)
+        if size < result.settings.max_bundle_size:
+            result.refusals.append(
+                "NOT met: ION sends each bundle within one contact, and some passes have several. "
+                f"Set max_bundle_size to {format_size(size)}."
+            )
     plan, fastest = resolve_plan(stated.plan, stated.settings), None
     if result.confirmation and not result.has_misses and result.settings.routing.orders_by_expiry:
         _check_arrival_order(restricted, options, result, deadline)

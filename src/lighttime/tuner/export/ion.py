@@ -2,15 +2,19 @@
 
 import math
 from dataclasses import replace
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
 
-from lighttime.plan.constants import SECOND
-from lighttime.plan.model import Flow
+from lighttime.plan.constants import SECOND, UNLIMITED
+from lighttime.plan.cursor import compute_volume
+from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR
+from lighttime.plan.model import Flow, Plan
+from lighttime.plan.settings import Settings
 from lighttime.scenario.contact_list import ContactList, list_table_contacts
 from lighttime.scenario.formats.export import reduce_for_flight_software
-from lighttime.scenario.formats.ion import format_ion
+from lighttime.scenario.formats.ion import format_ion, split_contacts
 from lighttime.scenario.model import Scenario
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
@@ -48,7 +52,10 @@ MIN_RETRIES: Final = 3
 _MIN_SEGMENT_SIZE: Final = (
     600  # above the 560 B of a block that ION keeps in its heap, and a header
 )
+_MAX_DESTINATION_NUMBER: Final = 2**32 - 1
 _FIRST_MEMORY_KEY: Final = 1000  # below ION's default and generated keys
+_BUNDLES_PER_CONTACT: Final = 8
+_MIN_BUNDLE_SIZE: Final = 1000
 _MIN_STARTUP_SECONDS: Final = 3
 _LOADING_SECONDS: Final = 1e-6  # per node and squared contact count
 
@@ -159,6 +166,31 @@ def _merge_adjacent_contacts(contacts: ContactList) -> ContactList:
     return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
 
 
+def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
+    """Return the bundle size to which exported passes of several contacts limit the traffic.
+
+    ION sends a bundle in one contact, while a trial continues it in the next. The result is
+    `max_bundle_size` if each such pass has a contact with space for several bundles.
+    """
+    size = min(settings.max_bundle_size, max(flow.max_size for flow in plan.flows))
+    contacts = reduce_for_flight_software(list_table_contacts(plan, plan.contacts), plan.nodes, [])
+    parts = sorted(
+        part for part, *_ in split_contacts(_merge_adjacent_contacts(contacts).list_contacts())
+    )
+    passes: list[list[int]] = []  # the volumes of their contacts
+    for previous, part in pairwise([None, *parts]):
+        assert part is not None
+        if not (previous and previous[:2] == part[:2] and previous.end == part.start):
+            passes.append([])
+        passes[-1].append(compute_volume(part.end - part.start, part.rate))
+    volume = min(
+        (max(item) for item in passes if len(item) > 1 and sum(item) >= size), default=UNLIMITED
+    )
+    if volume >= MAX_UNFRAGMENTED_FACTOR * size:
+        return settings.max_bundle_size
+    return min(size, max(_MIN_BUNDLE_SIZE, volume // _BUNDLES_PER_CONTACT))
+
+
 def check_ion_input(scenario: Scenario) -> list[str]:
     """Return a problem for each value with which ION would deliver nothing."""
     problems = []
@@ -170,7 +202,9 @@ def check_ion_input(scenario: Scenario) -> list[str]:
     for flow in scenario.plan.flows:
         if not flow.destination.service:
             reason = "service 0 is ION's administrative endpoint; use another destination service"
-        elif flow.source.node == flow.destination.node:
+        elif scenario.plan.nodes[flow.destination.node].number > _MAX_DESTINATION_NUMBER:
+            reason = f"ION sends nothing to a node number above {_MAX_DESTINATION_NUMBER}"
+        elif flow.source.node == flow.destination.node and not flow.is_backlog:
             reason = "the export has no route within one node; remove the flow for --target ion"
         else:
             continue

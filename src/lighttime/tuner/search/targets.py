@@ -18,7 +18,7 @@ from lighttime.solvers.derived_hops import MIN_SESSIONS, round_up_significant
 from lighttime.tuner.export.bundles import build_bundle_mix
 from lighttime.tuner.export.cancellations import list_cancelling_outages
 from lighttime.tuner.export.hdtn import check_hdtn_input
-from lighttime.tuner.export.ion import check_ion_input
+from lighttime.tuner.export.ion import check_ion_input, find_max_ion_bundle_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes, clip_ion_passes, model_ion_contacts
 from lighttime.tuner.export.model import compute_window_size
 from lighttime.tuner.search.keys import format_assignments
@@ -150,6 +150,12 @@ def list_target_changes(plan: Plan, settings: Settings, target: Target) -> list[
         if any(getattr(hop, key, None) is not None for hop in settings.hops.values()):
             assignments.append(f"hops.*.{key}={value}")
     changes = [Change(f"The closest model of {target.upper()}", tuple(assignments))]
+    if (
+        target == "ion"
+        and (size := find_max_ion_bundle_size(plan, settings)) < settings.max_bundle_size
+    ):
+        reason = "ION sends each bundle within one contact, and some passes have several"
+        changes.append(Change(reason, (f"max_bundle_size={size} B",)))
     hops = HopClasses(plan, change_settings(settings, changes))
     changes += [hops.derive_change(*item) for item in model.hop_scales.items()]
     settings = change_settings(settings, changes)
