@@ -94,3 +94,12 @@ def test_hdtn_export_has_no_dates_after_2038(tune, tmp_path):
     result = tune(replace(scenario, plan=plan), target="hdtn", is_plan_only=True)
     assert not (tmp_path / "hdtn/contacts-unix.json").exists()
     assert any("dates after 2038-01-19" in note for note in result.notes)
+
+
+def test_ion_export_accepts_a_backlog_at_its_destination(tune, tmp_path):
+    flows = [make_flow(node, "e", submissions=[(0, 1000)], is_backlog=True) for node in "ae"]
+    scenario = make_scenario(both_ways("a", "e", 0, 400, 8e5, 1), flows)
+    held = structs.replace(scenario.plan.flows[1], original_source=Endpoint(0, 1))
+    plan = replace(scenario.plan, flows=[scenario.plan.flows[0], held])
+    tune(replace(scenario, plan=plan), target="ion", is_plan_only=True)
+    assert (tmp_path / "ion/contacts.ionrc").exists()
