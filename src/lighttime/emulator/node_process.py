@@ -149,7 +149,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
     if run_config.speed is None or (run_config.fast_forward and not context.has_left_fast_forward):
         log = open_frame_log(context)
     if log is not None and run_config.speed is None:
-        store, state = open_unpaced_store(context, log)
+        store, stored_time = open_unpaced_store(context, log)
     else:
         store, recovery = recover_store(context)
         state = DurableState([] if log is None else recovery.records)
@@ -160,7 +160,8 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
         if recovery.records and ("closed" in state.values or not log.end_time):
             # The ledger cannot be continued. The frame log of another release counts as empty.
             store.clear()
-    context.table.reached_times[context.node] = state.time + 1
+        stored_time = state.time
+    context.table.reached_times[context.node] = stored_time + 1
     restored = checkpoints.restore_node(store, log)
     return restored or Synchronizer(context, create_initial_node(context, store), log)
 

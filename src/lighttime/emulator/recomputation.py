@@ -2,6 +2,9 @@
 
 import logging
 import shutil
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from time import monotonic_ns
 from typing import Final
 
@@ -18,8 +21,10 @@ from lighttime.emulator.sync.frame_log import (
 from lighttime.emulator.sync.frame_message import MessageHeader
 from lighttime.emulator.sync.synchronizer import Synchronizer
 from lighttime.plan.constants import HOUR, NEVER
+from lighttime.plan.file_system import replace_file, sync_path
 from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store.errors import CorruptStoreError
+from lighttime.store.file_io import create_entry
 from lighttime.store.interface import Recovery, Store
 from lighttime.store.ledger_archive import read_ledger_chunks
 
@@ -56,18 +61,29 @@ def recover_store(context: NodeContext) -> tuple[Store, Recovery]:
     return store, store.recover()
 
 
-def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, DurableState]:
+def _write_time(time: int, path: Path) -> None:
+    with replace_file(path) as temporary_path:
+        temporary_path.write_text(str(time))
+    sync_path(path.parent)
+
+
+def open_unpaced_store(context: NodeContext, log: FrameLog) -> tuple[Store, int]:
     """Open the store of an unpaced run, or replace it if its ledger cannot be continued.
 
-    Return the state that it had before, whose time a stop lets the node reach again.
+    Also return the latest plan time of it and those it replaced, which a stop must reach again.
     """
     store, recovery = recover_store(context)
     state = DurableState(recovery.records)
+    path = context.frame_directory / f"{context.node}.time"
+    stored_time = state.time
+    with suppress(FileNotFoundError, ValueError):  # a damaged file counts as missing, like a log
+        stored_time = max(stored_time, int(path.read_bytes()))
     if state.is_new or (log.end_time and "closed" not in state.values):
-        return store, state
+        return store, stored_time
     store.close()
+    create_entry(path, partial(_write_time, stored_time))
     _delete_store(context)
-    return recover_store(context)[0], state
+    return recover_store(context)[0], stored_time
 
 
 def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
