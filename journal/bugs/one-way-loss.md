@@ -10,6 +10,5 @@
   repaired, since the sender has no evidence of it, nor is loss on a saturated link.
 - **Failed attempts:** Resending whole bundles was rejected on paper: each attempt loses half of them, and a
   relay forwards every copy that arrives.
-- **Cost:** Up to nine times the airtime on such a link, and a quarter of the receiver's store. Repetitions of
-  expedited blocks delay lower priorities.
+- **Cost:** Up to nine times the airtime on such a link, and a quarter of the receiver's store.
 - **Test:** `tests/protocol/test_one_way_links.py`, with one expected failure.

@@ -12,4 +12,5 @@
   made all of them late. Such a link now keeps its block, unless that is expedited.
 - **Cost:** A parallel link idles while another radiates the only expedited block. Runs of earlier releases
   that sent bulk in that time now fail the audit: 31 of 600 random plans, of which most had parallel links.
+- **Later:** [Only bulk waits](parallel-link-idle-for-normal.md), and [delay and loss count](parallel-link-choice.md).
 - **Test:** `tests/protocol/test_expedited_hops.py`, and the defect `ignore_parallel_links`.

@@ -12,4 +12,5 @@
 - **Cost:** One block per round trip is delayed by two round trips while the dead link is the faster one or
   the other is busy. After a lost checkpoint with no other in flight, a link carries one block for a round
   trip.
+- **Later:** [Pings replaced the test blocks](failed-link-test-block.md).
 - **Test:** `test_silent_outage_of_a_parallel_link_only_delays` in `tests/protocol/test_stalls.py`.

@@ -45,6 +45,25 @@ def test_repetitions_follow_all_first_transmissions(algorithm):
     assert run.sum_field(schema.DELIVER) == 20
 
 
+@pytest.mark.parametrize("priority", [BULK, NORMAL])
+def test_expedited_repetitions_displace_no_first_transmission(priority):
+    flows = [
+        make_flow("a", "b", count=40, size=100_000, interval=25, priority=EXPEDITED),
+        make_flow("a", "b", count=200, size=15_000, interval=5, priority=priority),
+    ]
+    run = RecordedRun(make_run_config([("a", "b", 0, 1100, 64_000, 5, 0.0001)], flows))
+    assert audit_ledgers(run.run_config, run.ledgers).violations == []
+    assert run.sum_field(schema.DELIVER) >= 238
+
+
+def test_repetitions_cost_a_small_store_no_deliveries():
+    contacts = [("a", "b", 0, 7200, 64_000, 5, 0.001)]
+    flows = [make_flow("a", "b", count=100, size=100_000, interval=13)]
+    options = {"storage": {"b": 300_000}, "payload_mode": "virtual"}
+    runs = [RecordedRun(make_run_config(contacts, flows, seed=s, **options)) for s in range(5)]
+    assert sum(run.sum_field(schema.DELIVER) for run in runs) >= 250
+
+
 @pytest.mark.xfail(strict=True, reason="the plan states no loss, so nothing is repeated")
 def test_data_that_an_unplanned_outage_loses_is_repeated():
     flow = make_flow("probe", "earth", size=100_000)

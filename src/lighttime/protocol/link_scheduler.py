@@ -2,12 +2,12 @@
 
 from typing import Final
 
-from lighttime.ledger.schema import USE_CHECKPOINT_RESEND
-from lighttime.plan.constants import BULK, CONTROL, EXPEDITED, NEVER
+from lighttime.plan.constants import ALL_LINK_TYPES, BULK, CONTROL, EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.hop_queue import HopQueue
+from lighttime.protocol.ltp.link_health import LinkHealth
 from lighttime.protocol.ltp.send_queue import DataSender
 from lighttime.protocol.ltp.transmitter import Transmitter
 
@@ -52,10 +52,24 @@ class LinkScheduler:
                 if policy.node == self._context.node and policy.link_mask & self._type_bit
             )
         ]
-        self._substitution_end = 0  # until when one of them replaces this link, which has failed
 
-    def get_service_key(self) -> tuple[int, int, int, float]:
-        return self._transmitter.get_service_key()
+    def get_service_key(self, size: int) -> tuple[int, int, float]:
+        return self._transmitter.get_service_key(size)
+
+    def measure_urgent_size(self) -> int:
+        """Return the bytes that wait for the neighbor at the highest priority that has any."""
+        sizes = [0, 0, 0, 0]
+        for queue in self._hop.queues:
+            sizes[queue.priority] += queue.measure_assigned(self._hop.peer)
+        for priority in range(CONTROL, BULK - 1, -1):
+            sender = self._queue.find_sender(priority, ALL_LINK_TYPES)
+            if sender is not None:
+                transmission = sender.pending[0]
+                sent_size = transmission.get_size_before(transmission.sent_count)
+                sizes[priority] += transmission.size - sent_size
+            if sizes[priority]:
+                return sizes[priority]
+        return 0
 
     def serve(self) -> None:
         """Start the most urgent segments, or set the timer for when that becomes possible."""
@@ -64,29 +78,51 @@ class LinkScheduler:
             if not self._has_urgent_work(transmitter.sender):
                 return
             transmitter.preempt()
+        if self._substitutes and transmitter.health is not None:
+            substitution_end = self._find_substitution_end()
+            if substitution_end:
+                self._test_link(transmitter.health, substitution_end)
+                return
         now = self._context.now
         radio = transmitter.radio
         schedule = radio.schedule
         while transmitter.sender is None:
-            if self._substitutes:
-                self._substitution_end = self._find_substitution_end()
             time = self._get_ready_time()
             if time >= NEVER:
                 transmitter.cancel()
                 return
             time = max(time, max(radio.busy_until, radio.blocked_until))
-            if transmitter.health is not None and self._substitution_end:
-                time = max(time, min(transmitter.health.next_test_time, self._substitution_end))
             schedule.seek(time)
             time = max(time, schedule.start)
             if time == now:
                 if self._start_next() or self._get_ready_time() > now:
                     continue
                 schedule.seek(now)
-                time = min(schedule.end, self._substitution_end or NEVER)
+                time = schedule.end
             if time != transmitter.deadline:
                 self._context.set_timer(transmitter, time)
             return
+
+    def _test_link(self, health: LinkHealth, substitution_end: int) -> None:
+        """Send pings, and nothing else, while a substitute replaces this failed link."""
+        transmitter, now = self._transmitter, self._context.now
+        radio = transmitter.radio
+        is_needed = self._get_ready_time() < NEVER or any(
+            other.sender is not None for other in self._parallel
+        )
+        while True:
+            time = health.next_test_time if is_needed else health.idle_test_time
+            time = max(now, time, radio.busy_until, radio.blocked_until)
+            if time < substitution_end:
+                radio.schedule.seek(time)
+                time = max(time, radio.schedule.start)
+            if time > now:
+                break
+            if not transmitter.send_ping(health):
+                radio.schedule.seek(now)
+                time = radio.schedule.end
+                break
+        self._context.set_timer(transmitter, min(time, substitution_end))
 
     def _find_substitution_end(self) -> int:
         """Return the end of the open window of a substitute that failed less recently, or 0."""
@@ -133,7 +169,8 @@ class LinkScheduler:
             ):
                 return True
         if priority < EXPEDITED and (
-            queue.find_sender(EXPEDITED, self._type_bit) is not None or self._has_expedited()
+            queue.find_sender(EXPEDITED, self._type_bit) is not None
+            or self._has_expedited(priority)
         ):
             return True
         for other_priority in range(priority, max(priority + 1, EXPEDITED)):
@@ -154,37 +191,23 @@ class LinkScheduler:
 
     def _start_next(self) -> bool:
         """Start a burst. Return False if nothing is ready or the next segment does not fit."""
-        is_substituted = self._substitution_end > 0
         control = self._queue.find_control()
         if control is not None:
-            return not is_substituted and self._transmitter.send_control(control)
+            return self._transmitter.send_control(control)
         sender = self._select_sender()
-        if sender is None or (is_substituted and not self._can_test_with(sender)):
-            return False
-        sender.has_tested_link = sender.has_tested_link or is_substituted
-        return self._transmitter.send_data(sender)
-
-    def _can_test_with(self, sender: DataSender) -> bool:
-        """Return whether this failed link may carry `sender`. A block risks one transmission."""
-        transmission = sender.pending[0]
-        if sender.priority == CONTROL or transmission.use == USE_CHECKPOINT_RESEND:
-            return False
-        is_continued = transmission.sent_count > 0 and sender.link is self._transmitter.health
-        return is_continued or not sender.has_tested_link
+        return sender is not None and self._transmitter.send_data(sender)
 
     def _select_sender(self) -> DataSender | None:
         sender = self._queue.find_sender(CONTROL, self._type_bit)
         if sender is None:
             sender = self._open_sender(EXPEDITED)
-        if sender is not None or self._has_expedited():
-            return sender
         for priority in range(EXPEDITED - 1, BULK - 1, -1):
+            if sender is not None or self._has_expedited(priority):
+                break
             sender = self._open_sender(priority)
             # Opening a block replaces expired bundles with reports, which are expedited.
-            if self._has_expedited():
+            if self._has_expedited(priority):
                 return self._open_sender(EXPEDITED)
-            if sender is not None:
-                break
         return sender
 
     def _open_sender(self, priority: int) -> DataSender | None:
@@ -211,21 +234,25 @@ class LinkScheduler:
 
     def _can_take_over(self, link: Transmitter) -> bool:
         """Return whether the session on the parallel `link` should continue on this one."""
-        sender = link.sender
+        sender, failure_time = link.sender, self._transmitter.get_failure_time()
         return (
             sender is not None
             and sender.priority != CONTROL
             and sender.link_mask & self._type_bit != 0
-            and (not self._transmitter.get_failure_time() or self._can_test_with(sender))
+            and failure_time <= link.get_failure_time()
             and link.is_slower_than(self._transmitter)
         )
 
-    def _has_expedited(self) -> bool:
-        """Return whether an expedited bundle that may use this link is waiting, or partly sent."""
+    def _has_expedited(self, priority: int) -> bool:
+        """Return whether `priority` must wait for an expedited bundle that may use this link.
+
+        Only bulk waits for one that a parallel link is radiating.
+        """
         for link in self._parallel:
             sender = link.sender
             if (
-                sender is not None
+                priority == BULK
+                and sender is not None
                 and sender.priority == EXPEDITED
                 and sender.link_mask & self._type_bit
             ):
@@ -248,6 +275,7 @@ class LinkScheduler:
 
 
 def serve_parallel_links(links: list[LinkScheduler]) -> None:
-    """Offer work to the fastest link first, and to those that have failed last."""
-    for link in sorted(links, key=LinkScheduler.get_service_key):
+    """Offer work first to the link that delivers it soonest, and last to those that have failed."""
+    size = links[0].measure_urgent_size() if links else 0
+    for link in sorted(links, key=lambda link: link.get_service_key(size)):
         link.serve()

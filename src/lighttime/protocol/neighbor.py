@@ -94,6 +94,9 @@ class Neighbor:
         if isinstance(event, ImportOpened):
             self._add_reserved_size(event.reservation.session, event.reservation.size)
             self._context.payloads.open_import(self.peer, event.reservation.session)
+            budget = self._services.custodian.budget
+            if budget.get_free_size() < budget.capacity // 2:  # intact blocks could be refused
+                self.span.imports.abandon_repetitions()
         elif isinstance(event, BundlesReceived):
             self._receive_bundles(event)
         elif isinstance(event, ImportEnded):

@@ -9,7 +9,8 @@ from lighttime.ledger.schema import (
     STATE_NEIGHBOR_FULL,
 )
 from lighttime.plan.constants import ALL_LINK_TYPES, EXPEDITED, MINUTE, NEVER, UNLIMITED
-from lighttime.protocol.custody.classes import is_expedited_class
+from lighttime.plan.cursor import ContactCursor, compute_airtime
+from lighttime.protocol.custody.classes import get_class_destination, is_expedited_class
 from lighttime.protocol.custody.credit import StorageCredit
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.division import StorageDivision
@@ -289,6 +290,33 @@ class BackPressure:
         timeout = 0 if self.is_unreachable() else self._get_timeout()
         self._context.advance_timer(self._query_timer, self._context.now + timeout)
 
+    def _has_detour(self) -> bool:
+        """Return whether a bundle that waits for the neighbor has a timely route without it."""
+        now, peer, router = self._context.now, self._span.peer, self._forwarder.router
+        for key, full in self._full.items():
+            arrival = router.find_detour_arrival(now, get_class_destination(key), peer)
+            expiries = [queue.get_last_range().expiry for queue in full.queues if queue.size]
+            if arrival < max(expiries, default=NEVER):
+                return True
+        return False
+
+    def _find_drain_time(self) -> int:
+        """Return when the neighbor has first had airtime to free storage after its last signal.
+
+        Return 0 if it has no further contact, or is the destination of a waiting bundle.
+        """
+        plan, peer = self._context.plan, self._span.peer
+        if any(get_class_destination(key) == peer for key in [*self._full, *self._refused]):
+            return 0
+        last_end, time = self._span.round_trip.inbound.last_end, NEVER
+        for link in plan.get_outbound_links(peer):
+            cursor = ContactCursor(plan.contacts, link)
+            cursor.seek(last_end)
+            if cursor.start < NEVER:
+                airtime = compute_airtime(self.credit.capacity, cursor.rate)
+                time = min(time, max(last_end, cursor.start) + min(airtime, ADVERTISEMENT_TIMEOUT))
+        return time if time < NEVER else 0
+
     def _discard_credit(self) -> None:
         """Send as on a one-way link, since no signal can replace the latest advertisement."""
         self.credit.is_suspended = False
@@ -300,7 +328,13 @@ class BackPressure:
     def _request_advertisement(self) -> None:
         context = self._context
         if self.is_unreachable():
-            self._discard_credit()
+            # A transfer that no signal can answer is final, so any better chance precedes it.
+            drain_time = self._find_drain_time()
+            if drain_time > context.now:
+                context.set_timer(self._query_timer, drain_time)
+                return
+            if not self._has_detour():
+                self._discard_credit()
         # A refused bundle can alternate between several full neighbors.
         is_refusing = self._blocked_since < NEVER and self._custodian.budget.used > 0
         if self.is_blocking() or (is_refusing and self.credit.is_limited()):

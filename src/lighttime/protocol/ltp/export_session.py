@@ -13,7 +13,6 @@ from lighttime.ledger.schema import (
 from lighttime.plan.constants import (
     BULK,
     CONTROL,
-    EXPEDITED,
     MAX_SHORT_DELAY,
     MILLISECOND,
     MINUTE,
@@ -332,10 +331,9 @@ class ExportSession(DataSender):
                 DataTransmission(self._format, self.priority, USE_REPAIR, tail, [0, end], False)
             )
             self._serial += 1
-        if self.priority != EXPEDITED:
-            table.counts[self.priority] -= 1
-            table.counts[BULK] += 1
-            self.priority = BULK
+        table.counts[self.priority] -= 1
+        table.counts[BULK] += 1
+        self.priority = BULK
         self.key, self._is_scheduled = REPETITION_KEY, True
         hop.queue.add_sender(self, False)
         hop.context.set_timer(self, hop.context.now + REPETITION_TIMEOUT)

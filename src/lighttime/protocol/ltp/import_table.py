@@ -126,6 +126,11 @@ class ImportTable(ImportOwner):
         while self._unrepaired_size > capacity // REPETITION_STORAGE_DIVISOR:
             next(iter(self._unrepaired)).close()
 
+    def abandon_repetitions(self) -> None:
+        """Close the sessions that await a repetition, and so end their reservations."""
+        while self._unrepaired:
+            next(iter(self._unrepaired)).close()
+
     def _open_session(self, session: int, batch: Batch, has_storage: bool) -> ImportSession | None:
         """Return the new session, or None if its block is refused or needs no session."""
         hop = self.hop

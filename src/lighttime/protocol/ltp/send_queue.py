@@ -32,7 +32,6 @@ class DataSender(Timer):
         self.link_mask = link_mask
         self.pending: list[DataTransmission] = []
         self.link: LinkHealth | None = None  # of its latest burst, if there are parallel links
-        self.has_tested_link = False  # a link that had failed has carried some of its data
 
     def handle_burst_start(self, arrival: int) -> None:
         """Prepare a burst of `pending[0]` whose last bit is planned to arrive at `arrival`."""

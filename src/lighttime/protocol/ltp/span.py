@@ -153,6 +153,10 @@ class Span(Hop):
                     self.prober.resend_lost()
         elif segment_type == CANCEL_BY_SENDER_ACK:
             self.exports.cancellations.receive_ack(session)
+            for transmitter in self.transmitters:
+                if transmitter.health is not None and transmitter.health.ping_session == session:
+                    transmitter.health.record_answer()
+                    self.request_service()
         else:
             self.imports.cancellations.receive_ack(session)
 

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 from typing import Final
 
+from lighttime.ledger.schema import USE_CONTROL
 from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, UNLIMITED
 from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.context import Context
-from lighttime.protocol.ltp.layout import Burst, Transmission
+from lighttime.protocol.ltp.layout import Burst, Transmission, measure_header
 from lighttime.protocol.ltp.link_health import LinkHealth
+from lighttime.protocol.ltp.messages import CANCEL_BY_SENDER, REASON_USER, Segment
 from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.round_trip import RoundTripModel
 from lighttime.protocol.ltp.send_queue import ControlTransmission, DataSender, SendQueue
@@ -17,6 +19,8 @@ from lighttime.protocol.timers import Timer
 MAX_BURST_TIME: Final = MINUTE
 # A block stays on a slower link whose delay is longer by over 1/n of the airtime to be saved.
 MAX_DELAY_DIVISOR: Final = 32
+# 1/n of the expected wait for a repair counts against airtime, which also delays other blocks.
+REPAIR_DELAY_DIVISOR: Final = 8
 
 
 class Transmitter(Timer):
@@ -38,6 +42,7 @@ class Transmitter(Timer):
         # A burst of one segment cannot be preempted, so it is finished as soon as it starts.
         self._burst: Burst | None = None
         self._burst_delay = 0
+        self._segment_size: int = context.settings.ltp.segment_size
         self.sender: DataSender | None = None
         self.health = LinkHealth(round_trip) if round_trip.outbound.has_parallel_links else None
 
@@ -49,11 +54,20 @@ class Transmitter(Timer):
     def get_failure_time(self) -> int:
         return 0 if self.health is None else self.health.failure_time
 
-    def get_service_key(self) -> tuple[int, int, int, float]:
-        """Return a sort key that is least for the fastest of the links that have not failed."""
+    def get_service_key(self, size: int) -> tuple[int, int, float]:
+        """Return a sort key that is least for the working link that delivers `size` bytes first."""
         schedule = self.radio.schedule
         schedule.seek(self._context.now)
-        return self.get_failure_time(), -schedule.rate, schedule.delay, schedule.loss
+        size = max(size, self._segment_size)
+        latency = compute_airtime(size, max(1, schedule.rate)) + schedule.delay
+        return self.get_failure_time(), latency + self.estimate_repair_delay(size), schedule.loss
+
+    def estimate_repair_delay(self, size: int) -> int:
+        """Return the weighted delay that the planned loss adds to `size` bytes that start now."""
+        schedule = self.radio.schedule
+        schedule.seek(self._context.now)
+        probability = min(1.0, (1 + size // self._segment_size) * schedule.loss)
+        return int(probability * 2 * schedule.delay) // REPAIR_DELAY_DIVISOR
 
     def find_segment_rate(self, size: int) -> int:
         """Return the rate of a segment of `size` bytes that starts now, or 0 if it must wait.
@@ -100,6 +114,7 @@ class Transmitter(Timer):
         # This link would start the next block, so that each one gets its excess delay.
         if transmission.priority != EXPEDITED and excess_delay > gain // MAX_DELAY_DIVISOR:
             return False
+        gain += self.estimate_repair_delay(size) - other.estimate_repair_delay(size)
         return size > 0 and gain + excess_delay > 0
 
     def preempt(self) -> None:
@@ -119,6 +134,19 @@ class Transmitter(Timer):
         if transmission.request is not None:
             transmission.request.link = self.health
             transmission.request.start_timer(self.radio.busy_until)
+        return True
+
+    def send_ping(self, health: LinkHealth) -> bool:
+        """Cancel an unused session, which the peer acknowledges. Return False if it cannot fit."""
+        context = self._context
+        session = health.ping_session = health.ping_session or context.allocate_session()
+        size = measure_header(context.plan.nodes[context.node].number, session) + 1
+        segment = Segment(CANCEL_BY_SENDER, REASON_USER)
+        if not self._start_burst(
+            ControlTransmission(session, USE_CONTROL, segment, size, None), None
+        ):
+            return False
+        health.record_request(self.radio.busy_until)
         return True
 
     def send_data(self, sender: DataSender) -> bool:

@@ -68,6 +68,9 @@ class BalancedRouter(Router):
                 keys.setdefault(sender, []).append(self.search.get_link_key(link))
         return keys
 
+    def find_detour_arrival(self, now: int, destination: int, full_neighbor: int) -> int:
+        return self.search.find_detour_arrival(self.node, destination, now, full_neighbor)
+
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
         lookahead = 0 if self.clock is None else time - self.clock.now
         return self.search.find_first_hop(source, destination, time, self.hop_costs[1], lookahead)

@@ -37,6 +37,7 @@ class ContactGraphRouter(Router):
         self._damper = LoopDamper()
         self._plan_end: int = plan.end
         self._neighbors = neighbors
+        self._node = node
 
     def route(self, now: int, request: RouteRequest) -> Decision:
         return self._decide_route(now, request, True)
@@ -46,6 +47,11 @@ class ContactGraphRouter(Router):
 
     def take_overbooked(self) -> list[tuple[int, int]]:
         return self._cache.model.take_overbooked()
+
+    def find_detour_arrival(self, now: int, destination: int, full_neighbor: int) -> int:
+        if not self._is_sabr:
+            return NEVER
+        return self._cache.search.find_detour_arrival(self._node, destination, now, full_neighbor)
 
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
         return self._cache.search.find_first_hop(source, destination, time)

@@ -182,6 +182,10 @@ class Router:
         """
         return []
 
+    def find_detour_arrival(self, now: int, destination: int, full_neighbor: int) -> int:
+        """Return the earliest arrival without `full_neighbor`, or NEVER if it would not detour."""
+        return NEVER
+
     def find_earliest_arrival(self, source: int, destination: int, time: int) -> tuple[int, int]:
         """Return (arrival, first hop) of a zero-size message that is ready at `source` at `time`.
 

@@ -124,6 +124,11 @@ class RouteSearch:
         )
         return arrival, self.get_receiver(windows[0]) if windows else -1
 
+    def find_detour_arrival(self, source: int, destination: int, time: int, neighbor: int) -> int:
+        """Return the earliest arrival of zero bytes on a route without `neighbor`, or NEVER."""
+        ready_times = {get_node_key(neighbor): NEVER}
+        return self.find_route(source, destination, time, ready_times=ready_times)[0]
+
     def get_receiver(self, window: int) -> int:
         return self.links.item(RECEIVER, self.windows.item(LINK, window))
 

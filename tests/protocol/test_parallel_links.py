@@ -1,0 +1,64 @@
+"""A parallel link that is slow, distant, lossy or failed does not cost what another delivers."""
+
+import pytest
+
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from tests.protocol.test_stalls import DAY_S, get_last_delivery_time, replay_audited
+from tests.support.scenarios import both_ways, make_flow
+
+
+def test_normal_data_uses_the_link_beside_an_expedited_block():
+    contacts = both_ways("a", "b", 0, 1000, 256_000, 5, 0, "x")
+    contacts.append(("a", "b", 0, 1000, 256_000, 5, 0, "ka"))
+    flows = [
+        make_flow("a", "b", count=50, size=500_000, interval=18, priority=priority)
+        for priority in (EXPEDITED, NORMAL)
+    ]
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 100
+
+
+@pytest.mark.parametrize("count", [5, 100])
+def test_fast_link_resumes_soon_after_its_outage(count):
+    contacts = both_ways("a", "b", 0, 4000, 2000, 1, 0, "x")
+    contacts[1] = ("b", "a", 0, 4000, 64_000, 1, 0, "x")
+    actual = [*contacts, *(("a", "b", *span, 2e6, 1, 0, "ka") for span in [(0, 100), (1000, 4000)])]
+    contacts.append(("a", "b", 0, 4000, 2e6, 1, 0, "ka"))
+    flow = make_flow("a", "b", count=count, size=1_000_000, interval=30)
+    run = replay_audited(contacts, [flow], actual=actual)
+    assert get_last_delivery_time(run, 0, count) < max(1100, 30 * count) * SECOND
+
+
+@pytest.mark.parametrize("priority", [BULK, NORMAL, EXPEDITED])
+def test_failed_link_takes_no_bundle_from_a_working_one(priority):
+    actual = both_ways("a", "b", 0, DAY_S, 32_000, 600, 0, "s")
+    contacts = [*actual, ("a", "b", 0, DAY_S, 2e6, 600, 0, "x")]
+    timing = {"count": 20, "interval": 1800, "lifetime": 1500}
+    flow = make_flow("a", "b", size=20_000, priority=priority, **timing)
+    assert replay_audited(contacts, [flow], actual=actual).sum_field(schema.DELIVER) >= 19
+
+
+def test_idle_link_is_known_to_work_before_the_next_bundle():
+    contacts = both_ways("a", "b", 0, DAY_S, 8000, 240, 0, "s")
+    actual = [*contacts, ("a", "b", 3000, DAY_S, 2e6, 240, 0, "x")]
+    contacts.append(("a", "b", 0, DAY_S, 2e6, 240, 0, "x"))
+    flows = [make_flow("a", "b"), make_flow("a", "b", size=1_000_000, start=9000, lifetime=600)]
+    assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER) == 2
+
+
+@pytest.mark.parametrize("fast_type", ["a", "z"])
+@pytest.mark.parametrize(
+    ("slow_delay", "fast_link", "size", "lifetime"),
+    [
+        (1, (2e6, 400, 0), 500, 120),
+        (1, (2e6, 400, 0), 20_000, 120),
+        (600, (128_000, 600, 0.05), 20_000, 1500),
+    ],
+)
+def test_bundle_takes_the_link_with_the_earliest_arrival(
+    fast_type, slow_delay, fast_link, size, lifetime
+):
+    contacts = both_ways("a", "b", 0, 9000, 64_000, slow_delay, 0, "m")
+    contacts.append(("a", "b", 0, 9000, *fast_link, fast_type))
+    flow = make_flow("a", "b", count=20, size=size, interval=300, lifetime=lifetime)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 20

@@ -1,0 +1,34 @@
+"""After the last return contact, a relay that was full gets no bundle that has a better chance."""
+
+import pytest
+
+from lighttime.ledger import schema
+from tests.protocol.test_stalls import replay_audited
+from tests.support.scenarios import both_ways, make_flow
+
+
+def count_delivered(algorithm, additional_contacts):
+    contacts = [
+        ("a", "relay", 0, 20_000, 256_000, 5),
+        ("relay", "a", 0, 1000, 256_000, 5),
+        *both_ways("relay", "b", 5000, 20_000, 256_000, 5),
+        *additional_contacts,
+    ]
+    run = replay_audited(
+        contacts,
+        [make_flow("a", "b", count=60, size=50_000)],
+        storage={"relay": 1_000_000},
+        settings=[f"routing.algorithm={algorithm}"],
+    )
+    return run.sum_field(schema.DELIVER)
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "sabr"])
+def test_backlog_waits_for_a_detour(algorithm):
+    assert count_delivered(algorithm, [("a", "b", 15_000, 20_000, 256_000, 5)]) == 60
+
+
+@pytest.mark.parametrize("algorithm", ["balanced", "cgr"])
+@pytest.mark.parametrize("dead_end", [[], [("a", "c", 0, 20_000)]])
+def test_backlog_waits_until_the_relay_can_have_drained(algorithm, dead_end):
+    assert count_delivered(algorithm, dead_end) == 60
