@@ -11,3 +11,6 @@
   modelled.
 - **Test:** `tests/tuner/test_ion_limits.py`, `test_ion_bundles_fit_the_contacts_of_a_pass`
   and the one after it.
+- **Open:** ION can still deliver 1 of 2: it forwards no bundle of a later burst on a pass with rate
+  steps. The cause is not confirmed. `test_ion_export_with_two_bursts_on_rate_steps_fails` is
+  expected to fail.
