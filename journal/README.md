@@ -2,7 +2,7 @@
 
 One file per design decision, with its options, figures, failures and wrong guesses. An entry
 describes the code as it was then; the [manual](../README.md#documentation) describes it as it is.
-Rejected designs are in `experiments/`.
+Rejected designs are in `experiments/`, and `bugs/` has one file per bug.
 
 | Entry | Subject |
 |---|---|
