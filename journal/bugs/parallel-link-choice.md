@@ -7,6 +7,8 @@
 - **Cause:** Links were ordered by rate alone, and by delay and loss only in a tie.
 - **Fix:** They are ordered by the arrival of the most urgent waiting data, with an allowance for repairs. A
   takeover makes the same allowance.
+- **Failed attempts:** An eighth of the expected repair time still preferred a lossy link with a shorter delay.
+  Repairs now count in full against that advantage.
 - **Cost:** Each service of parallel links sums the neighbor's queues. While the better link is busy, the
   other still takes the next block, as in 0.3.0.
 - **Test:** `test_bundle_takes_the_link_with_the_earliest_arrival`.

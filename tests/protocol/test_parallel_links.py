@@ -53,6 +53,7 @@ def test_idle_link_is_known_to_work_before_the_next_bundle():
         (1, (2e6, 400, 0), 500, 120),
         (1, (2e6, 400, 0), 20_000, 120),
         (600, (128_000, 600, 0.05), 20_000, 1500),
+        (360, (256_000, 240, 0.05), 20_000, 600),
     ],
 )
 def test_bundle_takes_the_link_with_the_earliest_arrival(

@@ -53,8 +53,11 @@ class LinkScheduler:
             )
         ]
 
-    def get_service_key(self, size: int) -> tuple[int, int, float]:
-        return self._transmitter.get_service_key(size)
+    def get_service_key(self, size: int, max_delay: int) -> tuple[int, int, float]:
+        return self._transmitter.get_service_key(size, max_delay)
+
+    def get_planned_delay(self) -> int:
+        return self._transmitter.get_planned_delay()
 
     def measure_urgent_size(self) -> int:
         """Return the bytes that wait for the neighbor at the highest priority that has any."""
@@ -277,5 +280,6 @@ class LinkScheduler:
 def serve_parallel_links(links: list[LinkScheduler]) -> None:
     """Offer work first to the link that delivers it soonest, and last to those that have failed."""
     size = links[0].measure_urgent_size() if links else 0
-    for link in sorted(links, key=lambda link: link.get_service_key(size)):
+    max_delay = max([link.get_planned_delay() for link in links], default=0)
+    for link in sorted(links, key=lambda link: link.get_service_key(size, max_delay)):
         link.serve()

@@ -54,20 +54,29 @@ class Transmitter(Timer):
     def get_failure_time(self) -> int:
         return 0 if self.health is None else self.health.failure_time
 
-    def get_service_key(self, size: int) -> tuple[int, int, float]:
+    def get_service_key(self, size: int, max_delay: int) -> tuple[int, int, float]:
         """Return a sort key that is least for the working link that delivers `size` bytes first."""
         schedule = self.radio.schedule
         schedule.seek(self._context.now)
         size = max(size, self._segment_size)
         latency = compute_airtime(size, max(1, schedule.rate)) + schedule.delay
-        return self.get_failure_time(), latency + self.estimate_repair_delay(size), schedule.loss
+        latency += self.estimate_repair_delay(size, max_delay)
+        return self.get_failure_time(), latency, schedule.loss
 
-    def estimate_repair_delay(self, size: int) -> int:
-        """Return the weighted delay that the planned loss adds to `size` bytes that start now."""
+    def get_planned_delay(self) -> int:
+        self.radio.schedule.seek(self._context.now)
+        return self.radio.schedule.delay
+
+    def estimate_repair_delay(self, size: int, max_delay: int) -> int:
+        """Return the weighted delay that the planned loss adds to `size` bytes that start now.
+
+        It counts in full up to the advantage over `max_delay`, the delay of a parallel link.
+        """
         schedule = self.radio.schedule
         schedule.seek(self._context.now)
         probability = min(1.0, (1 + size // self._segment_size) * schedule.loss)
-        return int(probability * 2 * schedule.delay) // REPAIR_DELAY_DIVISOR
+        delay = int(probability * 2 * schedule.delay)
+        return min(delay, delay // REPAIR_DELAY_DIVISOR + max(0, max_delay - schedule.delay))
 
     def find_segment_rate(self, size: int) -> int:
         """Return the rate of a segment of `size` bytes that starts now, or 0 if it must wait.
@@ -114,7 +123,8 @@ class Transmitter(Timer):
         # This link would start the next block, so that each one gets its excess delay.
         if transmission.priority != EXPEDITED and excess_delay > gain // MAX_DELAY_DIVISOR:
             return False
-        gain += self.estimate_repair_delay(size) - other.estimate_repair_delay(size)
+        gain += self.estimate_repair_delay(size, schedule.delay)
+        gain -= other.estimate_repair_delay(size, self._burst_delay)
         return size > 0 and gain + excess_delay > 0
 
     def preempt(self) -> None:
