@@ -8,5 +8,7 @@
 - **Fix:** A declaration is judged by its first value, and always counts. A mere mention counts only
   if neither the times nor their titles state UTC. A column titled like a day must also hold numbers
   or weekdays.
+- **Failed attempt:** At first any `UTC` in the line voided a mention, even `(UTC+9)`
+  (`clients3-utc-offset-title-read-as-utc`, by an independent tester of ab4fc20).
 - **Cost:** None.
 - **Test:** `tests/scenario/test_time_columns.py`, the last two tests.

@@ -149,3 +149,10 @@ def test_further_text_of_one_pair_causes_a_warning(load_report, text, message):
     assert [contact[:2] for contact in contacts.list_contacts()[::2]] == [("a", "b")] * 2
     (warning,) = contacts.warnings
     assert message in warning
+
+
+@pytest.mark.parametrize("name", ["ISS (ZARYA)", "Sat1 - Ka", "Sat1 [A]"])
+def test_first_name_of_a_heading_has_no_annotation(load_report, name):
+    text = format_table("c-To-b") + format_table(f"c-To-{name}") + format_table(f"{name}-To-b", 7)
+    contacts = load_report(text, delay=SECOND).list_contacts()
+    assert {node for contact in contacts for node in contact[:2]} == {name, "b", "c"}

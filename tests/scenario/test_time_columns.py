@@ -132,6 +132,9 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
                 "UTC offset: -08:00",
                 "Times are Pacific",
                 "Schedule in PST",
+                "Pass schedule (UTC+9)",
+                "Local time (UTC+09:00)",
+                "# Schedule (GMT-8)",
             )
         ),
         f"{PLAN_TITLES}\n# All times in TAI\n{DATED_ROW}",

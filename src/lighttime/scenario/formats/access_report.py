@@ -76,6 +76,7 @@ class _ReportParser:
         self._has_passes = False  # since the last heading
         self._has_unread_text = False  # since the last pass
         self._title_sensors: set[tuple[str, str]] = set()  # (owner, sensor) of the last title
+        self._first_labels = set(re.findall(r"(?m)^[ \t]*+(.+?)-T[oO]-", text))
         sensors = Counter(sensor for _, sensor in set(_STK_SENSOR.findall(text)))
         self._shared_sensors = {sensor for sensor, count in sensors.items() if count > 1}
 
@@ -83,10 +84,12 @@ class _ReportParser:
         if match := re.fullmatch(r"(Target|Observer):\s*(.+)", line):
             self._names[match[1]], self._has_passes = match[2], False
         elif (match := re.match(_STK_NAME, line)) and re.search(r".-T[oO]-.", match[0]):
-            heading, *annotation = re.split(r" [-(\[]", match[0], maxsplit=1)
-            if annotation:
+            labels = re.split("-T[oO]-", match[0])
+            name, *annotation = re.split(r" [-(\[]", labels[-1], maxsplit=1)
+            if annotation and labels[-1] not in self._first_labels:
                 self._reader.add_warning("the text after the heading's two names is ignored")
-            self._read_heading(line, re.split("-T[oO]-", heading))
+                labels[-1] = name
+            self._read_heading(line, labels)
         elif re.search(r"(?i)start time.*stop time", line):
             self._columns = _split_titles(line)
             if self._has_passes and self._has_unread_text:  # perhaps a heading in another form
