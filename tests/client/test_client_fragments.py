@@ -86,6 +86,14 @@ def test_size_is_kept_if_the_short_passes_cannot_carry_the_submission():
     assert FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, 0) == 1_000_000
 
 
+def test_size_is_kept_if_only_the_wide_pass_can_carry_the_stored_bytes():
+    run_config = build_run_config(make_relay_scenario(2000, 3000))
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
+    sizer = FragmentSizer(run_config, 0)
+    assert sizer.limit_fragment_size(header, 1_000_000, 0) < 1_000_000
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, 200_000_000) == 1_000_000
+
+
 @pytest.mark.parametrize(
     ("pass_count", "is_lost", "file_count"),
     [

@@ -60,8 +60,11 @@ class FragmentSizer:
             if is_sufficient or len(volumes) == _MAX_LARGE_PASS_COUNT:
                 return planned_size
         if volumes:
-            shortfall = header.total_length - sum(volumes)
-            required_volume = shortfall if shortfall > 0 else header.total_length
+            # Smaller fragments have more overhead. If the large passes suffice, the small ones
+            # must therefore be able to replace them for the stored bytes too.
+            required_volume = header.total_length + stored_size
+            if (shortfall := required_volume - sum(volumes)) > 0:
+                required_volume = min(shortfall, header.total_length)
             size = self._find_reserve_size(header, size, now, ready_times, required_volume)
         else:
             size = self._find_routable_size(header, size, now)
