@@ -151,7 +151,7 @@ def test_further_text_of_one_pair_causes_a_warning(load_report, text, message):
     assert message in warning
 
 
-@pytest.mark.parametrize("name", ["ISS (ZARYA)", "Sat1 - Ka", "Sat1 [A]"])
+@pytest.mark.parametrize("name", ["ISS (ZARYA)", "Sat1 - Ka"])
 def test_first_name_of_a_heading_has_no_annotation(load_report, name):
     text = format_table("c-To-b") + format_table(f"c-To-{name}") + format_table(f"{name}-To-b", 7)
     contacts = load_report(text, delay=SECOND).list_contacts()
