@@ -37,13 +37,12 @@ def make_relay_scenario(start, end, pass_count=1, **options):
 @pytest.mark.parametrize(
     ("relay_pass", "is_forbidden", "is_reduced"),
     [
-        ((2000, 3000, 2), False, False),
-        ((2000, 3000), False, True),
-        ((2000, 3000, 2), True, True),
+        ((2000, 3000), False, False),
+        ((2000, 3000), True, True),
         ((0, 100), False, True),
         ((50_000, 60_000), False, True),
     ],
-    ids=["usable", "single", "forbidden", "ended", "after the lifetime"],
+    ids=["usable", "forbidden", "ended", "after the lifetime"],
 )
 def test_size_is_reduced_only_if_the_wide_path_is_unusable(relay_pass, is_forbidden, is_reduced):
     run_config = build_run_config(make_relay_scenario(*relay_pass))
@@ -86,21 +85,20 @@ def test_size_is_kept_if_the_short_passes_cannot_carry_the_submission():
     assert FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, 0) == 1_000_000
 
 
-def test_size_is_kept_if_only_the_wide_pass_can_carry_the_stored_bytes():
+def test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass():
     run_config = build_run_config(make_relay_scenario(2000, 3000))
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
     sizer = FragmentSizer(run_config, 0)
-    assert sizer.limit_fragment_size(header, 1_000_000, 0) < 1_000_000
     assert sizer.limit_fragment_size(header, 1_000_000, 0, 200_000_000) == 1_000_000
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, 250_000_000) < 1_000_000
 
 
 @pytest.mark.parametrize(
     ("pass_count", "is_lost", "file_count"),
     [
         (2, False, 6),
-        (1, True, 1),
         pytest.param(
-            2, True, 1, marks=pytest.mark.xfail(strict=True, reason="no fragmentation afterwards")
+            1, True, 1, marks=pytest.mark.xfail(strict=True, reason="no fragmentation afterwards")
         ),
     ],
 )
@@ -112,7 +110,7 @@ def test_files_that_miss_the_wide_passes_take_short_ones(tmp_path, pass_count, i
     with start_live_run(tmp_path, scenario, speed=5000) as run, Client(run.directory) as client:
         for _ in range(file_count):
             receipt = client.submit("rover", "earth", bytes(SIZE))
-        if is_lost and pass_count > 1:  # a late submission would not show the expected failure
+        if is_lost:  # a late submission would not show the expected failure
             assert receipt.creation_time < 40_000
         end_time = max(receipt.creation_time, 40_000) + 30_000
         receiver = client.open_receiver("earth")

@@ -46,25 +46,20 @@ class FragmentSizer:
     ) -> int:
         """Return `planned_size`, or a smaller size if the submission may need smaller passes.
 
-        That is so unless the passes for `planned_size`, without their largest, which may be lost,
-        can carry both the submission and the `stored_size` bytes that its source holds.
+        That is so unless the passes for `planned_size` can carry both the submission and the
+        `stored_size` bytes that its source holds.
         """
         size = min(planned_size, header.total_length)
         if size <= MIN_FRAGMENT_SIZE or header.source == header.destination:
             return planned_size
         ready_times: dict[int, int] = {}
-        volumes: list[int] = []
-        for volume in self._take_passes(header, size, now, ready_times):
-            volumes.append(volume)
-            is_sufficient = sum(volumes) - max(volumes) >= header.total_length + stored_size
-            if is_sufficient or len(volumes) == _MAX_LARGE_PASS_COUNT:
+        shortfall = header.total_length + stored_size
+        for count, volume in enumerate(self._take_passes(header, size, now, ready_times), 1):
+            shortfall -= volume
+            if shortfall <= 0 or count == _MAX_LARGE_PASS_COUNT:
                 return planned_size
-        if volumes:
-            # Smaller fragments have more overhead. If the large passes suffice, the small ones
-            # must therefore be able to replace them for the stored bytes too.
-            required_volume = header.total_length + stored_size
-            if (shortfall := required_volume - sum(volumes)) > 0:
-                required_volume = min(shortfall, header.total_length)
+        if ready_times:
+            required_volume = min(shortfall, header.total_length)
             size = self._find_reserve_size(header, size, now, ready_times, required_volume)
         else:
             size = self._find_routable_size(header, size, now)
