@@ -10,7 +10,7 @@
 - **Cost:** Smaller bundles on plans with rate steps. The unused rest of each contact is not
   modelled.
 - **Test:** `tests/tuner/test_ion_limits.py`, `test_ion_bundles_fit_the_contacts_of_a_pass`
-  and the one after it.
-- **Open:** ION can still deliver 1 of 2: it forwards no bundle of a later burst on a pass with rate
-  steps. The cause is not confirmed. `test_ion_export_with_two_bursts_on_rate_steps_fails` is
-  expected to fail.
+  and `test_ion_destination_number_has_32_bits`.
+- **Open:** This bound alone left ION at 1 of 2 in about half of the runs. That has another cause,
+  [ION's reforwarding loop](ion-reforwarding-loop.md), which is fixed for passes of several contacts
+  and open for separate passes and for rates below 8 kbit/s.

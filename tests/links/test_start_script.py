@@ -141,4 +141,7 @@ def test_documented_ion_commands_work_under_a_symbolic_link(write_export, tmp_pa
     page = (Path(__file__).parents[2] / "docs/exports.md").read_text()
     commands = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL)[:2])
     script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}wait $!"
-    assert subprocess.run(["bash", "-c", script]).returncode == 0
+    with subprocess.Popen(["bash", "-c", script], start_new_session=True) as process:
+        status = process.wait()
+        os.killpg(process.pid, signal.SIGTERM)  # refresh_routes.sh runs until the plan ends
+    assert status == 0

@@ -12,7 +12,7 @@ from lighttime.plan.cursor import compute_volume
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR
 from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.contact_list import ContactList, list_table_contacts
+from lighttime.scenario.contact_list import Contact, ContactList, list_table_contacts
 from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.ion import format_ion, split_contacts
 from lighttime.scenario.model import Scenario
@@ -59,6 +59,27 @@ _MIN_BUNDLE_SIZE: Final = 1000
 _MIN_STARTUP_SECONDS: Final = 3
 _LOADING_SECONDS: Final = 1e-6  # per node and squared contact count
 
+# ION 4.2.0 derives alternatives from each cached route once, and searches anew only if no cached
+# route remains. The expiry of one route can therefore hide all later ones. Any change of the plan
+# discards the cache; a loopback range affects no route.
+_REFRESH_COMMANDS: Final = "@ +0\na range +3600 +3601 1 1 1\nd range +3600 1 1\n"
+_REFRESH_SCRIPT: Final = r"""#!/bin/bash
+# Makes ION discard its cached routes after the end of each contact.
+# Run it in a node's directory, after `ionadmin ../contacts.ionrc`. It ends with the plan.
+set -eu
+epoch=$(sed -n 's|^@ \(.*\)-|\1 |p' ../contacts.ionrc)
+epoch=$(date -u -d "${epoch:-now}" +%s)
+refresh_time=0
+for end in $(sed -n 's|^a contact [^ ]* +\([0-9]*\) .*|\1|p' ../contacts.ionrc | sort -nu); do
+  due_time=$((epoch + end + 1))
+  ((due_time > refresh_time)) || continue
+  now=$(date +%s)
+  ((due_time <= now)) || sleep $((due_time - now))
+  refresh_time=$((due_time > now ? due_time : now))
+  ionadmin ../refresh_routes.ionrc > /dev/null
+done
+"""
+
 _LOSSES: Final = [
     "Storage: ION limits inbound and outbound data in files separately, in whole megabytes; each "
     "limit is set to the whole budget, and a relay can exceed them. Payloads that an application "
@@ -66,6 +87,8 @@ _LOSSES: Final = [
     "Priority: an urgent bundle waits for the bundle in transmission, and for the rest of its own "
     "block. The trials added the longest such wait to every hop.",
     "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
+    "Bundle size: on a hop with several passes, ION can lose the data of later passes if a bundle "
+    "takes more than 1 s to transmit. The trials did not model that.",
     "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage. "
     "The trials counted them as undelivered.",
 ]
@@ -166,29 +189,46 @@ def _merge_adjacent_contacts(contacts: ContactList) -> ContactList:
     return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
 
 
-def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
-    """Return the bundle size to which exported passes of several contacts limit the traffic.
-
-    ION sends a bundle in one contact, while a trial continues it in the next. The result is
-    `max_bundle_size` if each such pass has a contact with space for several bundles.
-    """
-    size = min(settings.max_bundle_size, max(flow.max_size for flow in plan.flows))
+def _list_divided_passes(plan: Plan) -> list[list[Contact]]:
+    """Return the exported contacts of each pass that has several."""
     contacts = reduce_for_flight_software(list_table_contacts(plan, plan.contacts), plan.nodes, [])
     parts = sorted(
         part for part, *_ in split_contacts(_merge_adjacent_contacts(contacts).list_contacts())
     )
-    passes: list[list[int]] = []  # the volumes of their contacts
+    passes: list[list[Contact]] = []
     for previous, part in pairwise([None, *parts]):
         assert part is not None
         if not (previous and previous[:2] == part[:2] and previous.end == part.start):
             passes.append([])
-        passes[-1].append(compute_volume(part.end - part.start, part.rate))
-    volume = min(
-        (max(item) for item in passes if len(item) > 1 and sum(item) >= size), default=UNLIMITED
-    )
-    if volume >= MAX_UNFRAGMENTED_FACTOR * size:
+        passes[-1].append(part)
+    return [item for item in passes if len(item) > 1]
+
+
+def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
+    """Return the bundle size to which exported passes of several contacts limit the traffic.
+
+    ION sends a bundle in one contact, while a trial continues it in the next. While the next
+    bundle exceeds the rest of a contact, in whole seconds, ION reforwards it in a loop, and each
+    iteration books the volume of a later contact. The result is `max_bundle_size` if each such
+    pass has a contact with space for several bundles, and sends any of its bundles in 1 s.
+    """
+    size = min(settings.max_bundle_size, max(flow.max_size for flow in plan.flows))
+    limit = UNLIMITED
+    for parts in _list_divided_passes(plan):
+        volumes = [compute_volume(part.end - part.start, part.rate) for part in parts]
+        if sum(volumes) >= size and max(volumes) < MAX_UNFRAGMENTED_FACTOR * size:
+            limit = min(limit, max(volumes) // _BUNDLES_PER_CONTACT)
+        byte_rate = min(part.rate for part in parts) // 8
+        if any(
+            min(size, flow.max_size) > byte_rate
+            and int(parts[0].source) != plan.nodes[flow.destination.node].number
+            and int(parts[0].destination) != plan.nodes[flow.source.node].number
+            for flow in plan.flows
+        ):
+            limit = min(limit, byte_rate)
+    if limit == UNLIMITED:
         return settings.max_bundle_size
-    return min(size, max(_MIN_BUNDLE_SIZE, volume // _BUNDLES_PER_CONTACT))
+    return min(size, max(_MIN_BUNDLE_SIZE, limit))
 
 
 def check_ion_input(scenario: Scenario) -> list[str]:
@@ -231,6 +271,8 @@ def export_ion(model: ExportModel) -> Export:
 
     files = {
         "contacts.ionrc": text if plan.has_epoch else f"@ +0\n{text}",
+        "refresh_routes.ionrc": _REFRESH_COMMANDS,
+        "refresh_routes.sh": _REFRESH_SCRIPT,
         FLOWS_NAME: model.format_flows(get_flow_columns),
     }
     allocator, redirected_files = PortAllocator(plan, len(plan.nodes)), {}
