@@ -10,5 +10,4 @@
 - **Fix:** The time is written to `frames/N.time` before the deletion. The test then passed in 12 of
   12 concurrent runs.
 - **Cost:** Two syncs for each replaced store.
-- **Test:** `tests/cluster/test_exact_recovery.py`,
-  `test_replaced_store_keeps_its_time_over_a_second_restart`.
+- **Test:** `tests/emulator/test_replaced_store.py`.

@@ -4,7 +4,6 @@ import shutil
 import signal
 from contextlib import closing
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +11,6 @@ from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
-from lighttime.emulator import recomputation
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
 from lighttime.plan.constants import SECOND
@@ -20,8 +18,6 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.store.disk import DiskStore
-from lighttime.store.interface import Recovery
-from lighttime.store.memory import MemoryStore
 from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
@@ -232,15 +228,6 @@ def test_stopped_run_without_frame_logs_is_recomputed_up_to_its_stores(testbed, 
     run.restart_host(lambda path, size: 0)
     check_stopped_result(run, expected)
     assert read_summary(run.directory)["end_time_s"] > 9_900
-
-
-def test_replaced_store_keeps_its_time_over_a_second_restart(tmp_path, monkeypatch):
-    context = SimpleNamespace(node=0, frame_directory=tmp_path, store_directory=tmp_path / "store")
-    states = iter([SimpleNamespace(time=time, is_new=not time, values={}) for time in (900, 0)])
-    monkeypatch.setattr(recomputation, "recover_store", lambda _: (MemoryStore(), Recovery([])))
-    monkeypatch.setattr(recomputation, "DurableState", lambda _: next(states))
-    log = SimpleNamespace(end_time=0)
-    assert [recomputation.open_unpaced_store(context, log)[1] for _ in range(2)] == [900, 900]
 
 
 def test_stopped_fast_forward_is_recomputed_beside_closed_nodes(testbed, ring, expected):

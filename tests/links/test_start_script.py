@@ -1,5 +1,6 @@
 """The start script of an export, and the manual's commands, with substitutes for the programs."""
 
+import contextlib
 import fcntl
 import os
 import re
@@ -143,5 +144,6 @@ def test_documented_ion_commands_work_under_a_symbolic_link(write_export, tmp_pa
     script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}wait $!"
     with subprocess.Popen(["bash", "-c", script], start_new_session=True) as process:
         status = process.wait()
-        os.killpg(process.pid, signal.SIGTERM)  # refresh_routes.sh runs until the plan ends
+        with contextlib.suppress(ProcessLookupError):  # refresh_routes.sh runs until the plan ends
+            os.killpg(process.pid, signal.SIGTERM)
     assert status == 0
