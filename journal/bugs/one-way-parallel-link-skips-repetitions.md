@@ -1,0 +1,9 @@
+# A loss-free parallel link disabled the repetitions of a lossy one-way link
+
+- **Found by:** an independent tester of 935ed11, protocol part. Case: `protocol3-one-way-parallel-link-skips-repetitions`.
+- **Symptom:** None of 30 bundles arrived over a one-way link with 5% loss beside a slow loss-free one.
+  0.3.0 delivers 20.
+- **Cause:** The repetition count came from the loss rate of the hop's contact, not of the links that carried
+  the block. Link selection also assumes a repair after one round trip, although no report can return.
+- **Fix:** Open.
+- **Test:** `test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link` in `tests/protocol/test_one_way_links.py`.
