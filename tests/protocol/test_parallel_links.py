@@ -63,3 +63,36 @@ def test_bundle_takes_the_link_with_the_earliest_arrival(
     contacts.append(("a", "b", 0, 9000, *fast_link, fast_type))
     flow = make_flow("a", "b", count=20, size=size, interval=300, lifetime=lifetime)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 20
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unanswerable-ping.md")
+def test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip():
+    actual = [
+        ("a", "b", 0, 30_000, 2000, 900, 0, "x"),
+        ("b", "a", 0, 30_000, 64_000, 900, 0, "x"),
+        ("a", "b", 14_400, 15_300, 2e6, 900, 0, "ka"),
+    ]
+    contacts = [*actual, ("a", "b", 0, 900, 2e6, 900, 0, "ka")]
+    flow = make_flow("a", "b", count=100, size=1_000_000, interval=1)
+    assert replay_audited(contacts, [flow], actual=actual).sum_field(schema.DELIVER) == 100
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unanswerable-ping.md")
+def test_failed_link_resumes_without_a_return_contact():
+    contacts = [("a", "b", 0, 4000, 2000, 1, 0, "x"), ("b", "a", 0, 1000, 64_000, 1, 0, "x")]
+    actual = [*contacts, *(("a", "b", *span, 2e6, 1, 0, "ka") for span in [(0, 900), (1020, 4000)])]
+    contacts.append(("a", "b", 0, 4000, 2e6, 1, 0, "ka"))
+    flow = make_flow("a", "b", count=100, size=1_000_000, interval=30)
+    assert replay_audited(contacts, [flow], actual=actual).sum_field(schema.DELIVER) >= 90
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/late-link-beside-expedited.md")
+def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
+    contacts = both_ways("a", "b", 0, 4000, 2e6, 1, 0, "s")
+    contacts.append(("a", "b", 0, 4000, 256_000, 400, 0, "ka"))
+    options = {"count": 10, "size": 1_000_000, "interval": 300}
+    flows = [
+        make_flow("a", "b", lifetime=140, **options),
+        make_flow("a", "b", priority=EXPEDITED, **options),
+    ]
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 20

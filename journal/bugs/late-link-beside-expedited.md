@@ -1,0 +1,10 @@
+# Normal bundles expired on a distant link while the near one sent an expedited block
+
+- **Found by:** an independent tester of 935ed11, protocol part. Cases:
+  `protocol3-normal-takes-late-link-beside-expedited`.
+- **Symptom:** Bundles with a lifetime of 140 s took a link with 400 s of delay instead of waiting 4 s for one
+  with 1 s. 0.3.0 delivered them.
+- **Cause:** Since [parallel-link-idle-for-normal](parallel-link-idle-for-normal.md), an idle link opens a
+  normal block without comparing its arrival with the wait for the busy link.
+- **Fix:** None yet.
+- **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`.

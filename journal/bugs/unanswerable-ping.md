@@ -1,0 +1,11 @@
+# A failed parallel link waited for the answer to a ping that could not arrive
+
+- **Found by:** an independent tester of 935ed11, protocol part. Cases: `protocol3-ping-wastes-next-pass`,
+  `protocol3-failed-link-never-recovers-without-return`.
+- **Symptom:** After an outage, a fast link carried no data in a pass that was shorter than the round trip, or
+  after the last return contact. 5 and 30 of 100 MB arrived; 0.3.0 delivered 100 and 96.
+- **Cause:** Since [failed-link-test-block](failed-link-test-block.md), only an answer ends the substitution,
+  whether or not the plan permits one.
+- **Fix:** None yet.
+- **Test:** `test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip`,
+  `test_failed_link_resumes_without_a_return_contact`.
