@@ -6,5 +6,9 @@
   with 1 s. 0.3.0 delivered them.
 - **Cause:** Since [parallel-link-idle-for-normal](parallel-link-idle-for-normal.md), an idle link opens a
   normal block without comparing its arrival with the wait for the busy link.
-- **Fix:** None yet.
+- **Fix:** A link opens no block whose first bundle would expire within its delay, if that bundle can be timely
+  behind the expedited burst of a parallel link.
+- **Cost:** The bundles behind it wait too.
+- **Open:** Airtime and loss are not compared. With equal delays of 120 s and 5% loss on the slower link, the
+  tester received 11 of 20 MB, and 20 with 0.3.0.
 - **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`.

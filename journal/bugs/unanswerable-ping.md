@@ -6,6 +6,9 @@
   after the last return contact. 5 and 30 of 100 MB arrived; 0.3.0 delivered 100 and 96.
 - **Cause:** Since [failed-link-test-block](failed-link-test-block.md), only an answer ends the substitution,
   whether or not the plan permits one.
-- **Fix:** None yet.
+- **Fix:** If no answer can arrive within its pass, a failed link carries what the working links leave
+  waiting. It is still served last, and still sends pings while nothing waits.
+- **Cost:** A link that is still dead then loses those segments, as in 0.3.0. A recovered link with a longer
+  pass still idles until the answer, including the wait for a return contact.
 - **Test:** `test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip`,
   `test_failed_link_resumes_without_a_return_contact`.

@@ -65,7 +65,6 @@ def test_bundle_takes_the_link_with_the_earliest_arrival(
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 20
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unanswerable-ping.md")
 def test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip():
     actual = [
         ("a", "b", 0, 30_000, 2000, 900, 0, "x"),
@@ -77,7 +76,6 @@ def test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip():
     assert replay_audited(contacts, [flow], actual=actual).sum_field(schema.DELIVER) == 100
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unanswerable-ping.md")
 def test_failed_link_resumes_without_a_return_contact():
     contacts = [("a", "b", 0, 4000, 2000, 1, 0, "x"), ("b", "a", 0, 1000, 64_000, 1, 0, "x")]
     actual = [*contacts, *(("a", "b", *span, 2e6, 1, 0, "ka") for span in [(0, 900), (1020, 4000)])]
@@ -86,7 +84,6 @@ def test_failed_link_resumes_without_a_return_contact():
     assert replay_audited(contacts, [flow], actual=actual).sum_field(schema.DELIVER) >= 90
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/late-link-beside-expedited.md")
 def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
     contacts = both_ways("a", "b", 0, 4000, 2e6, 1, 0, "s")
     contacts.append(("a", "b", 0, 4000, 256_000, 400, 0, "ka"))

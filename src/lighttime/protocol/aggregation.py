@@ -66,6 +66,15 @@ class Aggregator:
                     key = min(key, found[0].deadline)
         return key
 
+    def find_next_expiry(self, priority: int, transmitter: Transmitter) -> int:
+        """Return the expiry of the first bundle that `select_block` would take now, or NEVER."""
+        for heap in self._hop.heaps:
+            if self._is_ready(heap, priority, transmitter):
+                found = self._find_next(heap)
+                if found is not None:
+                    return found[1].expiry
+        return NEVER
+
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
         """Remove and return the ranges of the next block, which now count as in flight."""
         for heap in self._hop.heaps:

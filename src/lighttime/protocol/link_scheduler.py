@@ -83,7 +83,7 @@ class LinkScheduler:
             transmitter.preempt()
         if self._substitutes and transmitter.health is not None:
             substitution_end = self._find_substitution_end()
-            if substitution_end:
+            if substitution_end and not self._must_send_untested():
                 self._test_link(transmitter.health, substitution_end)
                 return
         now = self._context.now
@@ -105,6 +105,14 @@ class LinkScheduler:
             if time != transmitter.deadline:
                 self._context.set_timer(transmitter, time)
             return
+
+    def _must_send_untested(self) -> bool:
+        """Return whether segments are ready, and no ping can be answered within this pass."""
+        now, schedule = self._context.now, self._transmitter.radio.schedule
+        if self._get_ready_time() > now:
+            return False
+        schedule.seek(now)
+        return self._round_trip.find_reply_deadline(max(now, schedule.start)) >= schedule.window_end
 
     def _test_link(self, health: LinkHealth, substitution_end: int) -> None:
         """Send pings, and nothing else, while a substitute replaces this failed link."""
@@ -266,9 +274,21 @@ class LinkScheduler:
             or self._transfers.expedited.is_resending(self._type_bit)
         )
 
+    def _must_wait_for_parallel_link(self, priority: int) -> bool:
+        """Return whether the next block is late here, but timely behind an expedited burst."""
+        transmitter = self._transmitter
+        for link in self._parallel:
+            sender = link.sender
+            if sender is not None and priority < sender.priority == EXPEDITED:
+                expiry = self._aggregator.find_next_expiry(priority, transmitter)
+                arrival = self._context.now + transmitter.get_planned_delay()
+                if link.deadline + link.get_planned_delay() <= expiry < arrival:
+                    return True
+        return False
+
     def _open_block(self, priority: int) -> None:
         """Start an export session at `priority`, if bundles are ready."""
-        if not self._hop.queues:
+        if not self._hop.queues or self._must_wait_for_parallel_link(priority):
             return
         ranges = self._aggregator.select_block(priority, self._transmitter)
         if ranges:
