@@ -11,4 +11,4 @@
 - **Cost:** The bundles behind it wait too.
 - **Open:** Airtime and loss are not compared. With equal delays of 120 s and 5% loss on the slower link, the
   tester received 11 of 20 MB, and 20 with 0.3.0.
-- **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`.
+- **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`, and one expected failure.

@@ -93,3 +93,15 @@ def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
         make_flow("a", "b", priority=EXPEDITED, **options),
     ]
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 20
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/late-link-beside-expedited.md")
+def test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link():
+    contacts = both_ways("a", "b", 0, 4000, 2e6, 120, 0, "s")
+    contacts.append(("a", "b", 0, 4000, 256_000, 120, 0.05, "ka"))
+    options = {"count": 10, "size": 1_000_000, "interval": 300}
+    flows = [
+        make_flow("a", "b", lifetime=140, **options),
+        make_flow("a", "b", priority=EXPEDITED, **options),
+    ]
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 20
