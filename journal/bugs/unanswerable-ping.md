@@ -10,5 +10,8 @@
   waiting. It is still served last, and still sends pings while nothing waits.
 - **Cost:** A link that is still dead then loses those segments, as in 0.3.0. A recovered link with a longer
   pass still idles until the answer, including the wait for a return contact.
+  Of 970 random plans, this fix and [the next](late-link-beside-expedited.md) changed 12 by over 1% of the
+  offered bytes: six gained up to 6%, and six lost up to 24%. Two of those now deliver less than 0.3.0: 19
+  against 21 MB, and 4 against 5 MB.
 - **Test:** `test_failed_link_uses_a_pass_that_is_shorter_than_the_round_trip`,
   `test_failed_link_resumes_without_a_return_contact`.
