@@ -5,5 +5,9 @@
   0.3.0 delivers 20.
 - **Cause:** The repetition count came from the loss rate of the hop's contact, not of the links that carried
   the block. Link selection also assumes a repair after one round trip, although no report can return.
-- **Fix:** Open.
+- **Fix:** The sender, and the receiver that keeps the incomplete block, use the highest loss rate of the open
+  contacts. Link selection is unchanged.
+- **Cost:** A block that only the loss-free link carried is repeated too, in idle airtime.
+  Of 2,000 generated scenarios, 23 deliver more and 4 deliver less (at worst 3.0 MB instead of 6.5 MB, of 80 MB
+  offered). The cause of those four was not examined.
 - **Test:** `test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link` in `tests/protocol/test_one_way_links.py`.

@@ -71,7 +71,6 @@ def test_data_that_an_unplanned_outage_loses_is_repeated():
     assert run.sum_field(schema.DELIVER) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a repetition is recorded with the block's former priority")
 def test_repetition_of_a_resent_expedited_block_passes_the_audit():
     contacts = [
         ("a", "b", 100, 4000, 2e6, 20, 0.0001),
@@ -89,7 +88,6 @@ def test_repetition_of_a_resent_expedited_block_passes_the_audit():
     assert run.select_records(schema.TRANSMIT, node="a", use=schema.USE_REPAIR)
 
 
-@pytest.mark.xfail(strict=True, reason="the loss rate is that of the loss-free parallel link")
 def test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link():
     contacts = [("a", "b", 0, 4000, 2e6, 1, 0.05, "ka"), ("a", "b", 0, 4000, 64_000, 1, 0, "x")]
     flows = [make_flow("a", "b", count=30, size=200_000, interval=100)]

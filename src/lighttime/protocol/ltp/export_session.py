@@ -316,10 +316,10 @@ class ExportSession(DataSender):
             self.hop.context.emit_event(event)
 
     def _queue_repetitions(self, departure: int) -> bool:
-        """Send the red part again in idle airtime, if the contact of `departure` has losses."""
+        """Send the red part again in idle airtime, if a contact at `departure` has losses."""
         hop, table, end = self.hop, self._table, self._red_length
-        contact = hop.round_trip.outbound.find_contact(departure - 1)
-        count = 0 if contact is None else hop.parameters.count_repetitions(end, contact.loss)
+        loss = hop.round_trip.outbound.find_max_loss(departure - 1)
+        count = hop.parameters.count_repetitions(end, loss)
         if not count:
             return False
         while self._checkpoints:
@@ -328,7 +328,7 @@ class ExportSession(DataSender):
         for _ in range(count):
             tail = Segment(segment_type, self._serial, 0, self.block)
             self.pending.append(
-                DataTransmission(self._format, self.priority, USE_REPAIR, tail, [0, end], False)
+                DataTransmission(self._format, BULK, USE_REPAIR, tail, [0, end], False)
             )
             self._serial += 1
         table.counts[self.priority] -= 1

@@ -189,8 +189,7 @@ class ImportSession(Timer):
         if self.is_delivered and not self.reports:
             self.close()
         elif is_final and not can_report:
-            contact = hop.round_trip.inbound.find_contact(tail.departure - 1)
-            if self.is_delivered or contact is None or not contact.loss:
+            if self.is_delivered or not hop.round_trip.inbound.find_max_loss(tail.departure - 1):
                 self.close()
             else:
                 self._owner.await_repetition(self)

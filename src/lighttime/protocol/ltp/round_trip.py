@@ -66,6 +66,14 @@ class Direction:
                 first_departure = departure
         return found
 
+    def find_max_loss(self, time: int) -> float:
+        """Return the highest loss rate of the first contacts to be open from `time` on, or 0."""
+        first = self.find_contact(time)
+        if first is None:
+            return 0.0
+        departure = max(time, first.start)
+        return max([cursor.loss for cursor in self._cursors if cursor.start <= departure])
+
     def get_delay(self) -> int:
         """Return the latest measured delay."""
         return self._measured_delay
