@@ -5,6 +5,8 @@
   bundles and its return contact ended. 0.3.0 passes.
 - **Cause:** Repetitions are scheduled as bulk, but were recorded with the block's former priority. The audit
   took them for expedited repairs that bulk had overtaken.
-- **Fix:** Repetitions carry the bulk priority that they are scheduled with. The audit is unchanged.
-- **Cost:** A receiver that missed the whole first transmission sees the block as bulk.
+- **Fix:** Repetitions carry at most normal priority. The audit is unchanged.
+- **Failed attempts:** With bulk priority on every repetition, a relay with a small store delivered half as much
+  normal data in one scenario.
+- **Cost:** A receiver that has no session for an expedited block admits its repetition as normal.
 - **Test:** `test_repetition_of_a_resent_expedited_block_passes_the_audit` in `tests/protocol/test_one_way_links.py`.

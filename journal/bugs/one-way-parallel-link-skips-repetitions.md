@@ -8,6 +8,6 @@
 - **Fix:** The sender, and the receiver that keeps the incomplete block, use the highest loss rate of the open
   contacts. Link selection is unchanged.
 - **Cost:** A block that only the loss-free link carried is repeated too, in idle airtime.
-  Of 2,000 generated scenarios, 23 deliver more and 4 deliver less (at worst 3.0 MB instead of 6.5 MB, of 80 MB
-  offered). The cause of those four was not examined.
+  Of 2,000 generated scenarios, about 23 deliver more and 2 deliver less (at worst 5.2 MB instead of 7 MB, of 16 MB
+  offered). The cause of those two was not examined.
 - **Test:** `test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link` in `tests/protocol/test_one_way_links.py`.

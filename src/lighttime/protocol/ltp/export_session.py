@@ -17,6 +17,7 @@ from lighttime.plan.constants import (
     MILLISECOND,
     MINUTE,
     NEVER,
+    NORMAL,
 )
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.block_offsets import count_bundles
@@ -325,10 +326,12 @@ class ExportSession(DataSender):
         while self._checkpoints:
             self._checkpoints.pop().close()
         segment_type = CHECKPOINT_END_OF_BLOCK if end == self._length else CHECKPOINT_END_OF_RED
+        # `priority` selects the storage limit of the receiver. No repetition is expedited.
+        priority = min(self.priority, NORMAL)
         for _ in range(count):
             tail = Segment(segment_type, self._serial, 0, self.block)
             self.pending.append(
-                DataTransmission(self._format, BULK, USE_REPAIR, tail, [0, end], False)
+                DataTransmission(self._format, priority, USE_REPAIR, tail, [0, end], False)
             )
             self._serial += 1
         table.counts[self.priority] -= 1
