@@ -1,18 +1,23 @@
 # Backlogs that left no space for one bundle deadlocked
 
 - **Cases:** `replay-known-k1-backlog-deadlock`.
-- **Found by:** an independent test of 8896c97, replay part (K1).
+- **Found by:** an independent test of 8896c97, replay part (K1); then `--distant` seeds 205891, 207044 and 209483.
 - **Symptom:** Two 1 MB neighbors with 15 bundles of 64 kB for each other delivered none.
 - **Cause:** A backlog may take the headroom, and nodes move only whole bundles.
-- **Fix:** If neighbors with backlogs lack space for each other's bundles, these get the
-  largest fragments that fit, and an eviction exchanges them. Each fragment costs 256 B, so with
-  nearly no free storage none fits. Custody then permits no move at all, and the scenario is refused,
-  unless a lifetime ends within the plan.
-- **Open:** If no fragment fits and a third node has space, the scenario runs. It still deadlocks if
-  that node's link ends before the eviction starts (`--distant` seed 205891). Expected to fail:
-  `test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node`. Where the free
-  storage is just one bundle, small last fragments can take it (seeds 207044 and 209483;
-  `test_nearly_full_backlogs_of_unequal_fragments_drain`). Those three were the only failures of
-  seeds 200000 to 209999; each had two backlogs of over 90% of a 100 kB store.
+- **Fix:** If neighbors with backlogs lack space for each other's bundles, the rows that an eviction serves
+  first get smaller fragments, up to one bundle's worth per node. Their delivery frees space for the others.
+  The size is the largest of which two fit in the two stores together, since one of the nodes then always has
+  space for the next; or else the one that comes closest. If no fragment can move at all, the scenario is
+  refused, unless a lifetime ends within the plan.
+- **Failed attempt:** Fragmenting every row. Each fragment costs 256 B, which took the storage that the exchange
+  needed. Of 221 generated pairs of backlogs with less than two bundles of free storage, it drained 217; the fix
+  drains 219, and one is refused.
+- **No fix is possible** for two completely full stores beside a third node whose link ends before a block of the
+  other store can arrive. A bundle that is moved there frees space only for as long as it cannot return. The test
+  that expected all 200 bundles of that plan failed only because its input exceeded the budget that the input buffers
+  leave. It now has a budget that just fits, and checks that no bundle is stranded.
+- **Open:** If the stores together have space for fewer than two fragments, because one has nearly none for their
+  overhead, unequal fragments can split that space so that neither node has enough (the last of the 221). Expected to
+  fail: `test_backlogs_that_leave_space_for_under_two_fragments_drain`. A fix needs fragmentation in custody.
 - **Cost:** More fragments, only in such plans.
-- **Test:** `test_backlogs_that_leave_no_space_for_*` in `tests/protocol/test_distant_congestion.py`.
+- **Test:** The tests with `backlogs` in their names, in `tests/protocol/test_distant_congestion.py`.

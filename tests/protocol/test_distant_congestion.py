@@ -126,12 +126,12 @@ def test_credit_ends_with_the_last_return_contact(algorithm):
     assert run.sum_field(schema.DELIVER, stream=1) == 24
 
 
-def run_opposing_backlogs(size, count, lifetime=10 * DAY_S, contacts=()):
+def run_opposing_backlogs(size, count, lifetime=10 * DAY_S, contacts=(), orbiter_storage=1_000_000):
     options = {"submissions": [(0, size)] * count, "is_backlog": True, "lifetime": lifetime}
     return run_scenario(
         [*both_ways("orbiter", "earth", 0, 7 * DAY_S, 256_000, 240), *contacts],
         [make_flow("orbiter", "earth", **options), make_flow("earth", "orbiter", **options)],
-        storage={"orbiter": 1_000_000, "earth": 1_000_000},
+        storage={"orbiter": orbiter_storage, "earth": 1_000_000},
     )
 
 
@@ -151,25 +151,49 @@ def test_backlogs_are_fragmented_although_a_third_node_has_space():
     assert run.sum_field(schema.DELIVER) == 30
 
 
-@pytest.mark.xfail(strict=True, reason="the third node's link ends before the eviction starts")
-def test_backlogs_without_space_for_a_fragment_use_a_short_link_to_a_third_node():
-    run = run_opposing_backlogs(9744, 100, contacts=both_ways("orbiter", "rover", 0, 100))
-    assert run.sum_field(schema.DELIVER) == 200
+def test_full_backlogs_strand_no_bundle_at_a_third_node_whose_link_ends():
+    """The first block from "earth" needs the freed storage 140 s after the rover's last contact."""
+    contacts = both_ways("orbiter", "rover", 0, 100)
+    run = run_opposing_backlogs(9744, 100, contacts=contacts, orbiter_storage=1_010_101)
+    assert [node.bundle_capacity for node in run.run_config.plan.nodes[:2]] == [1_000_000] * 2
+    assert [run.sum_field(schema.HELD, node=node) for node in ("orbiter", "earth")] == [100, 100]
 
 
-@pytest.mark.xfail(strict=True, reason="small last fragments take the space for a whole one")
-def test_nearly_full_backlogs_of_unequal_fragments_drain():
-    flows = [
-        make_flow("a", "b", submissions=[(0, 4141)] * 21, is_backlog=True, priority=BULK),
-        make_flow("b", "a", submissions=[(0, 4986)] * 18, is_backlog=True),
-    ]
-    run = run_scenario(
-        both_ways("a", "b", 100, 7 * DAY_S, 1e6, 1060),
-        flows,
-        storage={"a": 100_000, "b": 100_000},
-        settings=["max_bundle_size=4000 B"],
+def run_unequal_backlogs(first_sizes, second_sizes, max_bundle_size, storage=100_000):
+    first_rows, second_rows = (
+        [(0, size) for size in sizes] for sizes in (first_sizes, second_sizes)
     )
-    assert run.sum_field(schema.DELIVER) == 39
+    return run_scenario(
+        both_ways("a", "b", 100, 7 * DAY_S, 1e6, 1060),
+        [
+            make_flow("a", "b", submissions=first_rows, is_backlog=True, priority=BULK),
+            make_flow("b", "a", submissions=second_rows, is_backlog=True),
+        ],
+        storage={"a": storage, "b": storage},
+        settings=[f"max_bundle_size={max_bundle_size} B"],
+    )
+
+
+def test_nearly_full_backlogs_of_unequal_fragments_drain():
+    assert run_unequal_backlogs([4141] * 21, [4986] * 18, 4000).sum_field(schema.DELIVER) == 39
+
+
+def test_backlogs_with_space_to_fragment_only_their_first_rows_drain():
+    run = run_unequal_backlogs([10_266] * 9, [8231] * 11, 1_000_000)
+    assert run.sum_field(schema.DELIVER) == 20
+
+
+@pytest.mark.parametrize("seed", [205_891, 207_044, 209_483])
+def test_distant_network_with_nearly_full_backlogs_drains(seed):
+    result = check_seed(seed, is_distant=True)
+    assert result.failures == []
+    assert result.counts["submissions delivered"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/backlog-deadlock.md")
+def test_backlogs_that_leave_space_for_under_two_fragments_drain():
+    run = run_unequal_backlogs([107_407] * 9, [99_200] * 10, 40_000, storage=1_000_000)
+    assert run.sum_field(schema.DELIVER) == 19
 
 
 def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():

@@ -135,6 +135,7 @@ class ListedSubmissions(FlowSubmissions):
         super().__init__(stream, flow)
         sizes = rows.sizes
         fragment_sizes, charges = measure_fragments(
+            flow,
             sizes,
             capacity,
             lambda size: admission.choose_fragment_size(self._build_header(0, 0, 0, size)),

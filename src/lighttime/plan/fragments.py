@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND, UNLIMITED
-from lighttime.plan.model import FloatArray, IntArray, Plan
+from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 
 MIN_STORED_BUNDLES: Final = 8
 MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
@@ -103,9 +103,9 @@ def get_endpoint_capacity(plan: Plan, source: int, destination: int) -> int:
 
 
 def measure_fragments(
-    sizes: IntArray, capacity: int, choose_size: Callable[[int], int]
+    flow: Flow, sizes: IntArray, capacity: int, choose_size: Callable[[int], int]
 ) -> tuple[IntArray, IntArray]:
-    """Return the fragment size and the charge of each of a listed flow's submission `sizes`.
+    """Return the fragment size and the charge of each of the submission `sizes` of `flow`.
 
     `capacity` is that of the smaller endpoint, and `choose_size` maps a size to its fragment size.
     """
@@ -114,6 +114,8 @@ def measure_fragments(
     distinct = np.append(sizes[~is_large].max(initial=0), np.unique(sizes[is_large]))
     choices = np.array([choose_size(size) for size in distinct.tolist()])
     fragment_sizes = choices.take(distinct.searchsorted(sizes))
+    leading_sizes = fragment_sizes[: flow.leading_row_count]
+    np.minimum(leading_sizes, flow.leading_fragment_size, out=leading_sizes)
     charges = sizes + BUNDLE_STORAGE_OVERHEAD * np.maximum(1, -(-sizes // fragment_sizes))
     return fragment_sizes, charges
 

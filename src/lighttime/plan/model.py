@@ -97,6 +97,9 @@ class Flow(msgspec.Struct, frozen=True):
     shared_class: str | None = None  # the name of its class, if that has several flows
     max_fragment_size: int = UNLIMITED  # the largest fragment that suits the flow's routes
     original_source: Endpoint | None = None  # None unless the flow is a backlog
+    # The first rows of a backlog have fragments of at most this size, if its neighbors are full.
+    leading_row_count: int = 0
+    leading_fragment_size: int = UNLIMITED
 
     @property
     def is_backlog(self) -> bool:

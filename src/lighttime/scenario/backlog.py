@@ -1,9 +1,11 @@
 """The checks of a backlog against the storage budgets."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container
 from dataclasses import replace
 from functools import partial
+from heapq import merge
+from itertools import repeat
 
 import numpy as np
 from msgspec import structs
@@ -26,7 +28,7 @@ def _measure_fragments(
 ) -> tuple[IntArray, IntArray]:
     nodes = flow.bundle_source.node, flow.destination.node
     choose_size = partial(choose_fragment_size, plan, settings.max_bundle_size, *nodes)
-    return measure_fragments(sizes, get_endpoint_capacity(plan, *nodes), choose_size)
+    return measure_fragments(flow, sizes, get_endpoint_capacity(plan, *nodes), choose_size)
 
 
 def measure_charges(plan: Plan, settings: Settings, flow: Flow, sizes: IntArray) -> IntArray:
@@ -74,6 +76,14 @@ class _BacklogStorage:
             blocked -= unblocked
         return blocked
 
+    def measure_exchange_space(self, nodes: set[int]) -> int:
+        """Return the least free storage that one of `nodes` has together with a receiver."""
+        return min(
+            self.free_sizes[node] + self.free_sizes[peer]
+            for node in nodes
+            for peer in nodes.intersection(self._list_receivers(node))
+        )
+
     def _list_receivers(self, node: int) -> list[int]:
         plan = self._plan
         destinations = {flow.destination.node for flow in self.flows[node]}
@@ -81,18 +91,49 @@ class _BacklogStorage:
         return [peer for peer in peers if plan.nodes[peer].transit or peer in destinations]
 
 
+def _count_leading_rows(flows: list[Flow], size: int) -> Counter[str]:
+    """Return, by flow name, how many rows an eviction serves first to deliver `size` bytes."""
+    rows = merge(
+        *(
+            zip(
+                repeat(-flow.priority),
+                flow.submissions.times,
+                repeat(index),
+                flow.submissions.sizes,
+            )
+            for index, flow in enumerate(flows)
+            if flow.submissions
+        )
+    )
+    counts: Counter[str] = Counter()
+    for _, _, index, row_size in rows:
+        counts[flows[index].name] += 1
+        size -= row_size
+        if size <= 0:
+            break
+    return counts
+
+
 def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
-    """Return `plan` with smaller fragments, if full neighbors can then exchange their backlogs."""
+    """Return `plan` with small fragments for the first rows of backlogs that block each other.
+
+    The delivery of those rows frees space for a whole bundle at each node. Until then, one of two
+    neighbors has space for the next fragment if both together have space for two.
+    """
     storage = _BacklogStorage(plan, settings)
     # The links of a third node without a backlog may end before an eviction can use them.
     blocked = storage.find_blocked_nodes(storage.max_charges, storage.flows)
-    max_size = max([storage.max_charges[node] for node in blocked], default=0)
-    max_size -= BUNDLE_STORAGE_OVERHEAD
+    max_charge = max([storage.max_charges[node] for node in blocked], default=0)
+    max_size = max_charge - BUNDLE_STORAGE_OVERHEAD
+    row_counts: Counter[str] = Counter()
+    for node in blocked:
+        row_counts += _count_leading_rows(storage.flows[node], max_size)
+    best_plan, best_ratio = plan, 1.0
     divisor = 2
-    while (size := -(-max_size // divisor)) >= MIN_FRAGMENT_SIZE:
+    while (size := -(-max_size // divisor)) >= MIN_FRAGMENT_SIZE and best_ratio < 2:
         flows = [
-            structs.replace(flow, max_fragment_size=min(size, flow.max_fragment_size))
-            if flow.is_backlog and flow.source.node in blocked
+            structs.replace(flow, leading_row_count=count, leading_fragment_size=size)
+            if (count := row_counts[flow.name])
             else flow
             for flow in plan.flows
         ]
@@ -100,10 +141,11 @@ def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
         storage = _BacklogStorage(candidate, settings)
         if min(storage.free_sizes.values()) < 0:
             break
-        if not storage.find_blocked_nodes(storage.max_charges, storage.flows):
-            return candidate
+        ratio = storage.measure_exchange_space(blocked) / (size + BUNDLE_STORAGE_OVERHEAD)
+        if ratio > best_ratio:
+            best_plan, best_ratio = candidate, ratio
         divisor += 1 + divisor // 4
-    return plan
+    return best_plan
 
 
 def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:

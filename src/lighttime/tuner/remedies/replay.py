@@ -51,7 +51,7 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
     def restore_flow(flow: Flow) -> Flow:
         if get_flow_settings(settings, flow).lifetime:  # a stated one would become a deadline
             flow = flow.replace_lifetime(default_lifetime)
-        return structs.replace(flow, max_fragment_size=UNLIMITED)
+        return structs.replace(flow, max_fragment_size=UNLIMITED, leading_row_count=0)
 
     return Scenario(
         run_config.name,
