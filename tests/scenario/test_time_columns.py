@@ -80,6 +80,29 @@ def test_clock_without_colons_beside_a_date_is_refused(tmp_path, interval):
         load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
 
 
+@pytest.mark.parametrize("days", [(30, 31, 1), (20, 27, 3, 10), (30, 1, 30, 1)])
+def test_days_of_two_months_are_refused(tmp_path, days):
+    with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
+        load_plan_text(tmp_path, format_day_plan("day", days))
+
+
+@pytest.mark.parametrize("days", [(1, 30, 1, 30), (3, 2, 1), (60, 30)])
+def test_days_need_not_be_sorted(tmp_path, days):
+    assert len(load_plan_text(tmp_path, format_day_plan("day", days)).start) == len(days)
+
+
+@pytest.mark.parametrize("date", ["", "2030-01-01 "])
+def test_am_or_pm_in_another_column_is_refused(tmp_path, date):
+    with pytest.raises(InputError, match="ambiguous beside the column 'AM/PM'"):
+        load_plan_text(tmp_path, f"{PLAN_TITLES},AM/PM\na,b,{date}3:00:00,{date}4:00:00,8,1,PM")
+
+
+@pytest.mark.parametrize("interval", ["15:00:00,16:00:00", "54000,57600"])
+def test_pm_beside_a_time_with_one_reading_is_ignored(tmp_path, interval):
+    contacts = load_plan_text(tmp_path, f"{PLAN_TITLES},modulation\na,b,{interval},8,1,PM")
+    assert contacts.start.tolist() == [15 * HOUR]
+
+
 def test_day_of_year_is_in_the_year_of_the_epoch(tmp_path):
     days = f"doy,{PLAN_TITLES}\n045,a,b,12:00,13:00,8,1"
     scenario = load_scenario_text(
@@ -132,6 +155,8 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
                 "UTC offset: -08:00",
                 "Times are Pacific",
                 "Schedule in PST",
+                "Pass times for HST",
+                "Pass times for DSS-14 PST (UTC-8)",
                 "Pass schedule (UTC+9)",
                 "Local time (UTC+09:00)",
                 "# Schedule (GMT-8)",
@@ -158,6 +183,9 @@ def test_other_time_zone_is_refused(tmp_path, text):
                 "Times in this file are UTC",
                 "All times in ISO 8601",
                 "Pass times for DSS-14 (DRAFT)",
+                "Pass times for HST (UTC)",
+                "Pass times for JWST, all UTC",
+                "Contact times: JWST (UTC)",
                 "Light times in seconds",
                 "Pass times in January 2030",
                 "All times approximate",

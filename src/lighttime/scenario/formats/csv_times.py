@@ -24,6 +24,8 @@ _DAY_TITLE: Final = re.compile(
 )
 _DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
 _DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
+_MERIDIEM: Final = re.compile(r"(?i)[ap]\.? ?m\.?")
+_TWELVE_HOUR_TIME: Final = r"(^|[^:\d])(0?[1-9]|1[0-2]):\d\d[\d:.]*$"
 _ANY_DATE: Final = "2030-01-01"
 _MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
 # Spreadsheet dates from 2000 to 2080, which include the Modified Julian Dates up to 2039.
@@ -43,6 +45,12 @@ def _infer_day_first(table: CsvTable) -> bool | None:
     day_first = any(int(match[1]) > 12 or "." in match[0] for match in matches)
     month_first = any(int(match[2]) > 12 for match in matches)
     return None if day_first == month_first else day_first
+
+
+def _may_restart(days: IntArray) -> bool:
+    """Return whether the numbers `days`, in row order, may continue in the next year or month."""
+    is_next_month = (np.diff(days) < -15) & (days[1:] < days[0]) & (days.max() <= 31)
+    return bool(np.diff(np.unique(days)).max(initial=0) > 183 or is_next_month.any())
 
 
 def _parse_time_of_day(cell: str) -> int:
@@ -138,9 +146,8 @@ class TimeParser:
         dates = table.map_cells(meaning, mask, cells, self._parse_date)
         if dates.max() > times.MAX_PLAN_TIME:
             return dates
-        if re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE) or (
-            np.diff(np.unique(dates)).max(initial=0) > 183 * DAY
-        ):
+        has_month = re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE)
+        if has_month or _may_restart(dates // DAY):
             message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
             table.reject_cells(meaning, mask, lambda _: message)
         if self.first_day is None:
@@ -195,6 +202,19 @@ class TimeParser:
                 "gives its day, title that 'day' or 'date'",
             )
 
+    def _reject_separate_meridiem(self, meaning: str) -> None:
+        table = self._table
+        for position, cells in table.header.other_cells.items():
+            if (
+                all(map(_MERIDIEM.fullmatch, cells))
+                and table.cells[meaning].cast(pl.String).str.contains(_TWELVE_HOUR_TIME).all()
+            ):
+                self._reject_column(
+                    meaning,
+                    f"is ambiguous beside {table.header.describe_column(position)}: write AM or PM "
+                    "in the cell of the time, or remove that column",
+                )
+
     def _may_be_clock_numbers(self, meaning: str, offsets: IntArray) -> bool:
         """Return whether `offsets` may be times of day without colons, such as 2330 or 233000."""
         table = self._table
@@ -248,6 +268,7 @@ class TimeParser:
     def parse_instants(self, meaning: str) -> IntArray:
         start = self._parse_column(meaning, self._date_meaning)
         self._reject_ignored_dates(meaning, start)
+        self._reject_separate_meridiem(meaning)
         self._reject_day_numbers(meaning, start, None)
         return start
 
@@ -276,5 +297,6 @@ class TimeParser:
         else:
             end = self._parse_column("end", "")
         self._reject_ignored_dates("start", start)
+        self._reject_separate_meridiem("start")
         self._reject_day_numbers("start", start, end)
         return start, end

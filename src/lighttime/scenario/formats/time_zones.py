@@ -15,14 +15,14 @@ _UNIT: Final = rf"(?:{'|'.join(TIME_UNITS)}|h+:mm|yyyy|unix)\b"
 MONTH: Final = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\b"
 # These state the zone of the times: a name, or anything but UTC where one is expected.
 _DECLARATION: Final = re.compile(
-    rf"(?i:\btimes\b).{{0,20}}?\b(?:{ZONE_NAME}|(?i:local\b))"
+    rf"(?i:\btimes\b).{{0,20}}?\b(?:(?<!for ){ZONE_NAME}(?! \(UTC\))|(?i:local\b))"
     rf"|(?i:\b(?:time[ _]?(?:zone|system|scale)|(?:tz|(?:utc|gmt) offset)(?= ?[:=,;\t]))\b"
     rf"(?: is\b)?+\W*+(?!{_UTC})\w+)"
     rf"|(?i:\ball times(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|this\b|the\b)\w+)"
 )
 # These may do so, unless the line also has UTC.
 _MENTION: Final = re.compile(
-    rf"(?:\(|\bin ){ZONE_NAME}\)?|(?i:\blocal time\b)"
+    rf"(?:\(|\bin |(?i:\btimes for )){ZONE_NAME}\)?|(?i:\blocal time\b)"
     rf"|(?i:\btimes(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|{MONTH}|\d)\w+)"
     rf"|\b(?i:all times|times are)(?: are)? [A-Z]\w*\W*$"
 )
