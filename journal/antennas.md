@@ -46,10 +46,7 @@ time, over all revisions.
 
 ## Known inaccuracies
 
-- Antennas follow the planned light time, even if a fault changes the actual one.
 - A restarted node needs no acquisition.
-- The schedule in force is allocated as a whole. If an update gives an antenna to another track, a distant
-  transmitter may stop up to one light time before it learns of the update.
 - A pass in progress at the epoch acquires at time 0.
 
 ## Checks

@@ -20,7 +20,7 @@ def _add_interval(bounds: list[int], start: int, end: int) -> None:
     bounds[first:last] = [start] * (first % 2 == 0) + [end] * (last % 2 == 0)
 
 
-class _AntennaPool:
+class AntennaPool:
     """The times at which one node serves each neighbor. A neighbor takes one antenna."""
 
     def __init__(self, antenna_count: int) -> None:
@@ -50,6 +50,40 @@ class _AntennaPool:
         return intervals
 
 
+def reserve_antennas(
+    uses: list[tuple[AntennaPool, int, int, int]], start: int, end: int
+) -> list[Interval]:
+    """Reserve the parts of `start:end` for which all `uses` have an antenna; return the others.
+
+    A use is a pool, a peer, and the least and greatest shift from `start:end` to the pool's time.
+    """
+    blocked: list[int] = []
+    for pool, peer, min_shift, max_shift in uses:
+        for first, last in pool.find_busy_intervals(peer, start + min_shift, end + max_shift):
+            _add_interval(blocked, max(start, first - max_shift), min(end, last - min_shift))
+    for first, last in zip([start, *blocked[1::2]], [*blocked[::2], end], strict=True):
+        for pool, peer, min_shift, max_shift in uses if first < last else ():
+            pool.reserve_antenna(peer, first + min_shift, last + max_shift)
+    return list(zip(blocked[::2], blocked[1::2], strict=True))
+
+
+def find_delay_ranges(table: ContactTable, passes: ContactTable) -> tuple[IntArray, IntArray]:
+    """Return the least and the greatest delay in each of the `passes` of `table`."""
+    pass_indexes = clip_to_windows(table, passes.offsets, passes.start, passes.end)[1]
+    min_delays, max_delays = passes.delay.copy(), passes.delay.copy()
+    np.minimum.at(min_delays, pass_indexes, table.delay)
+    np.maximum.at(max_delays, pass_indexes, table.delay)
+    return min_delays, max_delays
+
+
+def select_windows(
+    table: ContactTable, passes: ContactTable, windows: list[tuple[int, int, int]]
+) -> ContactTable:
+    """Return the parts of `table` in `windows`, each a row of `passes`, a start and an end."""
+    indexes, starts, ends = np.array(sorted(windows), np.int64).reshape(-1, 3).T
+    return clip_to_windows(table, indexes.searchsorted(passes.offsets), starts, ends)[0]
+
+
 def find_wired_links(plan: Plan) -> IntArray:
     """Return the links of a ground network: permanent but for short gaps, and of low delay."""
     table, link_count = plan.contacts, len(plan.link_source)
@@ -58,7 +92,7 @@ def find_wired_links(plan: Plan) -> IntArray:
     return np.flatnonzero(durations >= plan.min_permanent_duration)
 
 
-def _find_limited_ends(plan: Plan, wired_links: IntArray) -> np.ndarray:
+def find_limited_ends(plan: Plan, wired_links: IntArray) -> np.ndarray:
     """Return whether each link needs a counted antenna: at its source, and at its destination."""
     ends = np.array([plan.link_source, plan.link_destination])
     is_limited: np.ndarray = np.array([bool(node.antennas) for node in plan.nodes])[ends]
@@ -82,11 +116,8 @@ def find_blocked_time(plan: Plan, wired_links: IntArray) -> ContactTable:
     Tracks are served in the order in which they first need a counted antenna, then in node order.
     """
     table, passes = plan.contacts, find_passes(plan.contacts)
-    pass_indexes = clip_to_windows(table, passes.offsets, passes.start, passes.end)[1]
-    min_delays, max_delays = passes.delay.copy(), passes.delay.copy()
-    np.minimum.at(min_delays, pass_indexes, table.delay)
-    np.maximum.at(max_delays, pass_indexes, table.delay)
-    is_limited = _find_limited_ends(plan, wired_links)[:, passes.link]
+    min_delays, max_delays = find_delay_ranges(table, passes)
+    is_limited = find_limited_ends(plan, wired_links)[:, passes.link]
     ends = np.array([plan.link_source, plan.link_destination])[:, passes.link]
     pairs = ends.min(axis=0) * len(plan.nodes) + ends.max(axis=0)
     shifts = np.where(is_limited[0], 0, min_delays)
@@ -95,7 +126,7 @@ def find_blocked_time(plan: Plan, wired_links: IntArray) -> ContactTable:
     order = order[is_limited[:, order].any(axis=0)]
     columns = track_starts, passes.start, passes.end, min_delays, max_delays, *ends, *is_limited
 
-    pools = [_AntennaPool(node.antennas or 0) for node in plan.nodes]
+    pools = [AntennaPool(node.antennas or 0) for node in plan.nodes]
     windows: list[tuple[int, int, int]] = []
     for index, *row in zip(
         order.tolist(), *(item[order].tolist() for item in columns), strict=True
@@ -103,15 +134,7 @@ def find_blocked_time(plan: Plan, wired_links: IntArray) -> ContactTable:
         track_start, start, end, min_delay, max_delay, source, destination, sends, receives = row
         uses = [(pools[source], destination, 0, 0)] * sends
         uses += [(pools[destination], source, min_delay, max_delay)] * receives
-        blocked: list[int] = []
-        for pool, peer, min_shift, max_shift in uses:
+        for pool, *_ in uses:
             pool.discard_neighbors(track_start)
-            for first, last in pool.find_busy_intervals(peer, start + min_shift, end + max_shift):
-                _add_interval(blocked, max(start, first - max_shift), min(end, last - min_shift))
-        windows += [(index, *item) for item in zip(blocked[::2], blocked[1::2], strict=True)]
-        for first, last in zip([start, *blocked[1::2]], [*blocked[::2], end], strict=True):
-            for pool, peer, min_shift, max_shift in uses if first < last else ():
-                pool.reserve_antenna(peer, first + min_shift, last + max_shift)
-    indexes, window_starts, window_ends = np.array(sorted(windows), np.int64).reshape(-1, 3).T
-    offsets = indexes.searchsorted(passes.offsets)
-    return clip_to_windows(table, offsets, window_starts, window_ends)[0]
+        windows += [(index, *window) for window in reserve_antennas(uses, start, end)]
+    return select_windows(table, passes, windows)

@@ -15,6 +15,7 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import validate_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import format_duration
+from lighttime.scenario.antenna_conflicts import remove_antenna_conflicts
 from lighttime.scenario.backlog import (
     check_backlog_deadlock,
     check_backlog_storage,
@@ -71,6 +72,7 @@ def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, Conta
         actual = apply_fault(actual, fault)
     actual = remove_reacquisitions(actual, scenario.plan, scenario.faults)
     believed = find_believed_contacts(scenario.plan, scenario.revisions)
+    believed, actual = remove_antenna_conflicts(scenario.plan, believed, actual)
     if actual is planned:
         return believed, actual
     actual, planned_rows = clip_to_windows(actual, planned.offsets, planned.start, planned.end)

@@ -70,17 +70,15 @@ def build_revised_plan(
 
 
 def find_believed_contacts(plan: Plan, revisions: list[PlanRevision]) -> ContactTable:
-    """Return `plan.contacts`, as known at the time to each transmitter without an antenna limit.
+    """Return `plan.contacts`, as known at the time to each transmitter.
 
     The two differ where an update reallocates the antenna that a transmission needs on arrival.
     """
     if not (revisions and any(node.antennas for node in plan.nodes)):
         return plan.contacts
-    is_unlimited = np.array([not node.antennas for node in plan.nodes])[plan.link_source]
     contacts = plan.contacts
     for revision in revisions:
-        is_informed = revision.nodes is None or np.isin(plan.link_source, revision.nodes)
-        is_revised = is_unlimited & is_informed
+        is_revised = np.isin(plan.link_source, revision.nodes or []) | (revision.nodes is None)
         contacts = _splice_contacts(contacts, revision.contacts, revision.time, is_revised)
     return contacts
 
