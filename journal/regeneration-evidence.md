@@ -29,8 +29,8 @@ flipped bit cannot be told from a defect, so both fail the audit.
 A failure record must survive the failures that follow it. Each new process therefore writes its own,
 and a host that has lost all its state learns of earlier connections from the other host's hello.
 
-What remains: a defect that drops attached bytes between two nodes passes on that hop if one of them
-also restarts, or their hosts reconnect, in the same run. And a replay verifies nothing, so if a node's store is lost, the
+At first, a defect that dropped attached bytes passed on a hop that had any failure in the run. The receiver
+[now decides the cause](bugs/excused-payloads.md). What remains: a replay verifies nothing, so if a node's store is lost, the
 evidence about its earlier receptions is lost with it.
 
 ## Faults that the check would have exposed

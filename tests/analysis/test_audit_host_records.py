@@ -60,13 +60,6 @@ def test_regeneration_needs_a_matching_failure(records, expected_checks):
     assert ("Every byte was delivered" in format_verdict(summary)) == (not expected_checks)
 
 
-@pytest.mark.xfail(strict=True, reason="a restart explains resent frames at any plan time")
-def test_restart_explains_no_regeneration_at_the_other_end_of_the_run():
-    editor = edit_ledgers([record_failure(ROVER), IN_TRANSIT])
-    editor.rows[ROVER][-1, 0] = 0
-    assert audit_cases.list_failed_checks(editor.audit_ledgers()) == UNEXPLAINED
-
-
 @pytest.mark.parametrize("restarted_node", [ROVER, EARTH])
 def test_failure_is_found_in_the_result_of_another_task(tmp_path, monkeypatch, restarted_node):
     monkeypatch.setattr(run_directory, "TASK_SIZE", 1)

@@ -6,6 +6,7 @@ from lighttime.client import Client
 from lighttime.emulator.pattern import get_pad
 from lighttime.ledger import schema
 from lighttime.ledger.columns import view_rows
+from lighttime.ledger.reader import open_ledger
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.store.ledger_archive import read_ledger_chunks
 from tests.support.cluster import TIMEOUT_S, read_summary
@@ -24,6 +25,44 @@ def store_zeros(mover, kind, fd, address, *arguments):
     add_call(mover, kind, fd, zeros.ctypes.data if kind == WRITE_RECEIVED else address, *arguments)
 PayloadMover._add_call = store_zeros
 """
+# Kills each node once, before its first event.
+RESTART_NODES = """
+import os, pathlib, signal
+from lighttime.emulator import payload_mover, payload_streams
+from lighttime.emulator.sync.frame_message import MessageHeader
+from lighttime.emulator.sync.frame_relay import HostLink
+from lighttime.emulator.sync.outbox import Outbox
+from lighttime.emulator.sync.synchronizer import Synchronizer
+join_host = Synchronizer.join_host
+def exit_once(sync):
+    marker = pathlib.Path(__file__).parent / f"killed-{sync.node.index}"
+    if not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    join_host(sync)
+Synchronizer.join_host = exit_once
+"""
+RESEND_EVERY_MESSAGE = """
+payload_mover.MAX_NODE_COUNT = 0
+send_message, retain_message = Outbox.send_message, Outbox.retain_message
+def resend_message(outbox, message):
+    retain_message(outbox, message)
+    process = outbox._routes[message.receiver]
+    outbox._resend_messages(process, outbox.sender.connections.get(process))
+Outbox.send_message = lambda outbox, receiver, time, parts: (
+    outbox._routes[receiver] in outbox.sender.connections
+    or outbox._connect_process(outbox._routes[receiver])
+)
+Outbox.retain_message = resend_message
+"""
+FORWARD_DESCRIPTORS = """
+add_to_batch = HostLink.add_to_batch
+HostLink.add_to_batch = lambda link, data: add_to_batch(
+    link, MessageHeader(memoryview(data)).descriptor
+)
+"""
+FORGET_STREAMS = "payload_streams.StreamListener.find_stream = lambda *_: None"
+BREAK_STREAMS = "payload_streams.run_calls = lambda *_: -1"
 # Keeps in synced/NODE/current what a power loss would leave of each store.
 COPY_SYNCED_FILES = """
 import os, pathlib
@@ -41,10 +80,11 @@ os.fdatasync = copy_synced_file
 """
 
 
-def run_chain(testbed, expected_status):
+def run_chain(testbed, expected_status, *options):
     scenario = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth", size=SIZE)])
     write_files(testbed.directory / "scenario", format_scenario(scenario))
-    return testbed.run_command("run", "scenario", "--out", "run", expected_status=expected_status)
+    arguments = ("run", "scenario", "--out", "run", *options)
+    return testbed.run_command(*arguments, expected_status=expected_status)
 
 
 def assert_synced(testbed, node_name, payload, kind):
@@ -66,6 +106,29 @@ def test_run_whose_payloads_do_not_move_fails(testbed, customize_python, mutatio
     assert "Every byte was delivered" not in output
     violations = read_summary(testbed.directory / "run")["violations"]
     assert [(violation["check"], violation["count"]) for violation in violations] == [(check, 2)]
+
+
+@pytest.mark.parametrize(
+    ("mutation", "host_count"),
+    [
+        pytest.param("", 0, id="no defect"),
+        pytest.param(RESEND_EVERY_MESSAGE, 0, id="resend to a node"),
+        pytest.param(RESEND_EVERY_MESSAGE, 2, id="resend through coordinators"),
+        pytest.param(FORWARD_DESCRIPTORS, 2, id="forward descriptors"),
+        pytest.param(FORGET_STREAMS, 0, id="forget streams"),
+        pytest.param(BREAK_STREAMS, 0, id="break streams"),
+    ],
+)
+def test_restart_explains_no_later_loss(testbed, customize_python, mutation, host_count):
+    customize_python(RESTART_NODES + mutation)
+    daemons = [testbed.start_daemon(f"host{index}") for index in range(host_count)]
+    options = ["--hosts", testbed.write_hosts_file(daemons)] if daemons else []
+    run_chain(testbed, 1 if mutation else 0, *options)
+    failures = open_ledger(testbed.directory / "run/ledger").read_records(schema.FAILURE)
+    assert failures["node"].n_unique() == len(NODE_NAMES)
+    violations = read_summary(testbed.directory / "run")["violations"]
+    expected_checks = ["delivery.regenerated"] if mutation else []
+    assert [violation["check"] for violation in violations] == expected_checks
 
 
 def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):

@@ -11,7 +11,7 @@ from lighttime.emulator.frame import Frame
 from lighttime.emulator.overtaking import OvertakingTracker
 from lighttime.emulator.payloads import Payloads
 from lighttime.emulator.traffic import Traffic
-from lighttime.ledger.schema import FAILED_STORE, LOST_IN_TRANSIT
+from lighttime.ledger.schema import FAILED_STORE
 from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Plan
@@ -231,8 +231,6 @@ class EmulatedNode(ChannelOutput):
         if self.lag:
             frame.sender_lag = self.lag
         data = self.payloads.load_frame(peer, frame)
-        if data is not None and frame.pieces is not None:
-            frame.pieces.loss_cause = LOST_IN_TRANSIT
         self.outbox.append((peer, frame, data))
 
     def record_burst(self, link: int, burst: Burst) -> None:

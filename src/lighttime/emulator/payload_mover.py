@@ -32,8 +32,6 @@ from lighttime.store.interface import PayloadRange
 # More nodes keep all cores busy without the threads.
 MAX_NODE_COUNT: Final = 32
 _RECEIVE_SIZE: Final = 1 << 20
-# The stream identifier after a failed connection. The offset is then its `time.monotonic_ns()`.
-_NO_STREAM: Final = -1
 _MAX_BATCH_COUNT: Final = 256
 # Events run ahead of the thread by at most this many intervals of that many bytes.
 _MAX_LEAD_COUNT: Final = 16
@@ -134,13 +132,13 @@ class PayloadMover:
         """Complete `pieces`. The extents must stay allocated while the returned ranges exist."""
         stream = self._outbound.get(peer)
         if stream is None or stream.is_broken:
-            connection_time = time.monotonic_ns()
+            pieces.connection_time = time.monotonic_ns()
             try:
-                stream = self._outbound[peer] = OutboundStream(self._directory, peer)
+                stream = OutboundStream(self._directory, peer, self._record_unsent_bytes)
             except (FileNotFoundError, ConnectionError):
-                pieces.loss_cause = LOST_AT_RECEIVER
-                pieces.stream = (_NO_STREAM, connection_time)
                 return []
+            self._outbound[peer] = stream
+        pieces.connection_time = stream.connection_time
         if self._batch.operations:
             self._submit_batch()
         calls = BytesWriter()
@@ -155,17 +153,13 @@ class PayloadMover:
 
     def receive_frame(self, pieces: PayloadPieces, position: int, inbound: InboundBytes) -> None:
         """Write a frame's bytes to its block at `position`, or mark them as lost."""
-        if pieces.stream is None:
-            inbound.mark_lost(pieces.loss_cause)
-            return
-        identifier, offset = pieces.stream
-        if identifier == _NO_STREAM:  # a restart explains that only until this process listened
-            is_explained = offset <= self._listener.start_time
-            inbound.mark_lost(LOST_AT_RECEIVER if is_explained else LOST_UNSENT)
-            return
-        stream = self._listener.find_stream(identifier)
+        stream, offset = None, 0
+        if pieces.stream is not None:
+            identifier, offset = pieces.stream
+            stream = self._listener.find_stream(identifier)
         if stream is None or offset < stream.offset:
-            inbound.mark_lost(LOST_AT_RECEIVER)
+            is_for_earlier_process = pieces.connection_time <= self._listener.start_time
+            inbound.mark_lost(LOST_AT_RECEIVER if is_for_earlier_process else pieces.loss_cause)
             return
         ranges = pieces.ranges
         operation = _Operation(inbound, stream, measure_ranges(ranges))
@@ -197,6 +191,10 @@ class PayloadMover:
 
     def wait_until_idle(self) -> None:
         self._submit_barrier().result()
+
+    def _record_unsent_bytes(self, size: int) -> None:
+        """The receiver takes a stream's end for its sender's, which any restart would explain."""
+        self.regenerations.append((size, -1, LOST_UNSENT))
 
     def _add_pad_calls(
         self, start: int, size: int, position: int, verification: _Operation | None

@@ -6,10 +6,12 @@ A stream starts with a random identifier. A frame names its stream, and the offs
 import contextlib
 import os
 import queue
+import select
 import socket
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -22,6 +24,7 @@ from lighttime.transport.zero_copy import measure_unread
 
 _IDENTIFIER_SIZE: Final = 7
 _RELEASE_POLL_SECONDS: Final = 0.05
+_PEER_EXIT_TIMEOUT_MS: Final = 1000
 
 
 def _get_socket_path(directory: Path, node: int) -> Path:
@@ -29,9 +32,14 @@ def _get_socket_path(directory: Path, node: int) -> Path:
 
 
 class OutboundStream:
-    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running."""
+    """Sends on a thread of its own. The constructor raises OSError if `peer` is not running.
 
-    def __init__(self, directory: Path, peer: int) -> None:
+    `on_failure` takes the size of the unread frames, if the stream ends while `peer` runs.
+    """
+
+    def __init__(self, directory: Path, peer: int, on_failure: Callable[[int], None]) -> None:
+        self.connection_time = time.monotonic_ns()
+        self._on_failure = on_failure
         identifier = os.urandom(_IDENTIFIER_SIZE)
         self.identifier = int.from_bytes(identifier)
         self.offset = 0  # the bytes that frames have announced
@@ -57,9 +65,17 @@ class OutboundStream:
                 read_size = self._sent_size - measure_unread(self.fd)
                 while self._unread and self._unread[0][0] <= read_size:
                     self._unread.popleft()
+            if not self._wait_for_peer_exit():
+                self._on_failure(sum([part.size for _, part in self._unread]))
         self.is_broken = True
         self.frames = queue.SimpleQueue()  # releases the unsent ranges
         self._unread.clear()
+
+    def _wait_for_peer_exit(self) -> bool:
+        """Return False at the timeout. A write can fail just before the close becomes visible."""
+        poller = select.poll()
+        poller.register(self.fd, select.POLLRDHUP)
+        return bool(poller.poll(_PEER_EXIT_TIMEOUT_MS))
 
     def _send_next_frames(self) -> bool:
         """Return False if the socket or the file has failed."""

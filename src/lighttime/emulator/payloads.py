@@ -19,7 +19,7 @@ from lighttime.emulator.generated_payloads import GeneratedPayloads, InboundByte
 from lighttime.emulator.payload_index import PayloadIndex, SourceExtent, allocate_buffer
 from lighttime.emulator.payload_mover import PayloadMover
 from lighttime.emulator.payload_verifier import PayloadVerifier, zero_gaps
-from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_IN_TRANSIT, LOST_UNSENT
+from lighttime.ledger.schema import LOST_AT_RECEIVER, LOST_UNSENT
 from lighttime.plan.model import Flow
 from lighttime.protocol.bp.block import Block
 from lighttime.protocol.bp.header import Header, measure_payloads
@@ -235,7 +235,6 @@ class Payloads(PayloadPort):
             layout.payload_size, ranges, layout.has_client_payload, outbound.is_damaged
         )
         if self.is_recomputing:
-            frame.pieces.loss_cause = LOST_IN_TRANSIT
             return None
         if self.mover is not None and ranges:
             parts = self.mover.send_frame(peer, frame.pieces, outbound.locate_ranges(ranges))

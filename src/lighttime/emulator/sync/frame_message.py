@@ -2,6 +2,10 @@
 
 A message is a header, the encoded frames, and their payload bytes. The first two are its
 *descriptor*. A message that is resent or replayed consists of its descriptor only.
+
+A failure explains the missing bytes only if it ended the connection that had them. A descriptor
+therefore has that connection's *connection time*: the `time.monotonic_ns()` before the attempt to
+open it. Its recipient accepts the loss only if it began to listen after that time.
 """
 
 from typing import Final
@@ -19,7 +23,10 @@ from lighttime.store.interface import MessagePart, PayloadRange
 UNNUMBERED: Final = -1
 # The active time of frames that cause no output. Their receiver reads them at its next grant.
 PASSIVE: Final = NEVER - 1
-HEADER_SIZE: Final = 48
+# The connection time of a message whose loss is already explained. One with its bytes has NEVER.
+EXPLAINED: Final = 0
+HEADER_SIZE: Final = 56
+_CONNECTION_TIME_OFFSET: Final = 48
 _SIZE_OFFSET: Final = 8  # of the descriptor size in the header
 # Copying a message of up to this size is faster than slicing its view.
 _MAX_COPIED_SIZE: Final = 2048
@@ -48,6 +55,7 @@ class MessageHeader:
         self.latest_time: int = read_i64_le(descriptor, 32)
         # Of the earliest frame that may cause an output.
         self.active_time: int = read_i64_le(descriptor, 40)
+        self.connection_time: int = read_i64_le(descriptor, _CONNECTION_TIME_OFFSET)
 
     def decode_frames(self) -> list[Frame]:
         reader = FrameReader(self.descriptor, HEADER_SIZE)
@@ -101,7 +109,13 @@ class OutboundMessage:
         write_i64_le(header, self.earliest_time)
         write_i64_le(header, self.latest_time)
         write_i64_le(header, self.active_time)
+        write_i64_le(header, NEVER)
         return header.getvalue() + body.getvalue()
+
+
+def replace_connection_time(descriptor: bytes, connection_time: int) -> bytes:
+    field = connection_time.to_bytes(HEADER_SIZE - _CONNECTION_TIME_OFFSET, "little")
+    return descriptor[:_CONNECTION_TIME_OFFSET] + field + descriptor[HEADER_SIZE:]
 
 
 def split_descriptors(data: bytes) -> list[memoryview]:

@@ -3,8 +3,14 @@
 from collections import deque
 
 from lighttime.emulator.sync.frame_log import FrameLog
-from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
+from lighttime.emulator.sync.frame_message import (
+    EXPLAINED,
+    UNNUMBERED,
+    MessageHeader,
+    replace_connection_time,
+)
 from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
+from lighttime.plan.constants import NEVER
 from lighttime.transport.connection import Connection
 from lighttime.transport.framing import HEADER, HEADER_SIZE
 
@@ -81,6 +87,7 @@ class FrameRelay:
         outbox: Outbox,
         logged_times: memoryview,
     ) -> None:
+        self.listen_time = 0  # `time.monotonic_ns()`, once the nodes can connect
         self._links = links
         self._node_hosts = node_hosts
         self._outbox = outbox
@@ -90,6 +97,9 @@ class FrameRelay:
         header = MessageHeader(message)
         link = self._links[self._node_hosts[header.receiver]]
         data = message.tobytes()
+        if header.connection_time < NEVER:  # another host cannot compare it with its own clock
+            is_explained = header.connection_time <= self.listen_time
+            data = replace_connection_time(data, EXPLAINED if is_explained else NEVER)
         if header.sequence == UNNUMBERED:
             link.retain_message(data)
         elif link.log is not None:
@@ -106,6 +116,10 @@ class FrameRelay:
             size: int = HEADER.unpack_from(batch, offset)[0]
             offset = start + size
             self.deliver_message(batch[start:offset])
+
+    def deliver_logged_message(self, descriptor: memoryview) -> None:
+        """Deliver a message that another host has resent from its log, on a new connection."""
+        self.deliver_message(memoryview(replace_connection_time(descriptor.tobytes(), EXPLAINED)))
 
     def deliver_message(self, message: memoryview) -> None:
         header = MessageHeader(message)

@@ -117,6 +117,7 @@ class HostExchange(MeshHandler):
         self._receiver = LocalReceiver(
             self._node_loop, table.directory, table.coordinator, self._relay.add_outbound_message
         )
+        self._relay.listen_time = time.monotonic_ns()
         self._mesh: Mesh | None = None
         self._previous_generation = int(table.header[GENERATION])  # of the last coordinator
         # Closed nodes neither report nor resend the frames that the previous coordinator has lost.
@@ -226,7 +227,7 @@ class HostExchange(MeshHandler):
             self._rounds.receive_round(peer, record)
         elif isinstance(record, LoggedFrames):
             for descriptor in decode_chunk(record.chunk):
-                self._relay.deliver_message(descriptor)
+                self._relay.deliver_logged_message(descriptor)
         elif isinstance(record, Acknowledgement):
             self._links[peer].acknowledge_messages(record.received_count)
         else:

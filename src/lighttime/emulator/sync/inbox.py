@@ -6,7 +6,8 @@ from typing import Final
 from lighttime.emulator.node import SEQUENCE_BITS, EmulatedNode
 from lighttime.emulator.payloads import MIN_ZERO_COPY_SIZE
 from lighttime.emulator.sync.frame_log import FrameLog
-from lighttime.emulator.sync.frame_message import UNNUMBERED, MessageHeader
+from lighttime.emulator.sync.frame_message import EXPLAINED, UNNUMBERED, MessageHeader
+from lighttime.ledger.schema import LOST_IN_TRANSIT, LOST_UNSENT
 from lighttime.plan.constants import HOUR, NEVER
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.transport.connection import Connection
@@ -21,29 +22,30 @@ class Inbox:
     def __init__(self, node: EmulatedNode, log: FrameLog | None, is_paced: bool) -> None:
         self.node = node
         self.log = log
+        self.listen_time = NEVER  # `time.monotonic_ns()`; until then, messages are from `log`
         self._is_paced = is_paced
         self._frame_counts: dict[int, int] = {}  # by sender
         # Unnumbered frames arrive in the order of their emission, which follows all numbered ones.
         self._unnumbered_sequence = 1 << (SEQUENCE_BITS - 1)
-        # A heap of (earliest time, sequence number, descriptor, number of duplicate frames).
-        self._encoded: list[tuple[int, int, bytes, int]] = []
+        # A heap of (earliest time, sequence number, descriptor, duplicate count, loss cause).
+        self._encoded: list[tuple[int, int, bytes, int, int]] = []
         self._encoded_time = NEVER
 
     def get_next_time(self) -> int:
         """Return the time of the node's next event."""
         time = self.node.get_next_time()
         while time >= self._encoded_time and self._encoded:
-            _, _, descriptor, duplicate_count = heappop(self._encoded)
+            _, _, descriptor, duplicate_count, loss_cause = heappop(self._encoded)
             self._encoded_time = self._encoded[0][0] if self._encoded else NEVER
             message = memoryview(descriptor)
-            self._deliver_frames(MessageHeader(message), message, duplicate_count)
+            self._deliver_frames(MessageHeader(message), message, duplicate_count, loss_cause)
             time = self.node.get_next_time()
         return time
 
     def receive_message(self, connection: Connection, message: memoryview) -> None:
         header = MessageHeader(message)
         if header.sequence == UNNUMBERED:
-            self._deliver_frames(header, message, 0)
+            self._deliver_frames(header, message, 0, LOST_UNSENT)
             return
         if self.log is None:
             return
@@ -52,6 +54,7 @@ class Inbox:
             may_be_zero_copy = len(message) >= MIN_ZERO_COPY_SIZE and not self._is_paced
             if may_be_zero_copy and connection.is_peer_closed():
                 message = memoryview(header.descriptor)
+                header.connection_time = EXPLAINED
         if self.accept_message(header, message):
             self.log.append_descriptor(header.descriptor, header.latest_time)
 
@@ -68,16 +71,18 @@ class Inbox:
             )
         self._frame_counts[header.sender] = header.sequence + header.frame_count
         time = header.earliest_time
+        loss_cause = LOST_IN_TRANSIT if header.connection_time <= self.listen_time else LOST_UNSENT
         has_no_bytes = len(message) == header.descriptor_size and self.node.payloads.mover is None
         if time > self.node.now + _MAX_DECODED_LEAD and has_no_bytes:
-            heappush(self._encoded, (time, header.sequence, header.descriptor, duplicate_count))
+            entry = (time, header.sequence, header.descriptor, duplicate_count, loss_cause)
+            heappush(self._encoded, entry)
             self._encoded_time = min(self._encoded_time, time)
         else:
-            self._deliver_frames(header, message, duplicate_count)
+            self._deliver_frames(header, message, duplicate_count, loss_cause)
         return True
 
     def _deliver_frames(
-        self, header: MessageHeader, message: memoryview, duplicate_count: int
+        self, header: MessageHeader, message: memoryview, duplicate_count: int, loss_cause: int
     ) -> None:
         offset = header.descriptor_size
         has_payloads = len(message) > offset
@@ -88,6 +93,7 @@ class Inbox:
         for frame in header.decode_frames():
             payload: memoryview | None = None
             if frame.pieces is not None:
+                frame.pieces.loss_cause = loss_cause
                 size = measure_ranges(frame.pieces.ranges)
                 if has_payloads or not size:
                     payload = message[offset : offset + size]

@@ -5,6 +5,7 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
+from lighttime.emulator.sync.frame_message import EXPLAINED, replace_connection_time
 from lighttime.emulator.sync.node_clock import Sleeper
 from lighttime.emulator.sync.table import HAS_INPUT
 from lighttime.store.interface import MessagePart
@@ -24,6 +25,7 @@ class RetainedMessage:
         self.active_time = active_time
         self.latest_time = latest_time
         self.descriptor = descriptor
+        self.connection_time = EXPLAINED
 
 
 class Outbox:
@@ -36,6 +38,7 @@ class Outbox:
         self.retained: list[RetainedMessage] = []
         self._sleeper = sleeper
         self._routes = routes
+        self._connection_times: dict[int, int] = {}  # by process, of the latest attempt
         self._logged_times: memoryview = sleeper.table.logged_times.data
         self._trim_count = _MIN_TRIM_COUNT
         self._connection_limit = _MIN_CONNECTION_LIMIT
@@ -51,7 +54,9 @@ class Outbox:
         self.posts.append(active_time)
 
     def retain_message(self, message: RetainedMessage) -> None:
-        """Keep `message` until it is in a frame log."""
+        """Keep `message`, which was just sent or replayed, until it is in a frame log."""
+        process = self._routes[message.receiver]
+        message.connection_time = self._connection_times.get(process, EXPLAINED)
         self.retained.append(message)
         if len(self.retained) > self._trim_count:
             self.drop_logged_messages()
@@ -98,6 +103,7 @@ class Outbox:
                 self._sleeper.wake_process(process, HAS_INPUT)
 
     def _connect_process(self, process: int) -> Connection | None:
+        self._connection_times[process] = time.monotonic_ns()
         while True:
             try:
                 connection = self.sender.connect_process(process)
@@ -114,7 +120,8 @@ class Outbox:
         for message in self.retained:
             if self._routes[message.receiver] == process:
                 if connection is not None:
-                    connection.send_parts((message.descriptor,))
+                    data = replace_connection_time(message.descriptor, message.connection_time)
+                    connection.send_parts((data,))
                 active_time = active_times.get(message.receiver, message.active_time)
                 active_times[message.receiver] = min(active_time, message.active_time)
         for post in active_times.items():

@@ -7,7 +7,7 @@ from lighttime.emulator.channel import MAX_FRAME_SIZE
 from lighttime.emulator.context import NodeContext
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import FrameLog
-from lighttime.emulator.sync.frame_message import UNNUMBERED, OutboundMessage
+from lighttime.emulator.sync.frame_message import EXPLAINED, UNNUMBERED, OutboundMessage
 from lighttime.emulator.sync.inbox import Inbox
 from lighttime.emulator.sync.node_clock import NodeClock
 from lighttime.emulator.sync.outbox import Outbox, RetainedMessage
@@ -54,12 +54,16 @@ class Synchronizer:
 
     def import_state(self, state: SavedState) -> None:
         self.inbox, self._frame_counts, self.outbox.retained = state
+        self.inbox.listen_time = NEVER
+        for message in self.outbox.retained:
+            message.connection_time = EXPLAINED
 
     def join_host(self) -> None:
         directory = self.clock.table.directory
         self._receiver = LocalReceiver(
             self.loop, directory, self.node.index, self.inbox.receive_message
         )
+        self.inbox.listen_time = monotonic_ns()
         self.clock.join_host()
 
     def read_input(self) -> bool:
