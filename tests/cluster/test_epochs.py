@@ -46,6 +46,34 @@ def test_disks_are_current_after_an_epoch_that_began_without_them():
     assert (layout.epoch, layout.required_epoch, layout.lacks_replicas) == (2, 0, False)
 
 
+@pytest.mark.parametrize(
+    ("disk", "expected_epoch"),
+    [
+        (HostInventory("a", 1, 0), 0),
+        (HostInventory("a", 1, 1), 1),
+        (HostInventory("a", 0, 0), 1),  # a backup from before epoch 1
+        (HostInventory("a", 2), 1),  # the empty disk that took its name
+        (HostInventory("c", 1), 1),  # it had no replica, so the clock did not wait for it
+    ],
+)
+def test_returned_host_decides_whether_its_epoch_has_served(disk, expected_epoch):
+    layout = replace(UNMIRRORED, epoch=1, required_epoch=0)
+    for _ in range(2):
+        layout = plan_epoch(layout, [A, B], [HostInventory()] * 2, DETACHED)
+        assert layout.required_epoch == 1
+    layout = plan_epoch(layout, [A, B], [disk, HostInventory()], DETACHED)
+    assert layout.required_epoch == expected_epoch
+
+
+def test_no_backup_disproves_an_epoch_that_is_known_to_have_served():
+    layout = replace(UNMIRRORED, epoch=1, required_epoch=0)
+    seen = plan_epoch(layout, [A, B], [HostInventory()] * 2, LaunchRecord(True, True))
+    recorded = plan_epoch(layout, [A, B], [HostInventory(), HostInventory("b", 1, 1)], DETACHED)
+    for layout in (seen, recorded):
+        disks = [HostInventory("a", 1, 0), HostInventory()]
+        assert plan_epoch(layout, [A, B], disks, LaunchRecord(False, False)).required_epoch == 1
+
+
 @pytest.mark.parametrize(("has_reached_all_hosts", "expected"), [(False, 0), (True, 1)])
 def test_old_disk_of_an_upgraded_run_is_outdated_once_its_clock_was_seen(
     has_reached_all_hosts, expected

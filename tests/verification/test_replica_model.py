@@ -29,6 +29,5 @@ def test_search_finds_a_removed_rule(monkeypatch, owner, name, defect):
         list(map(check_seed, range(1000)))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unserved-epoch-required.md")
 def test_run_continues_once_the_only_witness_of_an_unserved_epoch_returns():
     check_seed(502_127)

@@ -41,6 +41,10 @@ def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[st
             )
 
 
+def _list_replica_host_names(layout: Layout) -> list[str]:
+    return [layout.get_host_name(host) for host in layout.list_replica_hosts()]
+
+
 def may_have_served(layout: Layout, inventories: list[HostInventory], record: LaunchRecord) -> bool:
     """Return False only with proof that the clock has not started in the epoch of `layout`.
 
@@ -50,7 +54,7 @@ def may_have_served(layout: Layout, inventories: list[HostInventory], record: La
         return True
     if not record.is_deployed or layout.lacks_replicas:
         return False
-    names = {layout.get_host_name(host) for host in layout.list_replica_hosts()}
+    names = set(_list_replica_host_names(layout))
     witnesses = names & {item.name for item in inventories if item.epoch == layout.epoch}
     if layout.has_identities:
         return not witnesses
@@ -66,15 +70,22 @@ def plan_epoch(
 
     Raise InputError if `hosts` omits a host that may have a node's only current replica.
     """
-    required_epoch = layout.required_epoch
+    required_epoch, fallback_epoch = layout.required_epoch, layout.fallback_epoch
+    witness_names = layout.witness_names
     if layout.speed is not None and may_have_served(layout, inventories, record):
-        required_epoch = layout.epoch
+        required_epoch, fallback_epoch = layout.epoch, required_epoch
+        is_assumed = layout.has_identities and not record.has_served
+        witness_names = _list_replica_host_names(layout) if is_assumed else []
         is_complete = record.has_reached_all_hosts or any(
             item.served_epoch >= layout.epoch for item in inventories
         )
         if not (layout.has_identities or is_complete):  # its launcher may have died meanwhile
             names = {host.name for host in layout.hosts}
             required_epoch = min([layout.epoch, *(i.epoch for i in inventories if i.name in names)])
+    if any(item.served_epoch >= required_epoch for item in inventories):
+        witness_names = []
+    elif any(item.name in witness_names and item.epoch == required_epoch for item in inventories):
+        required_epoch, witness_names = fallback_epoch, []
     nodes = range(len(layout.node_names))
     store_hosts: list[list[int]] = [[] for _ in nodes]
     mirror_hosts: list[list[int]] = [[] for _ in nodes]
@@ -96,6 +107,8 @@ def plan_epoch(
         relocate_nodes(layout, hosts, store_hosts, mirror_hosts),
         has_stores=required_epoch > NO_EPOCH,
         required_epoch=required_epoch,
+        witness_names=witness_names,
+        fallback_epoch=fallback_epoch,
         has_identities=True,
         lacks_replicas=lacks_replicas,
     )

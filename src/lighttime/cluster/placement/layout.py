@@ -43,6 +43,10 @@ class Layout(msgspec.Struct, frozen=True):
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
     has_stores: bool = False  # the clock may have started before this epoch began
     required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
+    # If no host could say whether `required_epoch` has served: the names of those that can, and the
+    # required epoch if it has not.
+    witness_names: list[str] = []
+    fallback_epoch: int = -1
     has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
     # Some node had no current replica. The clock then starts only after `run.json` records that.
     lacks_replicas: bool = False
