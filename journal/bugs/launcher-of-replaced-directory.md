@@ -9,11 +9,12 @@
 **Fix.** Each read and update by a launcher names its run, and fails if the directory holds another. The launcher then exits with 2 and
 leaves both runs alone. A `LocalHost` neither reports nor kills another run's nodes.
 
-**Remaining.** A launcher that is paused inside a download or the audit finishes writing those files before its next check. The new run's own
-collection and audit replace them, unless it has ended already.
+A launcher that was paused inside a download, an export or the audit still wrote those files by path, and deleted the new run's
+evidence. It now opens the directory once, checks the run through that descriptor, and writes below `/proc/self/fd/N`, as do its
+audit workers, every update of `run.json`, and the downloads of `recv` and `extract`. Messages name the user's path.
 
-**Cost.** None.
+Deployment and the requests to a local supervisor still use the path, directly after a check of the run.
 
-**Test.** `test_paused_launcher_leaves_the_next_run_in_its_path_alone`.
-`test_audit_writes_nothing_into_a_replaced_directory` is an expected failure for what remains, whose fix needs
-every write to go through a descriptor of the directory. That was not attempted.
+**Cost.** One `open` per poll.
+
+**Tests.** `test_paused_launcher_leaves_the_next_run_in_its_path_alone`, and `tests/cluster/test_replaced_directory.py`.

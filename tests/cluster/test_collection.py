@@ -205,19 +205,6 @@ def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     assert sorted(read_files(tmp_path / "out")) == sorted(CONTENTS)
 
 
-@pytest.mark.xfail(strict=True, reason="the audit writes by path, between two checks of the run")
-def test_audit_writes_nothing_into_a_replaced_directory(held_run, tmp_path, monkeypatch, capsys):
-    def audit_after_replacement(run_directory, *arguments):
-        shutil.copytree(run_directory.rename(tmp_path / "previous"), run_directory)
-        layout = msgspec.structs.replace(read_manifest(run_directory).layout, run_id="0" * 16)
-        update_manifest(run_directory, layout=layout)
-        return audit_run(run_directory, *arguments)
-
-    monkeypatch.setattr(launcher, "audit_run", audit_after_replacement)
-    assert "holds run" in capture_command(capsys, "stop", held_run.directory)[1]
-    assert not (held_run.directory / "summary.json").exists()
-
-
 def test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered(held_run, tmp_path):
     options = ("--endpoint", "rover", "--out", tmp_path / "out")
     held_run.run_command("stop")

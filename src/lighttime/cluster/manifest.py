@@ -1,5 +1,7 @@
 """`RUN/run.json`: the durable decisions about a run, shared by all its launchers."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final, Literal
 
@@ -9,6 +11,7 @@ from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Layout, Origin
+from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 
 MANIFEST_NAME: Final = "run.json"
@@ -60,15 +63,27 @@ def read_manifest(run_directory: Path, run_id: str | None = None) -> Manifest:
     return manifest
 
 
+@contextmanager
+def open_run(run_directory: Path, run_id: str | None) -> Iterator[tuple[Path, Manifest]]:
+    """Yield a path for writes, which never leads to a later run's directory, and the manifest."""
+    if not run_directory.is_dir():
+        read_manifest(run_directory)  # raises InputError
+    with pin_directory(run_directory) as directory:
+        yield directory, read_manifest(directory, run_id)
+
+
 def update_manifest(
     run_directory: Path, epoch: int | None = None, run_id: str | None = None, **changes: object
 ) -> Manifest:
     """Apply `changes`, unless `epoch` is given and has been superseded."""
-    with hold_file_lock(get_lock_path(run_directory, "manifest")):
-        previous = read_manifest(run_directory, run_id)
+    with (
+        pin_directory(run_directory) as directory,
+        hold_file_lock(get_lock_path(directory, "manifest")),
+    ):
+        previous = read_manifest(directory, run_id)
         if epoch not in (None, previous.layout.epoch):
             return previous
         manifest = msgspec.structs.replace(previous, **changes)
         if manifest != previous:
-            write_record(run_directory / MANIFEST_NAME, manifest)
+            write_record(directory / MANIFEST_NAME, manifest)
     return manifest

@@ -11,6 +11,7 @@ from lighttime.analysis.audit.host_records import HostRecords
 from lighttime.ledger import schema
 from lighttime.ledger.columns import LedgerError, split_host_rows
 from lighttime.plan.constants import NEVER
+from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.model import IntArray
 
 # Yields a node's records in the form of `columns.view_rows`, or raises `LedgerError`.
@@ -86,7 +87,8 @@ class SectionReader:
             if not self.row_count:
                 raise LedgerError("the ledger has no records")
         except LedgerError as error:
-            self._findings.reject_node("evidence.unreadable", self._node, str(error))
+            reason = restore_paths(str(error), "RUN")
+            self._findings.reject_node("evidence.unreadable", self._node, reason)
             last_row[1], last_row[2:] = schema.END, 0
             yield last_row[None]
         if last_row[1] != schema.END:

@@ -38,6 +38,7 @@ class Worker:
             [sys.executable, "-P", "-m", tasks.__name__],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            close_fds=False,  # the paths of tasks may be below /proc/self/fd
             process_group=0,
             env=os.environ | _WORKER_ENVIRONMENT,
         )

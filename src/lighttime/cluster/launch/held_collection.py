@@ -8,8 +8,9 @@ from pathlib import Path
 from lighttime.client.held_bundles import describe_export_damage
 from lighttime.cluster.launch.provisioning import hold_daemons
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.manifest import Manifest, RunError, get_lock_path, read_manifest
+from lighttime.cluster.manifest import Manifest, RunError, get_lock_path, open_run
 from lighttime.cluster.remote.remote_host import RemoteHost
+from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.errors import InputError
 from lighttime.transport.cluster_key import read_key
 
@@ -34,8 +35,19 @@ def fetch_held_bundles(
 
     A node's mirror supplies what its own host cannot. Return the errors of the hosts.
     """
-    manifest = read_manifest(run_directory)
-    layout, target = manifest.layout, directory or run_directory
+    with open_run(run_directory, None) as (pinned_directory, manifest):
+        lock_path = get_lock_path(pinned_directory, "audit")
+        errors = _fetch_from_hosts(manifest, nodes, directory or pinned_directory, lock_path)
+    return [
+        f"{run_directory}: cannot fetch the hosts' stores: {restore_paths(error, run_directory)}"
+        for error in dict.fromkeys(errors)
+    ]
+
+
+def _fetch_from_hosts(
+    manifest: Manifest, nodes: Iterable[int], target: Path, lock_path: Path
+) -> list[str]:
+    layout = manifest.layout
     problems: list[str] = []
     if not layout.hosts:
         return problems
@@ -49,9 +61,9 @@ def fetch_held_bundles(
             nodes_by_host[node_hosts[node]].append(node)
         for host, host_nodes in nodes_by_host.items():
             try:
-                with hold_file_lock(get_lock_path(run_directory, "audit")):
+                with hold_file_lock(lock_path):
                     reads_mirrors = node_hosts is layout.mirror_hosts
                     _fetch_from_host(manifest, host, host_nodes, target, reads_mirrors)
             except (OSError, InputError, RunError) as error:
-                problems.append(f"{run_directory}: cannot fetch the hosts' stores: {error}")
-    return list(dict.fromkeys(problems))
+                problems.append(str(error))
+    return problems

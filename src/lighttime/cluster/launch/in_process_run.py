@@ -40,10 +40,15 @@ def _read_statuses(simulation: Simulation, phase: int) -> list[NodeStatus]:
     ]
 
 
-def simulate_run(run_directory: Path, stop_requested: Event, on_status: StatusCallback) -> None:
-    """Replay from plan time 0 until the plan's end or a stop, and write RUN/ledger."""
-    manifest = read_manifest(run_directory)
-    state = HostState(run_directory, manifest.layout.run_id)
+def simulate_run(
+    run_directory: Path, directory: Path, stop_requested: Event, on_status: StatusCallback
+) -> None:
+    """Replay from plan time 0 until the plan's end or a stop, and write RUN/ledger.
+
+    `directory` is the result of `open_run(run_directory)`.
+    """
+    manifest = read_manifest(directory)
+    state = HostState(directory, manifest.layout.run_id)
     run_config = load_run_config(state.input_directory)
     with defer_interrupts():
         simulation = Simulation(run_config)
@@ -63,7 +68,7 @@ def simulate_run(run_directory: Path, stop_requested: Event, on_status: StatusCa
         ledgers = {node: [rows] for node, rows in enumerate(simulation.close())}
     read_manifest(run_directory, state.run_id)
     create_directory(state.ledger_directory)
-    retry_on_full_disk(run_directory, lambda: export_ledgers(ledgers, state.ledger_directory))
+    retry_on_full_disk(directory, lambda: export_ledgers(ledgers, state.ledger_directory))
     if state.capture_directory.exists():
         sync_tree(state.capture_directory)
     closed_nodes = _read_statuses(simulation, PHASE_CLOSED)

@@ -35,6 +35,7 @@ from lighttime.cluster.manifest import (
     Manifest,
     RunError,
     get_lock_path,
+    open_run,
     read_manifest,
     update_manifest,
 )
@@ -200,27 +201,29 @@ class Launcher:
         self, resources: contextlib.ExitStack, renew_manifest: Callable[[Manifest], Manifest]
     ) -> None:
         monitor = None
+        directory, manifest = resources.enter_context(open_run(self.run_directory, self._run_id))
         with request_stop_on_signal(self._stop_requested):
-            manifest = self._read_manifest()
             if manifest.in_process:
-                self._simulate_run()
+                self._simulate_run(directory)
             elif not manifest.is_audited:
-                deployment = self._deploy_run(renew_manifest)
+                deployment = self._deploy_run(directory, renew_manifest)
                 monitor = Monitor(
                     self.run_directory, deployment, self._stop_requested, self.on_status
                 )
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
         manifest = self._read_manifest()
-        frame_directory = HostState(self.run_directory, manifest.layout.run_id).frame_directory
+        frame_directory = HostState(directory, manifest.layout.run_id).frame_directory
         with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
             executor.submit(shutil.rmtree, frame_directory, ignore_errors=True)
-            write_record(self.run_directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
-            are_stores_unneeded = self._audit_run()
+            write_record(directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
+            are_stores_unneeded = self._audit_run(directory)
         if are_stores_unneeded and monitor is not None:
             monitor.deployment.remove_run()
 
-    def _deploy_run(self, renew_manifest: Callable[[Manifest], Manifest]) -> Deployment:
+    def _deploy_run(
+        self, directory: Path, renew_manifest: Callable[[Manifest], Manifest]
+    ) -> Deployment:
         with hold_file_lock(get_lock_path(self.run_directory, "deployment")):
             manifest = self._read_manifest()
             damage = ""
@@ -243,19 +246,19 @@ class Launcher:
             if is_deployable:
                 provisioning.deploy_run(self.run_directory, manifest, deployment)
                 if isinstance(host := deployment.hosts[0], LocalHost) and not manifest.layout.speed:
-                    host.follow_stores()
+                    host.follow_stores(directory)
             return deployment
 
-    def _simulate_run(self) -> None:
+    def _simulate_run(self, directory: Path) -> None:
         from lighttime.cluster.launch.in_process_run import simulate_run  # imports Numba
 
-        with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+        with hold_file_lock(get_lock_path(directory, "audit")):
             if not self._read_manifest().closed_nodes:
-                simulate_run(self.run_directory, self._stop_requested, self.on_status)
+                simulate_run(self.run_directory, directory, self._stop_requested, self.on_status)
 
-    def _audit_run(self) -> bool:
+    def _audit_run(self, directory: Path) -> bool:
         """Return True if this call audited the run, and found that the stores are not needed."""
-        with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+        with hold_file_lock(get_lock_path(directory, "audit")):
             manifest = self._read_manifest()
             if manifest.is_audited:
                 return False
@@ -263,8 +266,8 @@ class Launcher:
                 raise RunError("another launcher is collecting the results again")
             self.on_status(build_run_status(self.run_directory, manifest, []))
             stop_time = manifest.plan_time if manifest.plan_time < manifest.plan_end else None
-            audit = partial(audit_run, self.run_directory, self.start_time, stop_time)
-            summary = retry_on_full_disk(self.run_directory, audit)
+            audit = partial(audit_run, directory, self.start_time, stop_time)
+            summary = retry_on_full_disk(directory, audit)
             # A node that was restarted after it had closed reports no stored bytes.
             closed_nodes = [
                 msgspec.structs.replace(status, stored_bytes=node.final_storage_bytes)
@@ -275,4 +278,4 @@ class Launcher:
             )
         if not manifest.layout.hosts or not summary.has_passed or _has_custody(summary):
             return False
-        return not describe_result_damage(self.run_directory, manifest.layout)
+        return not describe_result_damage(directory, manifest.layout)

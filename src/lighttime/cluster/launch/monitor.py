@@ -21,6 +21,7 @@ from lighttime.cluster.manifest import (
     Manifest,
     RunError,
     get_lock_path,
+    open_run,
     read_manifest,
     update_manifest,
 )
@@ -95,7 +96,10 @@ class Monitor:
         self.deployment.notify_hosts(lambda _, host: host.kill_nodes(self.deployment.layout.epoch))
 
     def _advance_run(self) -> bool:
-        manifest = read_manifest(self._run_directory, self._run_id)
+        with open_run(self._run_directory, self._run_id) as (directory, manifest):
+            return self._poll_run(directory, manifest)
+
+    def _poll_run(self, directory: Path, manifest: Manifest) -> bool:
         layout = manifest.layout
         if layout.epoch != self.deployment.layout.epoch:
             self.deployment.close()
@@ -118,12 +122,12 @@ class Monitor:
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
         self._direct_hosts(manifest, statuses)
-        self._record_progress(nodes)
+        self._record_progress(directory, nodes)
         self._report_status(manifest, statuses, is_inspected)
         self._check_close_timeout(nodes)
         if is_inspected and _are_nodes_closed(nodes):
             nodes = self._poll_nodes()  # inspection clears the pids, which reveal a restart
-        return _are_nodes_closed(nodes) and self._collect_results(nodes)
+        return _are_nodes_closed(nodes) and self._collect_results(directory, nodes)
 
     def _poll_nodes(self) -> list[NodeStatus]:
         return merge_node_statuses(self.deployment.layout, self.deployment.poll_hosts())
@@ -169,7 +173,7 @@ class Monitor:
         self.deployment.synchronize_pace(statuses, is_recorded=is_recorded)
         self.deployment.notify_hosts(direct_host)
 
-    def _record_progress(self, nodes: list[NodeStatus]) -> None:
+    def _record_progress(self, directory: Path, nodes: list[NodeStatus]) -> None:
         """The snapshot supplies the progress of hosts that become unreachable or lose a disk."""
         layout = self.deployment.layout
         progress = [(node.phase, node.plan_time) for node in nodes]
@@ -177,7 +181,7 @@ class Monitor:
             self._progress, self._progress_time = progress, time.monotonic()
         if layout.hosts and time.monotonic() >= self._snapshot_time:
             self._snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
-            state = HostState(self._run_directory, layout.run_id)
+            state = HostState(directory, layout.run_id)
             state.write_snapshot(state.restore_progress(nodes))
 
     def _report_status(
@@ -212,32 +216,32 @@ class Monitor:
         """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
         return self._poll_nodes() == nodes
 
-    def _transfer_results(self) -> None:
-        self.deployment.map_hosts(lambda _, host: host.collect_results(self._run_directory))
+    def _transfer_results(self, directory: Path) -> None:
+        self.deployment.map_hosts(lambda _, host: host.collect_results(directory))
         if not self.deployment.layout.hosts:  # downloads are synced as they are written
             for name in RESULT_DIRECTORY_NAMES:
-                if (self._run_directory / name).exists():
-                    sync_tree(self._run_directory / name)
+                if (directory / name).exists():
+                    sync_tree(directory / name)
         elif self.deployment.layout.speed is not None:
-            self._claim_mailboxes()
+            self._claim_mailboxes(directory)
 
-    def _claim_mailboxes(self) -> None:
+    def _claim_mailboxes(self, directory: Path) -> None:
         """Let only one run directory serve receivers, whose acknowledgements no host learns."""
-        collector_id = read_manifest(self._run_directory).collector_id or secrets.token_hex(8)
-        update_manifest(self._run_directory, run_id=self._run_id, collector_id=collector_id)
+        collector_id = read_manifest(directory).collector_id or secrets.token_hex(8)
+        update_manifest(directory, collector_id=collector_id)
         # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
         hosts = [host for host in self.deployment.hosts if isinstance(host, RemoteHost)]
         if not all(host.claim_mailboxes(collector_id) for host in hosts):
-            directory = self._run_directory / ACKNOWLEDGED_DIRECTORY_NAME
-            create_directory(directory)
-            write_record(directory / UNKNOWN_MARKER_NAME, "another run directory collected first")
+            path = directory / ACKNOWLEDGED_DIRECTORY_NAME / UNKNOWN_MARKER_NAME
+            create_directory(path.parent)
+            write_record(path, "another run directory collected first")
 
-    def _collect_results(self, nodes: list[NodeStatus]) -> bool:
-        with hold_file_lock(get_lock_path(self._run_directory, "audit")):
+    def _collect_results(self, directory: Path, nodes: list[NodeStatus]) -> bool:
+        with hold_file_lock(get_lock_path(directory, "audit")):
             if read_manifest(self._run_directory, self._run_id).closed_nodes:
                 return True
             try:
-                retry_on_full_disk(self._run_directory, self._transfer_results)
+                retry_on_full_disk(directory, lambda: self._transfer_results(directory))
             except (OSError, RunError) as error:
                 self._export_failure_count += isinstance(error, RunError)
                 can_retry = self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT
@@ -251,7 +255,7 @@ class Monitor:
                 raise RunError(f"cannot collect the ledgers: {error}") from error
             if not self._have_nodes_stayed_closed(nodes):
                 return False
-            if damage := describe_result_damage(self._run_directory, self.deployment.layout):
+            if damage := describe_result_damage(directory, self.deployment.layout):
                 self._export_failure_count += 1
                 if self._export_failure_count < _MAX_EXPORT_FAILURE_COUNT:
                     return False

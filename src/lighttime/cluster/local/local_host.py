@@ -238,21 +238,26 @@ class LocalHost:
             )
             write_record(self.state.active_path, True)
 
-    def follow_stores(self) -> None:
+    def follow_stores(self, run_directory: Path) -> None:
         """Begin the work of `collect_results` while the nodes run."""
         from lighttime.cluster.local.results import create_exporter  # imports PyArrow
 
-        self._exporter = create_exporter(self.state)
+        self._exporter = create_exporter(HostState(run_directory, self.state.run_id))
         self._exporter.follow_stores()
 
     def collect_results(self, run_directory: Path) -> None:
-        """If a store is not the intact, closed one, restart the nodes and raise `RunError`."""
+        """If a store is not the intact, closed one, restart the nodes and raise `RunError`.
+
+        `run_directory` is a path to this host's directory, which may have been moved.
+        """
         from lighttime.cluster.local.results import create_exporter, export_results
 
+        host = LocalHost(run_directory, self.state.run_id, self._key)
         try:
-            export_results(self.state, self._exporter or create_exporter(self.state))
+            export_results(host.state, self._exporter or create_exporter(host.state))
         except StoreError as error:
-            self.reopen_nodes()
+            self._discard_supervisor()
+            host.reopen_nodes()
             raise RunError(str(error)) from error
 
     def close(self) -> None:

@@ -12,7 +12,7 @@ from lighttime.analysis.audit.run_directory import StoreExporter, describe_ledge
 from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.layout import Layout
+from lighttime.cluster.placement.layout import Assignment, Layout
 from lighttime.store import file_io
 from lighttime.store.errors import CorruptStoreError, StoreError
 
@@ -42,9 +42,15 @@ def retry_on_full_disk(directory: Path, operation: Callable[[], ResultT]) -> Res
         time.sleep(_DISK_FULL_RETRY_INTERVAL_S)
 
 
-def create_exporter(state: HostState) -> StoreExporter:
+def _require_assignment(state: HostState) -> Assignment:
     assignment = state.read_assignment()
-    assert assignment is not None
+    if assignment is None:
+        raise RunError(f"{state.directory} has no assignment")
+    return assignment
+
+
+def create_exporter(state: HostState) -> StoreExporter:
+    assignment = _require_assignment(state)
     stores = {
         node: state.get_store_directory(assignment.layout.node_names[node])
         for node in assignment.get_nodes()
@@ -81,9 +87,7 @@ def export_readable_bundles(
     """Export the client bundles of `nodes`, and leave no index for an unreadable store."""
     from lighttime.client.held_bundles import export_held_bundles, get_index_path
 
-    assignment = state.read_assignment()
-    if assignment is None:
-        raise RunError(f"{state.directory} has no assignment")
+    assignment = _require_assignment(state)
     for node in nodes:
         directory = state.get_store_directory(assignment.layout.node_names[node])
         try:
@@ -114,8 +118,7 @@ def export_results(state: HostState, exporter: StoreExporter) -> None:
 
     If a store is missing, corrupt or not the closed one, raise `StoreError`.
     """
-    assignment = state.read_assignment()
-    assert assignment is not None
+    assignment = _require_assignment(state)
     if assignment.layout.hosts:  # the exports of releases up to 0.3.0 may have filled the disk
         for path in state.directory.glob("held/*.payload"):
             path.unlink()

@@ -1,0 +1,76 @@
+"""A launcher whose run directory is replaced at any stage leaves the new one unchanged."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from lighttime.analysis.audit import run_directory as run_audit
+from lighttime.cluster.launch import in_process_run, launcher
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.local import results
+from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
+from lighttime.cluster.remote import messages
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.plan.directory_pin import pin_directory
+from lighttime.plan.errors import InputError
+from lighttime.scenario.resolve import build_run_config
+from tests.support.cluster import read_summary
+from tests.support.live_run import make_chain_scenario
+from tests.support.scenarios import make_flow
+
+SCENARIO = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth")])
+
+
+def read_tree(directory):
+    return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["moved", "deleted"])
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [
+        (messages, "receive_files"),
+        (results, "export_results"),
+        (in_process_run, "export_ledgers"),
+        (launcher, "audit_run"),
+    ],
+)
+def test_launcher_writes_nothing_into_a_replaced_directory(
+    testbed, monkeypatch, owner, name, is_deleted
+):
+    directory, previous_directory = testbed.directory / "run", testbed.directory / "previous"
+    operation, expected = getattr(owner, name), {}
+
+    def run_after_replacement(*arguments):
+        monkeypatch.setattr(owner, name, operation)
+        shutil.copytree(directory.rename(previous_directory), directory)
+        if is_deleted:
+            shutil.rmtree(previous_directory)
+        layout = msgspec.structs.replace(read_manifest(directory).layout, run_id="0" * 16)
+        update_manifest(directory, layout=layout)
+        expected.update(read_tree(directory))
+        return operation(*arguments)
+
+    hosts_file = None
+    if owner is messages:
+        hosts_file = read_hosts_file(testbed.write_hosts_file([testbed.start_daemon("host")]))
+    monkeypatch.setattr(owner, name, run_after_replacement)
+    run_config = build_run_config(SCENARIO, payload_mode="virtual")
+    with pytest.raises((InputError, RunError, OSError)) as error:
+        Launcher(directory).start_run(run_config, hosts_file, in_process=owner is in_process_run)
+    assert str(directory) in str(error.value) and "/proc/" not in str(error.value)
+    assert read_tree(directory) == expected
+    if not is_deleted:
+        assert "holds run" in str(error.value)
+        Launcher(previous_directory, on_warning=print).resume_run()
+        assert not read_summary(previous_directory)["violations"]
+
+
+def test_worker_processes_read_a_pinned_directory(tmp_path, monkeypatch):
+    run_config = build_run_config(SCENARIO, payload_mode="virtual")
+    Launcher(tmp_path / "run").start_run(run_config, in_process=True)
+    monkeypatch.setattr(run_audit, "MIN_SIZE_FOR_PROCESSES", 0)
+    with pin_directory(tmp_path / "run") as directory:
+        (tmp_path / "run").rename(tmp_path / "previous")
+        assert run_audit.summarize_run(directory).has_passed
