@@ -169,7 +169,7 @@ def test_later_bulk_bundle_must_not_overtake(
     """The bulk bundle is accepted at 5 s and delivered at 131 s."""
     events = [ATTEMPT, RECEIPT, DELIVERY]
     events.append(replace(ATTEMPT, label="e", priority="expedited", lifetime=lifetime))
-    events.append(replace(RECEIPT, label="e", creation_time=creation_time))
+    events.append(replace(RECEIPT, label="e", bundle_id="e", creation_time=creation_time))
     if delivery_time:
         events.append(replace(DELIVERY, number=2, label="e", delivery_time=delivery_time))
     violations = HistoryChecker({("bundles", SINK): events}).find_priority_violations()

@@ -15,7 +15,7 @@ from tests.support.cluster import read_summary
 from verification.history_check.checker import HistoryChecker, Violation
 from verification.history_check.faults import FaultInjector
 from verification.history_check.light_time import ArrivalBound
-from verification.history_check.priority import find_interrupted_bundles
+from verification.history_check.priority import find_reordered_bundles
 from verification.history_check.refusals import RefusalChecker
 from verification.history_check.system import System
 from verification.history_check.verdict import count_flow_repairs, is_explained_by_damage
@@ -122,9 +122,9 @@ def run_check(options: argparse.Namespace) -> dict:
         read_ledger = partial(read_columns, system.run_directory / "ledger")
         if options.full_relay:
             # On several hosts, a paced run's nodes restart with their coordinator.
-            interrupted_ids = find_interrupted_bundles(system.run_config.plan, read_ledger)
-            print(f"{len(interrupted_ids):,} bundles were on a hop during a restart", flush=True)
-            violations += checker.find_priority_violations(interrupted_ids)
+            reordered_ids = find_reordered_bundles(system.run_config, read_ledger)
+            print(f"{len(reordered_ids):,} bundles were passed after a restart", flush=True)
+            violations += checker.find_priority_violations(reordered_ids)
         violations += checker.find_violations(ArrivalBound(system.run_config).find_earliest_arrival)
         violations += [Violation("no-exception", text) for text in system.testbed.take_exceptions()]
         refusals = RefusalChecker(system.run_config, read_ledger, system.list_full_intervals)

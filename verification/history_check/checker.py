@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -128,16 +128,17 @@ class HistoryChecker:
         yield from self._check_reports(labels)
         yield from self._check_extractions()
 
-    def find_priority_violations(self, interrupted_ids: Container[str] = ()) -> Iterator[Violation]:
+    def find_priority_violations(
+        self, reordered_ids: Mapping[str, set[str]] | None = None
+    ) -> Iterator[Violation]:
         """Valid only if each route has one path, on which no segment is lost.
 
-        The expedited bundles in `interrupted_ids` needed a retransmission, and are not judged.
+        `reordered_ids` is the result of `find_reordered_bundles`.
         """
-        transits = []
+        reordered_ids = reordered_ids or {}
+        transits: dict[str, Transit] = {}  # by bundle ID
         for label, receipt in self._receipts.items():
             attempt = self._attempts[label][0]
-            if attempt.priority == "expedited" and receipt.bundle_id in interrupted_ids:
-                continue
             _, delivery = self._deliveries.get(label, [("", None)])[0]
             if delivery and not isinstance(delivery, records.Received):  # it has no plan time
                 continue
@@ -147,11 +148,19 @@ class HistoryChecker:
             if attempt.priority == "bulk" and end_time >= expiry_time - ROUNDING_TOLERANCE_S:
                 continue
             route = (attempt.source, attempt.destination)
-            transits.append(
-                Transit(receipt.creation_time, end_time, attempt.priority, label, route)
-            )
-        for expedited, bulk in find_overtaken_bundles(transits):
-            yield Violation("priority", f"{expedited} was overtaken by {bulk}")
+            transit = Transit(receipt.creation_time, end_time, attempt.priority, label, route)
+            transits[receipt.bundle_id] = transit
+        bulk_transits = {key: item for key, item in transits.items() if item.priority == "bulk"}
+        groups = [[*bulk_transits.values()]]
+        for bundle_id, transit in transits.items():
+            if transit.priority == "expedited" and bundle_id in reordered_ids:
+                bulk_ids = bulk_transits.keys() - reordered_ids[bundle_id]
+                groups.append([transit, *map(bulk_transits.get, bulk_ids)])
+            elif transit.priority == "expedited":
+                groups[0].append(transit)
+        for group in groups:
+            for expedited, bulk in find_overtaken_bundles(group):
+                yield Violation("priority", f"{expedited} was overtaken by {bulk}")
 
     def _index_events(self, endpoint: str, events: list[records.Event]) -> Iterator[Violation]:
         """Index one client's `events`, and check what depends on their order."""
