@@ -1,4 +1,5 @@
 import os
+import signal
 import subprocess
 import sys
 
@@ -10,6 +11,12 @@ from lighttime.plan.garbage_collection import reduce_garbage_collection
 reduce_garbage_collection()
 # As in the `lighttime` command; no test uses BLAS.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+# Commands inherit the signals that `nohup` or a shell's `&` ignores, and tests send them.
+if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+    signal.signal(signal.SIGHUP, lambda *_: None)  # unlike SIG_IGN, `exec` resets a handler
+if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # Hypothesis's deadline and its health checks depend on wall time.
 settings.register_profile(

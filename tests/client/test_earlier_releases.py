@@ -1,11 +1,11 @@
 """Run directories of earlier releases with client bundles in custody; see data/write_runs.py."""
 
-import tarfile
 from pathlib import Path
 
 import pytest
 
 from tests.client.test_send_recv import read_files
+from tests.support.archives import extract_archive
 from tests.support.cluster import Testbed, read_summary
 from tests.support.commands import capture_command
 
@@ -16,8 +16,7 @@ AT_RELAY = ["fragmented", *map(str, range(300))]
 @pytest.fixture(params=["version-1-runs.tar.xz", "version-2-runs.tar.xz"])
 def fetch_files(request, tmp_path, capsys):
     """Unpack the runs. Return a function that checks the files which a command saves."""
-    with tarfile.open(Path(__file__).parent / "data" / request.param) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(Path(__file__).parent / "data" / request.param, tmp_path)
 
     def fetch_files(run_name, command, expected_names):
         options = ["--endpoint", "earth:7"] if command == "recv" else []

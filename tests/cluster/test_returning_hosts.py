@@ -3,7 +3,6 @@
 import json
 import shutil
 import signal
-import tarfile
 from pathlib import Path
 
 import pytest
@@ -11,6 +10,7 @@ import pytest
 from lighttime.client import Client
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.archives import extract_archive
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.scenarios import both_ways, make_scenario
 from tests.support.stores import flip_byte
@@ -54,8 +54,9 @@ class Cluster:
     def unpack_run(self, name):
         """Restore a run of an earlier release, whose processes were killed on hosts a and b."""
         directory = self.testbed.directory
-        with tarfile.open(Path(__file__).parent / "data/interrupted-mirrored-runs.tar.xz") as file:
-            file.extractall(directory / "archive", filter="data")
+        extract_archive(
+            Path(__file__).parent / "data/interrupted-mirrored-runs.tar.xz", directory / "archive"
+        )
         for path in (directory / "archive" / name).iterdir():
             path.rename(directory / path.name)
         shutil.rmtree(directory / "archive")

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import getpass
 import os
+import pwd
 import random
 import shutil
 import socket
@@ -161,7 +162,10 @@ def drop_incoming_packets(descriptor):
     program = struct.pack("HP", 1, ctypes.addressof(instruction))
     with socket.socket(fileno=os.dup(descriptor)) as stream:
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-        stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        try:
+            stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        except PermissionError:
+            pytest.skip("this kernel requires CAP_NET_ADMIN for a filter on a TCP socket")
 
 
 def test_endpoint_is_released_when_its_receiver_is_unreachable(testbed, scenario_directory):
@@ -203,6 +207,8 @@ def ssh_options(testbed, tmp_path):
     sshd = shutil.which("sshd", path=f"{os.environ['PATH']}:/usr/sbin")
     if not sshd or not shutil.which("ssh"):
         pytest.skip("OpenSSH's client and server are not installed")
+    if Path(pwd.getpwuid(os.getuid()).pw_shell).name in ("nologin", "false"):
+        pytest.skip("this account has no login shell")
     for name in ("host_key", "user_key"):
         subprocess.run(
             ["ssh-keygen", "-qN", "", "-t", "ed25519", "-f", tmp_path / name], check=True
