@@ -1,4 +1,4 @@
-# Files waited for a large pass beside idle small ones (partly open)
+# Files waited for a large pass beside idle small ones
 
 - **Found by:** an independent tester of 3ea0a05, clients part (case
   `clients2-fragments-sized-for-one-pass`).
@@ -7,15 +7,13 @@
   contacts.
 - **Fix:** It keeps that size only if its passes carry the submission and the source's stored
   bytes, or number 16, or if smaller passes cannot carry the rest.
-- **Still open:** A source never fragments again, so a submission waits if its large passes are
-  lost (`--lost`), withdrawn or filled by other nodes' traffic. Fragmentation of bundles in custody
-  was not attempted.
+  Bundles whose large passes are then lost take the small ones too (bundles-larger-than-passes.md).
 - **Failed attempts:** Leaving the largest pass out, in case it is lost, gave every file tiny
   fragments, and 87 of 150 files arrived without any fault
   (`clients3-small-fragments-overflow-large-pass`, by an independent tester of ab4fc20). Requiring
   the small passes to carry the stored bytes too left two such files, and 100 of 150 arrived
-  through a 20 MB relay; why was not traced. Both were undone.
+  through a 20 MB relay (relay-share-strands-backlog.md). Both were undone.
 - **Cost:** Two or more route searches per submission above 512 bytes, instead of one, and smaller
   fragments in such plans.
-- **Test:** `test_files_that_miss_the_wide_passes_take_short_ones`, whose last case is an expected
-  failure, and `test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass`.
+- **Test:** `test_files_that_miss_the_wide_passes_take_short_ones` and
+  `test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass`.

@@ -97,9 +97,7 @@ def test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass():
     ("pass_count", "is_lost", "file_count"),
     [
         (2, False, 6),
-        pytest.param(
-            1, True, 1, marks=pytest.mark.xfail(strict=True, reason="no fragmentation afterwards")
-        ),
+        (1, True, 1),
     ],
 )
 def test_files_that_miss_the_wide_passes_take_short_ones(tmp_path, pass_count, is_lost, file_count):

@@ -7,9 +7,7 @@ from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_fault, make_flow
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the bundles get no route")
-
-END_S = 60_000
+END_S = 40_000
 SIZE = 900_000
 
 
@@ -92,7 +90,7 @@ def test_small_bundles_on_a_slow_link_keep_no_backlog_from_a_relay_with_space():
 
 
 def test_late_pass_for_a_few_bundles_keeps_no_backlog_from_a_relay_with_space():
-    contacts = both_ways("rover", "earth", 40_000, 40_010, 1e6)
+    contacts = both_ways("rover", "earth", 35_000, 35_010, 1e6)
     contacts += both_ways("rover", "relay", 24_000, 24_100, 2e6)
     contacts += both_ways("relay", "earth", 30_000, END_S, 2e6)
     flows = [make_flow("rover", "earth", count=150, size=100_000)]

@@ -154,7 +154,8 @@ def test_submissions_after_a_plan_update_are_fragmented_for_its_passes(crashes, 
 def test_replay_of_check_does_not_foresee_a_plan_update():
     flow = make_flow("a", "b", size=800_000, start=3000, priority=EXPEDITED)
     updates = [(3600, make_hourly_passes(8000))]
-    scenario = make_scenario(make_hourly_passes(2e6), [flow], plan_updates=updates)
+    options = {"plan_updates": updates, "settings": ["routing.algorithm=sabr"]}  # spans no passes
+    scenario = make_scenario(make_hourly_passes(2e6), [flow], **options)
     expected_size = RecordedRun(build_run_config(scenario)).sum_field(schema.DELIVER, "size")
     arguments = scenario.plan, scenario.settings, scenario.revisions
     assert measure_delivered_size(*arguments) == expected_size == 0

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from bisect import bisect_left
+from heapq import heapify, heappop, heappush
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -24,7 +25,7 @@ from lighttime.plan.constants import EXPEDITED, NEVER, SECOND
 from lighttime.protocol.custody.custodian import Custodian
 from lighttime.protocol.custody.holdings import BundleRange, RangeList
 from lighttime.protocol.delivery import Delivery
-from lighttime.protocol.forwarding.forwarder import Forwarder, record_queueing
+from lighttime.protocol.forwarding.forwarder import Forwarder, get_routing_order, record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, HopQueue
 from lighttime.protocol.forwarding.planned_queue import (
     PlannedQueue,
@@ -39,6 +40,7 @@ from lighttime.protocol.routing.interface import Router, RouterContext
 from lighttime.protocol.routing.outages import Outage
 from lighttime.protocol.routing.route import Volume
 from lighttime.protocol.routing.route_estimate import RouteEstimate
+from lighttime.protocol.routing.spanning import SpanningRouter
 from lighttime.protocol.timers import Timer, round_up
 
 _MAX_DEFERRED_SIZE: Final = 256_000  # of one range; more could leave a link idle
@@ -65,6 +67,7 @@ class ClassForwarder(Forwarder):
     ) -> None:
         super().__init__(custodian, delivery, routing, router)
         self._balanced = router
+        self._spanning = SpanningRouter(router)
         router.clock = self.context
         self.outages = router.outages
         self._queues: dict[int, PlannedQueue] = {}  # by `_get_key`
@@ -112,7 +115,15 @@ class ClassForwarder(Forwarder):
             context.set_timer(self._wake_up, time)
 
     def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
-        return self._get_estimate(bundle_range).find_next_hop(self.context.now, bundle_range)
+        now, holding, expiry = self.context.now, bundle_range.holding, bundle_range.expiry
+        next_hop, arrival = self._get_estimate(bundle_range).find_next_hop(now, bundle_range)
+        is_late = arrival > min(expiry, NEVER - 1)
+        if is_late and self._spanning.find_earliest_arrival(now, holding, expiry) < NEVER:
+            size, previous_hop = bundle_range.encoded_size, bundle_range.previous_hop
+            route = self._spanning.find_route(now, holding, size, previous_hop, expiry)
+            if route is not None:
+                return route.next_hop, route.arrival
+        return next_hop, arrival
 
     def _get_estimate(self, bundle_range: BundleRange) -> RouteEstimate:
         now = self.context.now
@@ -144,7 +155,8 @@ class ClassForwarder(Forwarder):
         now = self.context.now
         if self.outages.add_outage(now, outage):
             self._estimates.clear()
-            if self._balanced.reservations:
+            if self._balanced.reservations or self._spanning.busy_times:
+                self._spanning = SpanningRouter(self._balanced)
                 self._submit_bound_ranges()
             for queue in self._queues.values():
                 if queue.depends_on(outage.sender, outage.receiver):
@@ -167,6 +179,7 @@ class ClassForwarder(Forwarder):
             queue.request_plan(self.context.now, QUEUED_RETRY)
         router.outages = self.outages
         self._balanced = router
+        self._spanning = SpanningRouter(router)
         router.clock = self.context
         self._deferral_end = 0
         self._estimates.clear()
@@ -468,10 +481,62 @@ class ClassForwarder(Forwarder):
             self._record_arrival(bundle_range, assignment, assignment.arrival, reason)
 
     def _record_unroutable(self) -> None:
-        unroutable = self._schedule.unroutable
-        for bundle_range in unroutable:
+        if not self._schedule.unroutable:
+            return
+        unroutable, self._schedule.unroutable = self._schedule.unroutable, []
+        for bundle_range in self._bind_spanning(unroutable):
             record_queueing(bundle_range, -1, 0, HELD_NO_ROUTE)
             previous = bundle_range.find_joinable()
             if previous is not None:
                 previous.join(bundle_range)
-        unroutable.clear()
+
+    def _bind_spanning(self, ranges: list[BundleRange]) -> list[BundleRange]:
+        """Queue the bundles that arrive in time if blocks span passes, and return the others."""
+        deadline = max([bundle_range.get_last_expiry() for bundle_range in ranges])
+        arrivals: dict[tuple[int, bool], int] = {}
+        candidates = RangeList(STATE_NO_ROUTE, -1)
+        others: list[BundleRange] = []
+        for bundle_range in ranges:
+            holding = bundle_range.holding
+            is_divisible = holding.encoded_size > self._balanced.segment_size
+            key = self._get_key(bundle_range, -1, False), is_divisible
+            if key not in arrivals:
+                arrivals[key] = self._spanning.find_earliest_arrival(
+                    self.context.now, holding, deadline
+                )
+            if (
+                bundle_range.owner is self._unroutable
+                and arrivals[key] <= min(NEVER - 1, bundle_range.get_last_expiry())
+                and self._can_store(holding.destination, holding)
+            ):
+                bundle_range.move_to(candidates)
+            else:
+                others.append(bundle_range)
+        for bundle_range in candidates.list_ranges():
+            if bundle_range.owner is candidates:
+                bundle_range.holding.expand_ranges()
+        ranges = candidates.list_ranges()
+        for bundle_range in ranges:
+            bundle_range.move_to(self._unroutable)
+        return others + self._bind_submissions(ranges)
+
+    def _bind_submissions(self, ranges: list[BundleRange]) -> list[BundleRange]:
+        """Route `ranges` by submission, and return those that are not bound."""
+        late: list[BundleRange] = []
+        heap = [(get_routing_order(item), index) for index, item in enumerate(ranges)]
+        heapify(heap)
+        while heap:
+            order = heap[0][0]
+            fragments: list[BundleRange] = []
+            while heap and heap[0][0][:4] == order[:4]:
+                fragments.append(ranges[heappop(heap)[1]])
+            decision = self._spanning.route_submissions(self.context.now, fragments)
+            for fragment in fragments:
+                if fragment.count > decision.count:
+                    ranges.append(fragment.split(decision.count))
+                    heappush(heap, (get_routing_order(ranges[-1]), len(ranges) - 1))
+                if decision.has_route():
+                    self.bind_range(fragment, decision, QUEUED_RETRY)
+                else:
+                    late.append(fragment)
+        return late

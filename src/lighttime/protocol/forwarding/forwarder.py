@@ -34,7 +34,7 @@ def record_queueing(bundle_range: BundleRange, peer: int, arrival: int, reason: 
     )
 
 
-def _get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
+def get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, int]:
     holding = bundle_range.holding
     created = bundle_range.expiry - holding.lifetime
     return -holding.priority, created, holding.stream, bundle_range.first, holding.offset
@@ -42,7 +42,7 @@ def _get_routing_order(bundle_range: BundleRange) -> tuple[int, int, int, int, i
 
 def sort_for_routing(ranges: list[BundleRange]) -> list[BundleRange]:
     """Return `ranges` by priority and then by age."""
-    return sorted(ranges, key=_get_routing_order)
+    return sorted(ranges, key=get_routing_order)
 
 
 class Lapse(Timer):

@@ -116,6 +116,8 @@ class ClassPlan:
             route = self._find_route(bundle, expiry)
         if self.allocations and self.allocations[-1].basis == BASIS_QUOTA:
             self._offer_earliest_route()
+        elif self.allocations and route is None and self._offset < queue.size:
+            self._offer_remainder()
         self.valid_until = min(self.valid_until, finder.valid_until)
         while queue.size and not self.allocations:
             self._quotas, self._may_search = [], False
@@ -325,6 +327,24 @@ class ClassPlan:
         ):
             return
         allocation = Allocation(route, head, head.expiry, queue.size, BASIS_SPARE)
+        allocation.is_excess = True
+        self.allocations.append(allocation)
+
+    def _offer_remainder(self) -> None:
+        """Let the bundles that have no other route exceed this node's share of a relay's storage.
+
+        `_allocate_late` permits that only for the head, which may be waiting for a slower route.
+        """
+        route = self.finder.full_relay_route
+        if route is None or route.next_hop in self.full_hops:
+            return
+        bundle, expiry = self._find_bundle(self._offset)
+        route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
+        if route.arrival > min(expiry, NEVER - 1) or not route.can_carry(bundle):
+            return
+        size = self._queue.size - self._offset
+        allocation = Allocation(route, bundle, expiry, size, BASIS_DEADLINE)
+        allocation.min_expiry = max(route.arrival, bundle.queue_key)
         allocation.is_excess = True
         self.allocations.append(allocation)
 

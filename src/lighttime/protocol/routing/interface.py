@@ -21,6 +21,7 @@ BASIS_NEIGHBOR_FULL: Final = 8
 BASIS_NEIGHBOR_SILENT: Final = 9
 BASIS_FRAGILE: Final = 10
 BASIS_RELAY_FULL: Final = 11
+BASIS_SPANNING: Final = 12
 BASIS_DESCRIPTIONS: Final = (
     "the router gave no reason",
     "it had the earliest projected arrival",
@@ -34,6 +35,7 @@ BASIS_DESCRIPTIONS: Final = (
     "the next hop of a better route was silent or had an announced outage",
     "a better route could miss a contact, after which none would have been timely",
     "this node's earlier bundles were projected to fill a relay of a better route",
+    "no timely route had passes that carry it whole, so its block spans several",
 )
 
 

@@ -69,6 +69,7 @@ class Route:
         self.arrival = NEVER  # of the first bundle
         self.size = 0  # of that bundle
         self.relay_capacity = UNLIMITED  # the bytes for which its relays have storage
+        self.has_full_relay = False  # this node has booked its whole share of one
         self.quota: Quota | None = None  # then `hops` has only the first
         self.onward_limit = NEVER  # with a quota: the departure limit of the earliest whole route
 
@@ -125,7 +126,8 @@ class Route:
                 return has_delay
             time += hop.latency
         self.arrival = time
-        return self._project_storage(ready_times) or has_delay
+        self.has_full_relay = self._project_storage(ready_times)
+        return self.has_full_relay or has_delay
 
     def _project_storage(self, ready_times: dict[int, int]) -> bool:
         """Set `relay_capacity`. Return whether a relay is full, and add when it has space."""

@@ -1,0 +1,19 @@
+# A bundle was stranded once its large passes were lost
+
+- **Found by:** an independent tester of 3ea0a05, clients part (`clients2-fragments-sized-for-one-pass --lost`).
+  A developer then showed it for flows, at relays and after plan updates.
+- **Symptom:** Bundles of 900 kB waited for a route until the plan's end, beside idle passes of 480 kB.
+- **Cause:** A route needed a pass that carries the whole bundle, and nothing is fragmented twice.
+- **Fix:** LTP already resumes a block in the next pass. `balanced` now gives a bundle without a route
+  the earliest route on which its blocks span passes. It books those links, so that it starts only
+  submissions that can complete. `cgr` and `sabr` keep their rule, as models of other software.
+- **Failed attempts:** Fragmenting for the smallest pass lost data (fragments-sized-for-one-pass.md).
+  Fragmentation in custody was examined, not built: a copy that was sent into an outage may have
+  arrived, so reassembly, the stores and the audit would all need overlapping fragments.
+- **Cost:** One more route search per class whose bundles lose their route, and a slower one per
+  submission that may span passes. Such a block reserves storage at its receiver until it ends.
+  With relay-share-strands-backlog.md, on 1,015 random plans, most of them with lost large passes:
+  16 deliver over 5% of their bytes more than dd7be1a, and 3 less, all because of that other fix.
+  Against 8896c97, 73 deliver more and 12 less; 10 of those deliver the same as with dd7be1a or more.
+- **Test:** `tests/protocol/test_spanning_routes.py`, and the last case of
+  `test_files_that_miss_the_wide_passes_take_short_ones`.
