@@ -1,10 +1,12 @@
-# An upgraded `recv` repeats the moved files of a killed one
+# An upgraded `recv` repeated the moved files of a killed one
 
 - **Found by:** an independent tester of 3ea0a05, clients part.
 - **Symptom:** A `recv` of 0.3.0 or earlier is killed before its acknowledgement, and its files are
   moved out of the directory. After the upgrade, `recv` saves them again.
 - **Cause:** Those releases left only a staged file with a second link. A hard-link backup of a file
   that was staged but never saved leaves exactly the same (recv-link-count.md).
-- **Fix:** Open: the directory cannot tell the two apart, and a repetition is better than a loss.
-  Finishing the killed `recv` before the upgrade avoids it.
-- **Test:** `test_moved_file_of_an_earlier_release_is_not_repeated`, an expected failure
+- **Fix:** The directory cannot tell the two apart, so `recv` refuses, as in
+  repeated-file-without-rename-flag.md. It does so only when such a bundle is received again.
+- **Cost:** The user must delete or move the copies, also after a hard-link backup.
+- **Test:** `test_moved_file_of_an_earlier_release_is_not_repeated`,
+  `test_acknowledged_file_of_an_earlier_release_needs_no_decision`.

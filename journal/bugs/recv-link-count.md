@@ -10,7 +10,8 @@
 - **Fix:** A lock admits one process per run ID, endpoint and directory. A staged name is listed durably
   and then renamed, so "listed and absent" means saved. Where `renameat2` cannot refuse to replace, as
   on NFS, the file is linked and unlinked; a kill between the two is recognized by the inode, unless the
-  file was also removed meanwhile. That also covers what 0.3.0 left.
+  file was also removed meanwhile. That also covers what 0.3.0 left. For a removed file, see
+  repeated-file-without-rename-flag.md.
 - **Failed attempts:** None.
 - **Cost:** Three more syncs per batch: a single small file takes 9 ms instead of 3 ms on a busy VM, and
   a batch of 2,048 the same 0.28 s.

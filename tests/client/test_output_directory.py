@@ -18,6 +18,7 @@ from lighttime.client.held_bundles import (
     load_held_bundles,
 )
 from lighttime.client.output_directory import OutputDirectory
+from lighttime.plan.errors import InputError
 from lighttime.protocol.bp.header import list_header_fields
 from tests.client.test_send_recv import SimulatedKill, read_files
 from tests.support.cluster import TIMEOUT_S
@@ -78,6 +79,19 @@ def copy_without_links(directory, tmp_path):
     return [path.name for path in directory.glob("[!.]*")]
 
 
+def keep_files(directory, tmp_path):
+    return [path.name for path in directory.glob("[!.]*")]
+
+
+def resolve_uncertain_files(directory, received_names):
+    """Do what the error message asks of the user."""
+    for path in directory.glob(".lighttime-*-uncertain/*"):
+        if path.read_text() in received_names:
+            path.unlink()
+        else:
+            path.rename(directory / path.name)
+
+
 def refuse_rename_flag(*_):
     ctypes.set_errno(errno.EINVAL)
     return -1
@@ -85,17 +99,20 @@ def refuse_rename_flag(*_):
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 @pytest.mark.parametrize(
-    ("change_directory", "has_rename_flag"),
+    ("change_directory", "has_rename_flag", "expected_refusal_count"),
     [
-        (consume_files, True),
-        (link_snapshot, True),
-        (copy_without_links, True),
-        (link_snapshot, False),
+        (consume_files, True, 0),
+        (link_snapshot, True, 0),
+        (copy_without_links, True, 0),
+        (keep_files, False, 0),
+        (consume_files, False, len(BUNDLES)),  # killed directly after each link
+        (link_snapshot, False, len(BUNDLES)),  # killed directly before each link
     ],
 )
 def test_kill_at_any_system_call_repeats_and_skips_nothing(
-    tmp_path, monkeypatch, change_directory, has_rename_flag
+    tmp_path, monkeypatch, change_directory, has_rename_flag, expected_refusal_count
 ):
+    refusal_count = 0
     if not has_rename_flag:
         monkeypatch.setattr(
             output_directory, "_libc", SimpleNamespace(renameat2=refuse_rename_flag)
@@ -106,20 +123,19 @@ def test_kill_at_any_system_call_repeats_and_skips_nothing(
         was_killed = save_until_killed(directory, call_count)
         names = change_directory(directory, tmp_path)
         with OutputDirectory(directory, "mailbox") as output:
+            try:
+                names += save_bundles(output)
+            except InputError:
+                refusal_count += 1
+        resolve_uncertain_files(directory, names)
+        with OutputDirectory(directory, "mailbox") as output:
             assert sorted(names + save_bundles(output)) == list(CONTENTS)
             output.forget_bundles(BUNDLES)
         assert read_files(directory).items() <= CONTENTS.items()
         if not was_killed:
             break
     assert call_count > 10
-
-
-@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-@pytest.mark.xfail(strict=True, reason="a link that was removed looks like one that was never made")
-def test_kill_repeats_no_removed_file_without_the_rename_flag(tmp_path, monkeypatch):
-    test_kill_at_any_system_call_repeats_and_skips_nothing(
-        tmp_path, monkeypatch, consume_files, has_rename_flag=False
-    )
+    assert refusal_count == expected_refusal_count
 
 
 @pytest.mark.parametrize("stem", ["é" * 125, "a" + "€" * 83, "😀" * 62])
@@ -152,14 +168,35 @@ def test_staged_files_of_an_earlier_release_show_what_was_saved(tmp_path):
     assert read_files(tmp_path) == CONTENTS
 
 
-@pytest.mark.xfail(strict=True, reason="a hard-link backup of an unsaved file looks the same")
-def test_moved_file_of_an_earlier_release_is_not_repeated(tmp_path):
+@pytest.fixture
+def upgraded_directory(tmp_path):
+    """The staged file of "aaaa" from 0.3.0 has a link elsewhere: the saved file, or a backup."""
     prefix = f".lighttime-{hashlib.sha256(b'/run/ipn:1.1').hexdigest()[:16]}"
     (tmp_path / "out").mkdir()
     (tmp_path / "moved").write_bytes(b"aaaa")
     (tmp_path / f"out/{prefix}-1-1.000000000").hardlink_to(tmp_path / "moved")
-    with OutputDirectory(tmp_path / "out", "mailbox", "/run/ipn:1.1") as output:
-        assert save_bundles(output) == ["bbbb"]
+    return tmp_path / "out"
+
+
+@pytest.mark.parametrize("received_names", [["aaaa"], []])
+def test_moved_file_of_an_earlier_release_is_not_repeated(upgraded_directory, received_names):
+    for _ in range(2):
+        with (
+            OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output,
+            pytest.raises(InputError, match="such as aaaa, that a killed process may have saved"),
+        ):
+            save_bundles(output)
+    resolve_uncertain_files(upgraded_directory, received_names)
+    with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
+        assert received_names + save_bundles(output) == list(CONTENTS)
+        output.forget_bundles(BUNDLES)
+    assert not list(upgraded_directory.glob(".*"))
+
+
+def test_acknowledged_file_of_an_earlier_release_needs_no_decision(upgraded_directory):
+    with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
+        output.forget_acknowledged(1)
+    assert not list(upgraded_directory.iterdir())
 
 
 @pytest.fixture(scope="module")

@@ -4,6 +4,9 @@ A payload is synced under a hidden staging name. That name is then added to a du
 file is renamed, which is atomic and never replaces a file. A name that is listed but absent
 therefore shows that its bundle was saved, whatever has become of the file since. The name stays
 listed until the node has the acknowledgement. A lock admits one process per mailbox.
+
+Without that kind of rename, and in releases up to 0.3.0, the file is linked instead. If a kill
+follows and the directory lacks the link, the user must decide whether the bundle was saved.
 """
 
 import ctypes
@@ -13,6 +16,7 @@ import hashlib
 import itertools
 import os
 import re
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -23,7 +27,8 @@ from typing import Final
 from lighttime.client.conversion import MAX_NAME_SIZE
 from lighttime.client.errors import CorruptPayloadError, EndpointBusyError
 from lighttime.client.model import Bundle
-from lighttime.plan.file_system import attribute_errors, replace_file
+from lighttime.plan.errors import InputError
+from lighttime.plan.file_system import attribute_errors, replace_file, sync_path
 from lighttime.store.file_io import create_directory, start_writeback
 
 STAGING_PREFIX: Final = ".lighttime-"
@@ -32,6 +37,7 @@ MIN_SYNCFS_COUNT: Final = 32
 _MAX_EXTENSION_SIZE: Final = 32
 _UNSAFE_CHARACTERS: Final = re.compile(r"[/\x00-\x1f\x7f-\x9f]")
 _RENAME_NOREPLACE: Final = 1
+_CLOCK_POLL_SECONDS: Final = 0.001
 _libc: Final = ctypes.CDLL(None, use_errno=True)
 
 ChunkReader = Callable[[Bundle], Iterable[bytes | memoryview]]
@@ -83,16 +89,10 @@ def _hold_lock_file(path: Path) -> Iterator[None]:
                 return
 
 
-def _rename_exclusively(directory_fd: int, source: str, target: str) -> None:
-    """Rename `source`, or raise FileExistsError if `target` exists."""
-    arguments = directory_fd, os.fsencode(source), directory_fd, os.fsencode(target)
-    if not _libc.renameat2(*arguments, _RENAME_NOREPLACE):
-        return
-    if (error_number := ctypes.get_errno()) != errno.EINVAL:
-        raise OSError(error_number, os.strerror(error_number))
-    # NFS lacks the flag.
-    os.link(source, target, src_dir_fd=directory_fd, dst_dir_fd=directory_fd)
-    os.unlink(source, dir_fd=directory_fd)
+def _may_have_been_linked(path: Path) -> bool:
+    """A link changes the inode, also if it is removed again. So does a backup."""
+    status = path.lstat()
+    return status.st_nlink > 1 or status.st_ctime_ns != status.st_mtime_ns
 
 
 class OutputDirectory(AbstractContextManager["OutputDirectory"]):
@@ -107,16 +107,21 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self._prefix = _get_prefix(mailbox_name)
         self._list_path = directory / f"{self._prefix}saved"
         self._partial_path = directory / f"{self._prefix}partial"
+        self._linking_path = directory / f"{self._prefix}linking"  # names the latest linked file
+        # Has the staged files that may have been saved. Their names are listed.
+        self._uncertain_directory = directory / f"{self._prefix}uncertain"
         self._candidates: dict[str, Iterator[str]] = {}  # for the names that have collided
         self._sync_error = 0
         with ExitStack() as resources:
             self._fd = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
             resources.callback(os.close, self._fd)
             resources.enter_context(_hold_lock_file(directory / f"{self._prefix}lock"))
-            if earlier_name:
-                for path in list(directory.glob(f"{_get_prefix(earlier_name)}*")):
-                    path.rename(directory / f"{self._prefix}{path.name[len(self._prefix) :]}")
             self._saved_names = self._read_list()  # the staging names of unacknowledged files
+            if earlier_name:
+                earlier_paths = list(directory.glob(f"{_get_prefix(earlier_name)}*"))
+                self._resolve_linked_files(earlier_paths)
+                for path in earlier_paths:
+                    path.unlink(missing_ok=True)
             self._discard_staged_files()
             self._resources = resources.pop_all()
         # Creating, syncing and renaming files take similar times, so batches overlap in them.
@@ -141,6 +146,7 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self, bundles: list[Bundle], read_chunks: ChunkReader
     ) -> Future[list[SaveResult]]:
         """Start to save durably. `read_chunks` is called before the return, for absent payloads."""
+        self._check_uncertain_files(bundles)
         stage_bundles = partial(self._stage_bundles, bundles, read_chunks)
         if all(len(bundle.payload) == bundle.size for bundle in bundles):
             get_results = self._stager.submit(stage_bundles).result
@@ -151,22 +157,62 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         """Finish saved bundles that cannot be received again."""
         self._saved_names.difference_update(list(map(self._get_staging_name, bundles)))
 
-    def _discard_staged_files(self) -> None:
-        """Remove the staged files, once the list has only the names of saved bundles."""
-        staged_paths = list(self.path.glob(f"{self._prefix}[0-9]*"))
-        self._saved_names -= {path.name for path in staged_paths}
-        # A process may have been killed between a link and an unlink.
-        if linked_paths := [path for path in staged_paths if path.lstat().st_nlink > 1]:
-            paths = (p for p in self.path.iterdir() if not p.name.startswith(STAGING_PREFIX))
-            inodes = set()
-            for path in paths:
+    def _check_uncertain_files(self, bundles: list[Bundle]) -> None:
+        if not self._uncertain_directory.exists():
+            return
+        for bundle in bundles:
+            name = self._get_staging_name(bundle)
+            if name in self._saved_names and (self._uncertain_directory / name).exists():
+                raise InputError(
+                    f"{self._uncertain_directory} has copies of files, such as "
+                    f"{choose_file_name(bundle)}, that a killed process may have saved before they "
+                    "were moved or deleted. Delete the copies of those that you have received, "
+                    f"move the others to {self.path} to receive them again, and repeat the command"
+                )
+
+    def _resolve_linked_files(self, paths: list[Path]) -> None:
+        """List those staged `paths` that may have been linked, and delete or set aside each."""
+        names = {
+            path: f"{self._prefix}{path.name[len(self._prefix) :]}"
+            for path in paths
+            if _may_have_been_linked(path)
+        }
+        if not names:
+            return
+        inodes = set()
+        for path in self.path.iterdir():
+            if not path.name.startswith(STAGING_PREFIX):
                 with suppress(FileNotFoundError):
                     inodes.add(path.lstat().st_ino)
-            self._saved_names |= {p.name for p in linked_paths if p.lstat().st_ino in inodes}
+        self._saved_names.update(names.values())
+        self._write_list(self._saved_names)
+        for path, name in names.items():
+            if path.lstat().st_ino in inodes:
+                path.unlink()
+            else:
+                create_directory(self._uncertain_directory)
+                path.rename(self._uncertain_directory / name)
+                sync_path(self._uncertain_directory)
+
+    def _discard_staged_files(self) -> None:
+        """Remove the staged files, once the list has only the names of saved bundles."""
+        if self._linking_path.exists():
+            path = self.path / self._linking_path.read_text()
+            self._resolve_linked_files([path] if path.is_file() else [])
+            self._linking_path.unlink()
+        staged_paths = list(self.path.glob(f"{self._prefix}[0-9]*"))
+        self._saved_names -= {path.name for path in staged_paths}
         if self._saved_names != self._read_list():  # on a full disk, a write would fail
             self._write_list(self._saved_names)
+        staged_paths += [
+            path
+            for path in self._uncertain_directory.glob("*")
+            if path.name not in self._saved_names
+        ]
         for path in (*staged_paths, self._partial_path):
             path.unlink(missing_ok=True)
+        with suppress(OSError):  # it is absent or not empty
+            self._uncertain_directory.rmdir()
 
     def _read_list(self) -> set[str]:
         return set(self._list_path.read_text().split() if self._list_path.exists() else ())
@@ -243,12 +289,28 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
             os.close(fd)
         return True
 
+    def _rename_exclusively(self, source: str, target: str) -> None:
+        """Rename `source`, or raise FileExistsError if `target` exists."""
+        arguments = self._fd, os.fsencode(source), self._fd, os.fsencode(target)
+        if not _libc.renameat2(*arguments, _RENAME_NOREPLACE):
+            return
+        if (error_number := ctypes.get_errno()) != errno.EINVAL:
+            raise OSError(error_number, os.strerror(error_number))
+        # NFS lacks the flag. The link must get another timestamp than the last write.
+        write_time = os.stat(source, dir_fd=self._fd).st_mtime_ns
+        self._linking_path.write_text(source)
+        while self._linking_path.stat().st_mtime_ns == write_time:
+            time.sleep(_CLOCK_POLL_SECONDS)
+            self._linking_path.touch()
+        os.link(source, target, src_dir_fd=self._fd, dst_dir_fd=self._fd)
+        os.unlink(source, dir_fd=self._fd)
+
     def _link_bundle(self, bundle: Bundle) -> str:
         staging_name = self._get_staging_name(bundle)
         name = original_name = choose_file_name(bundle)
         while True:
             try:
-                _rename_exclusively(self._fd, staging_name, name)
+                self._rename_exclusively(staging_name, name)
             except FileExistsError:
                 candidates = _generate_candidates(original_name)
                 name = next(self._candidates.setdefault(original_name, candidates))
