@@ -5,12 +5,14 @@
 - **Cause:** Acknowledgements after the end exist only in `RUN`, and hosts gave the mailboxes to any
   number of run directories.
 - **Fix:** Hosts record the first directory that has collected a run. A later one refuses to open a
-  mailbox that has entries, and names `extract`, which saves them. A run that a release up to 0.3.0
-  has collected has no such record, so its first rebuilt directory still serves receivers.
+  mailbox that has entries, and names `extract`, which saves them. Releases up to 0.3.0 left no
+  such record, but they did leave the exported ledgers on the hosts. A directory that is rebuilt after
+  an export therefore counts as a later one.
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
-- **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing.
+- **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,
+  or had not finished its download.
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
-  `test_directory_that_collects_again_or_first_serves_receivers`.
-  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector` is an expected failure.
+  `test_directory_that_collects_again_or_first_serves_receivers`,
+  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`.

@@ -190,7 +190,6 @@ def test_interrupted_fetch_is_completed(held_run, tmp_path, is_store_damaged):
     assert read_files(tmp_path / "out") == CONTENTS
 
 
-@pytest.mark.xfail(strict=True, reason="releases up to 0.3.0 recorded no collector")
 def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     held_run, tmp_path, capsys
 ):

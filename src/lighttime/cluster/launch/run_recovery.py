@@ -11,7 +11,7 @@ from lighttime.cluster.launch.provisioning import create_manifest, create_origin
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
 from lighttime.cluster.placement.layout import HostEntry, Origin
 from lighttime.cluster.remote.hosts_file import HostsFile
-from lighttime.cluster.remote.messages import StoredRun
+from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
 from lighttime.cluster.remote.remote_host import DaemonClient
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
@@ -94,10 +94,12 @@ def fetch_run(
         for host in layout.hosts
     ]
     layout = msgspec.structs.replace(layout, hosts=hosts)
+    runs = [run for run, _ in holdings if run.layout.run_id == layout.run_id]
     return run_config, msgspec.structs.replace(
         create_manifest(run_config, layout, selected.origin, hosts_file),
         # Only the hosts can now show that the epoch has not served.
         has_started=True,
         is_deployed=True,
-        is_stopping=any(r.is_stopping for r, _ in holdings if r.layout.run_id == layout.run_id),
+        is_stopping=any(run.is_stopping for run in runs),
+        collector_id=LATE_COLLECTOR_ID if any(run.is_exported for run in runs) else "",
     )

@@ -190,6 +190,8 @@ class RequestServer:
             return list_result_files(state)
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
+        if collector_id == messages.LATE_COLLECTOR_ID:
+            return False
         path = host.state.control_directory / "collector.json"
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():

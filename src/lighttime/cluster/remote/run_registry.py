@@ -97,7 +97,8 @@ class RunRegistry:
             if assignment is not None:
                 # A new launcher decides again that the run has finished.
                 is_stopping = state.stop_path.exists() and not state.finished_path.exists()
-                flags = is_stopping, state.removed_path.exists()
+                is_exported = any(state.ledger_directory.glob("*.parquet"))
+                flags = is_stopping, state.removed_path.exists(), is_exported
                 runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
         return runs
 
