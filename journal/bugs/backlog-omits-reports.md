@@ -1,8 +1,13 @@
-# A backlog file omits pending expiry reports
+# A backlog file omitted pending expiry reports
 
 - **Found by:** reading docs/reports.md, which states the limit.
 - **Symptom:** A report that is on its way at `--backlog-at` never arrives in the continuation.
 - **Cause:** A backlog has rows only for submissions.
-- **Fix:** Open, and not attempted: it needs a new kind of row, and an audit of reports whose
-  subjects are not in the run.
-- **Test:** `test_continuation_delivers_a_pending_expiry_report`, an expected failure
+- **Fix:** A pending report is written as a row of 1 B that has outlived its lifetime, at the report's
+  custodian. The continuation expires it at once, so the file format and the audit are unchanged. One
+  row per report, not per subject, keeps the storage within 1 B of the report's.
+- **Failed attempts:** None. A new kind of row was not built: the audit would have to accept reports
+  whose subjects are not in the run.
+- **Cost:** The continuation counts these rows as offered and expired, so it is not fully delivered.
+- **Test:** `test_continuation_delivers_a_pending_expiry_report`,
+  `test_pending_report_has_one_row_at_its_custodian`.

@@ -45,10 +45,14 @@ CRASH = '[[faults]]\nkind = "crash"\nnode = "relay"\nat = {}\nduration = 500\n'
 
 @pytest.fixture
 def load_backlog(tmp_path):
-    def load_files(text=HEADER, keys="", tables=""):
-        (tmp_path / "contacts.csv").write_text(CONTACTS)
+    def load_files(text=HEADER, keys="", tables="", has_center=False):
+        contacts, scenario = CONTACTS, SCENARIO
+        if has_center:
+            contacts += "earth,center,5500,5600,1000000,1,x\ncenter,earth,5500,5600,1000000,1,x\n"
+            scenario = scenario.replace("}]", '}, {name = "center"}]')
+        (tmp_path / "contacts.csv").write_text(contacts)
         (tmp_path / "backlog.csv").write_text(text)
-        (tmp_path / "scenario.toml").write_text(f"{keys}\n{SCENARIO}{tables}")
+        (tmp_path / "scenario.toml").write_text(f"{keys}\n{scenario}{tables}")
         return load_scenario(tmp_path)
 
     return load_files
@@ -221,7 +225,6 @@ def test_continuation_delivers_each_remaining_byte_once(load_backlog, tmp_path):
         assert find_backlog(rest, 0).rows.equals(rows)
 
 
-@pytest.mark.xfail(strict=True, reason="a backlog file has no rows for expiry reports")
 def test_continuation_delivers_a_pending_expiry_report(load_backlog, tmp_path):
     tables = FLOW + 'size = "1 kB"\ncount = 1\nstart = 7000\n'
     text = HEADER + "relay,0,rover,earth,1 kB,500,,data\n"  # its report leaves at 4,000 s
@@ -233,12 +236,33 @@ def test_continuation_delivers_a_pending_expiry_report(load_backlog, tmp_path):
     assert len(rest.read_records(schema.REPORT, 0)) == 1, "the report was lost"
 
 
+@pytest.mark.parametrize(
+    ("seconds", "expected_nodes"),
+    [(505, ["relay"] * 3), (700, ["relay"]), (1050, ["relay"]), (1200, ["earth"]), (6000, [])],
+)
+def test_pending_report_has_one_row_at_its_custodian(
+    load_backlog, tmp_path, seconds, expected_nodes
+):
+    tables = FLOW + 'size = "1 kB"\ncount = 1\nstart = 7190\n'
+    header = "node,source,destination,size,lifetime,flow,report_to\n"
+    text = header + "relay,rover,earth,1 MB,501,data,center\n" * 3
+    scenario = load_backlog(text, tables=tables, has_center=True)
+    run = replay_scenario(scenario, tmp_path / "run")
+    rows = find_backlog(run, seconds * SECOND).rows
+    assert rows["node"].to_list() == expected_nodes
+    assert rows["size (B)"].sum() == len(rows)
+    scenario = load_backlog(rows.write_csv(), f"start = {seconds}", tables, has_center=True)
+    rest = replay_scenario(scenario, tmp_path / "rest")
+    assert (rest.summary.has_passed, rest.summary.bundles.expired) == (True, len(rows))
+    assert find_backlog(rest, 0).rows.equals(rows)
+
+
 def test_fragments_are_listed_once_at_their_newest_custodian(load_backlog, tmp_path):
     tables = FLOW + 'size = "3 MB"\ncount = 1\n[settings]\nmax_bundle_size = "100 kB"\n'
     run = replay_scenario(load_backlog(tables=tables + CRASH.format(1190)), tmp_path / "run")
     node_sets = set()
     for seconds in (*range(100, 130, 3), 1150, 1280):
-        rows, split_count, _ = find_backlog(run, seconds * SECOND)
+        rows, split_count, *_ = find_backlog(run, seconds * SECOND)
         assert (rows["size (B)"].sum(), split_count) == (3_000_000, len(rows) - 1)
         node_sets.add(tuple(rows["node"]))
     assert node_sets >= {("rover", "relay"), ("relay", "earth")}
@@ -250,7 +274,7 @@ def test_submissions_that_await_a_retry_are_not_in_custody(load_backlog, tmp_pat
         + 'size = "300 kB"\ninterval = 1\ncount = 20\nretry = true\n'
     )
     run = replay_scenario(load_backlog(tables=tables), tmp_path / "run")
-    rows, _, omitted_count = find_backlog(run, 500 * SECOND)
+    rows, _, omitted_count, _ = find_backlog(run, 500 * SECOND)
     assert (len(rows), omitted_count) == (13, 7)
     build_run_config(load_backlog(rows.write_csv(), "start = 500", tables))
 
@@ -263,7 +287,7 @@ def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_
     status, output = capture_command(capsys, "report", run, *options)
     assert status == 0
     assert 'start = "1 min"' in output
-    assert pl.read_parquet(path)["age (s)"].to_list() == [60, 10, 3660]
+    assert pl.read_parquet(path)["age (s)"].to_list() == [60, 10, 7260, 3660]
     assert "T-1:00:00" in capture_command(capsys, "explain", run, "pan")[1]
     for bundle_id in ("data:0", "data@relay:0"):
         assert capture_command(capsys, "explain", run, bundle_id)[0] == 0

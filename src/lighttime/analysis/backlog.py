@@ -12,7 +12,7 @@ from lighttime.analysis.explain.paths import RECEIPT_KINDS
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.explain.undelivered import classify_submissions
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.metrics.outcomes import Outcome
+from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
@@ -31,10 +31,11 @@ class Backlog(NamedTuple):
     rows: pl.DataFrame
     split_count: int  # submissions that have a row at each of several nodes
     omitted_count: int  # submissions of `retry` flows for which their source had no storage yet
+    report_count: int  # rows of expired submissions, which stand for their pending reports
 
 
 def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
-    """Return the accepted submissions that precede `time`, and had no outcome before it."""
+    """Return the accepted submissions that precede `time`, and were not delivered before it."""
     flows = FlowTable(run.plan)
     ranges = classify_submissions(run, list(run.flow_summaries))
     is_delivered = (ranges.outcome == Outcome.DELIVERED.value) & (ranges.time < time)
@@ -47,13 +48,15 @@ def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
         sequence=sequences,
         created=items.created + (sequences - items.first) * items.interval,
         source=flows.find_endpoints(items.stream)[0],
+        is_handed_over=(items.outcome == Outcome.HELD.value)
+        & (items.cause == Cause.HANDED_OVER.value),
     )
     backlog_streams = [index for index, flow in enumerate(run.plan.flows) if flow.is_backlog]
     green_sizes = {index: flow.green_size for index, flow in enumerate(run.plan.flows)}
     green_size = pl.col("stream").replace_strict(green_sizes, default=0, return_dtype=pl.Int64)
     return frame.with_columns(green_size=green_size).filter(
         (pl.col("created") < time) | pl.col("stream").is_in(backlog_streams),
-        pl.col("created") + pl.col("lifetime") >= time,
+        (pl.col("created") + pl.col("lifetime") >= time) | ~pl.col("is_handed_over"),
     )
 
 
@@ -103,6 +106,53 @@ def _locate_parts(submissions: pl.DataFrame, receipts: pl.DataFrame) -> pl.DataF
         node=pl.coalesce("node", "source"),
         size=pl.coalesce("length", "size").clip(1),  # a client may submit an empty payload
         green_size=pl.coalesce("green_length", "green_size"),
+    )
+
+
+def _locate_reports(run: FinishedRun, expired: pl.DataFrame, time: int) -> pl.DataFrame:
+    """Return a row like those of `_locate_parts` per pending report on `expired` submissions.
+
+    The row has 1 B of one of the report's subjects, which expires there when a run starts. A
+    submission that no node has collected yet has its own row, at one of its custodians.
+    """
+    report_key = {"stream": "report_stream", "sequence": "report_sequence"}
+
+    def select_subjects(scan: pl.LazyFrame) -> pl.LazyFrame:
+        records = scan.filter(pl.col("time") < time)
+        end = pl.col("first") + pl.col("count")
+        return records.select("stream", *report_key.values(), sequence=pl.int_ranges("first", end))
+
+    reported = run.query_records(schema.REPORT, select_subjects).explode("sequence")
+    expired = expired.join(reported, _SUBMISSION_KEY, "anti")
+    subjects = (
+        run.query_records(schema.EXPIRE, select_subjects)
+        .explode("sequence")
+        .join(expired, _SUBMISSION_KEY, "semi")
+    )
+    custodians = (
+        _read_receipts(run, subjects.select(**report_key), time)
+        .sort("depth", "node")
+        .unique(_SUBMISSION_KEY, keep="last")
+        .select(*_SUBMISSION_KEY, report_node="node")
+        .rename(report_key)
+    )
+    reports = (
+        subjects.join(custodians, list(report_key.values()))
+        .sort(*_SUBMISSION_KEY, *report_key.values())
+        .unique(_SUBMISSION_KEY, keep="first", maintain_order=True)
+    )
+    representatives = reports.unique(report_key.values(), keep="first")
+    expired = expired.join(
+        reports.join(representatives, _SUBMISSION_KEY, "anti"), _SUBMISSION_KEY, "anti"
+    )
+    return (
+        _locate_parts(expired, _read_receipts(run, expired, time))
+        .sort("node")
+        .unique(_SUBMISSION_KEY, keep="first")
+        .join(representatives.select(*_SUBMISSION_KEY, "report_node"), _SUBMISSION_KEY, "left")
+        .with_columns(node=pl.coalesce("report_node", "node"), is_recorded=True)
+        .with_columns(size=pl.lit(1, pl.Int64), green_size=pl.lit(0, pl.Int64))
+        .drop("report_node")
     )
 
 
@@ -171,16 +221,25 @@ def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flo
 
 
 def find_backlog(run: FinishedRun, time: int) -> Backlog:
-    """Return each undelivered, unexpired byte at the plan time `time` once, at its custodian."""
+    """Return each undelivered, unexpired byte at the plan time `time` once, at its custodian.
+
+    Pending expiry reports have rows too.
+    """
     end = round(run.summary.plan_time_s * SECOND) if run.summary.is_stopped else run.plan.end
     if time > end:
         raise InputError(f"{run.format_time(time)} is after the run's end, {run.format_time(end)}")
     submissions = _list_live_submissions(run, time)
+    is_expired = pl.col("created") + pl.col("lifetime") < time
+    reports = _locate_reports(run, submissions.filter(is_expired), time)
+    submissions = submissions.filter(~is_expired)
     parts = _locate_parts(submissions, _read_receipts(run, submissions, time))
-    parts = _assign_part_groups(run, parts)
+    parts = pl.concat(
+        [_assign_part_groups(run, parts), reports.with_columns(part_group=0)],
+        how="diagonal_relaxed",
+    )
     stored = _omit_pending_retries(run, parts).sort("node", "stream", "created", "sequence")
     groups = stored.partition_by("node", "stream", "green_size")
     flows = [_build_backlog_flow(run, group, time) for group in groups]
     rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
     split_count = parts.filter(pl.col("part_group") > 0)["part_group"].n_unique()
-    return Backlog(rows, split_count, len(parts) - len(stored))
+    return Backlog(rows, split_count, len(parts) - len(stored), len(reports))

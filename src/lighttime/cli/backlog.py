@@ -20,7 +20,7 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
         time = parse_plan_time(time_text, plan.start_unix_time if plan.has_epoch else None)
     except InputError as error:
         raise InputError(f"--backlog-at: {error}") from error
-    rows, split_count, omitted_count = find_backlog(run, time)
+    rows, split_count, omitted_count, report_count = find_backlog(run, time)
     check_table_path(path, rows.columns, rows.columns[:-ADDED_COLUMN_COUNT])
     content = io.BytesIO()
     if path.suffix.lower() == ".csv":
@@ -34,6 +34,8 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
     )
     if split_count:
         typer.echo(f"Submissions with fragments, and so rows, at several nodes: {split_count:,}")
+    if report_count:
+        typer.echo(f"Rows of 1 B that have expired, for pending expiry reports: {report_count:,}")
     if time < plan.end:
         typer.echo(
             f'To continue from there, set start = "{describe_plan_time(plan, time)}" at the top '
