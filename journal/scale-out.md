@@ -338,7 +338,7 @@ delivered (digest `a015cee6`; one run). Four hosts ran the first hour at 197x, s
 The estimate is not corrected. Adding 6 or 10 ms to its round does not change the choice: it counts 86,000 rounds for both
 placements, whereas a round with the ground network whole advanced 3.2 s. It also charges that host 833 s of work, more than the whole replay took.
 
-**A paced run with mirrors did not start on 4 hosts**, and this is not fixed. About 2,500 nodes connect to each daemon at once, time
+**A paced run with mirrors did not start on 4 hosts** ([fixed since](bugs/mirror-connection-overload.md)). About 2,500 nodes connect to each daemon at once, time
 out after 5 s and retry within 0.5 s. After 160 s, every listen queue was full (4,096), each daemon used about two cores, and status
 requests timed out too. The retries need a growing timeout and backoff, or the daemon a limit on concurrent connections. It was not run on 16 hosts.
 With `mirror = false`, the run started, and held 60x in its third plan hour, after the traffic had ended, with a lag below 40 ms.

@@ -19,7 +19,19 @@ and one daemon thread waits on its queue. The preflight counts each mirror's tas
 | The complete fix | 433 in 91 s, at a steady rate; the run was ended there |
 
 Eight threads alone finished at about 7 per second on that core, so the server now works at about two thirds of its capacity under
-the burst. A whole run of that size has not been repeated.
+the burst.
+
+A whole run of dd7be1a, compiled, had 1,500 nodes on one loopback daemon and all their mirrors on another: 750 pairs, with 1,500 bundles
+in a plan of 20 s at `--speed 1`. The two shared 20 cores of a machine with a load average of 60 to 70. The preflight gave no warning.
+
+| Seconds | State |
+|---|---|
+| 12, 37, 56 | 16, 532 and 1,055 mirrors are complete |
+| 76 | All are complete, and the clock runs; about 19 GB of memory and 9.9 GB of disk |
+| 96 | The plan has ended, and the nodes close |
+| 140 | Exit status 0: all bundles are delivered, the audit has passed, and the hosts have deleted the stores |
+
+That is one run. A run with 2,500 mirrors per host has not been repeated.
 
 **Cost.** After a failed attempt, a node waits about 5 ms per mirror on that host: 12 s with 2,500.
 

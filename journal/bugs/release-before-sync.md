@@ -17,6 +17,16 @@
   before the node has joined, so waiting for one that is itself behind would deadlock.
 - **Failed attempts:** Holding whole periodic commits was rejected on paper: with opposing flows,
   each node's commit has copies for which the other's waits.
+
+  For the open part, a prototype ended the replay at the first crash or full queue that had to wait, joined
+  the host, and ran the rest of the log in the ordinary loop. It passed the test. But after a power loss no
+  sync time is known, so on a chain of three nodes with 2 GB of traffic, the replay ended at 18% of its log.
+  The nodes then moved the payloads of frames that their receivers drop as duplicates. Disk use passed
+  3.5 GB within 6 s, where both trials were ended; without the change, the runs finish in 8 s and peak at 2.1 GB.
+
+  It would not have removed the exception either. A recomputed next hop rewrites its store from an earlier
+  time, after the sender has durably released its copy, and a lost disk has no copy at all. Avoiding the
+  first needs a second store for the scripted crashes of a replay, which was not built.
 - **Cost:** Opposing flows need one sync per alternation of their signals, 66 in 12 hours of
   Halcyon. Two small plans, uncompiled and on a loaded machine, took 18 to 22 s and 10 to 14 s,
   against 22 to 51 s and 12 to 13 s before. A stop of an unpaced run now waits for the hosts of its
