@@ -1,6 +1,5 @@
 """A client's submission is fragmented for a route that it can still take."""
 
-import tarfile
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from lighttime.protocol.bp.header import Header
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config
+from tests.support.archives import extract_archive
 from tests.support.cluster import wait_until
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
@@ -63,8 +63,7 @@ def test_size_is_kept_if_the_lifetime_is_too_short_for_all_fragments():
 
 @pytest.mark.parametrize("archive_name", ["version-1-runs.tar.xz", "version-2-runs.tar.xz"])
 def test_size_is_chosen_with_the_tables_of_an_earlier_release(archive_name, tmp_path):
-    with tarfile.open(Path(__file__).parent / "data" / archive_name) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(Path(__file__).parent / "data" / archive_name, tmp_path)
     run_config = load_run_config(tmp_path / "interrupted/input")
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, run_config.plan.end, 2000, 0, 2000, 0)
     assert FragmentSizer(run_config, 0).limit_fragment_size(header, 4000, 0) == 4000
@@ -90,7 +89,14 @@ def test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass():
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
     sizer = FragmentSizer(run_config, 0)
     assert sizer.limit_fragment_size(header, 1_000_000, 0, 200_000_000) == 1_000_000
-    assert sizer.limit_fragment_size(header, 1_000_000, 0, 250_000_000) < 1_000_000
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, 220_000_000) < 1_000_000
+
+
+def test_size_is_kept_if_the_short_passes_cannot_carry_the_excess_of_the_stored_bytes():
+    run_config = build_run_config(make_relay_scenario(2000, 3000))
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10_000 * SECOND, SIZE, 0, SIZE, 0)
+    sizer = FragmentSizer(run_config, 0)
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, 300_000_000) == 1_000_000
 
 
 @pytest.mark.parametrize(

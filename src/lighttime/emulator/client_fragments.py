@@ -47,7 +47,7 @@ class FragmentSizer:
         """Return `planned_size`, or a smaller size if the submission may need smaller passes.
 
         That is so unless the passes for `planned_size` can carry both the submission and the
-        `stored_size` bytes that its source holds.
+        `stored_size` bytes that its source must send, or smaller passes cannot carry the rest.
         """
         size = min(planned_size, header.total_length)
         if size <= MIN_FRAGMENT_SIZE or header.source == header.destination:
@@ -59,8 +59,7 @@ class FragmentSizer:
             if shortfall <= 0 or count == _MAX_LARGE_PASS_COUNT:
                 return planned_size
         if ready_times:
-            required_volume = min(shortfall, header.total_length)
-            size = self._find_reserve_size(header, size, now, ready_times, required_volume)
+            size = self._find_reserve_size(header, size, now, ready_times, shortfall)
         else:
             size = self._find_routable_size(header, size, now)
         if not size:

@@ -24,6 +24,7 @@ from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, copy_header, fragment_header, make_stream
 from lighttime.protocol.bp.metadata import decode_metadata
+from lighttime.protocol.custody.classes import LOCAL_CLASS
 from lighttime.protocol.custody.holdings import Holding, RangeList
 
 _SEQUENCE_JUMP_BITS: Final = 40
@@ -329,7 +330,8 @@ class ClientSubmissions:
         )
         node = self._node_loop.node
         size = node.agent.admission.choose_fragment_size(header)
-        stored_size = node.agent.custodian.budget.get_stored_size()
+        budget = node.agent.custodian.budget
+        stored_size = budget.get_stored_size() - budget.class_usage.get(LOCAL_CLASS, 0)
         return fragment_header(
             header, self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
         )
