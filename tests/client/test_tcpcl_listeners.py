@@ -81,6 +81,27 @@ def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):
         assert b"second" in peer.receive_bundle()
 
 
+def test_bundle_does_not_expire_while_a_second_session_takes_over(client, ports):
+    with contextlib.ExitStack() as resources:
+        new_peers = []
+
+        def replace_session(_):
+            new_peers.append(resources.enter_context(Peer(ports[200], "ipn:200.0")))
+            client.submit("earth", "ipn:200.1", b"second", lifetime=600)  # before its first tick
+            time.sleep(0.3)
+            raise ConnectionAbortedError
+
+        client.submit("earth", "ipn:200.1", b"first")
+        with pytest.raises(ConnectionAbortedError), Peer(ports[200], "ipn:200.0") as old_peer:
+            old_peer.receive_bundle(save_bundle=replace_session)
+        assert b"first" in new_peers[0].receive_bundle()
+        client.submit("earth", "ipn:200.1", b"last")
+        bundles = [new_peers[0].receive_bundle()]
+        if b"last" not in bundles[0]:
+            bundles.append(new_peers[0].receive_bundle())
+    assert b"second" in bundles[0]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tcpcl-last-hop.md")
 def test_bundle_whose_acknowledgement_is_lost_reaches_its_peer_once(client, ports):
     received = []

@@ -1,6 +1,7 @@
 """What live applications can do at a node of a paced run: submit, read and acknowledge."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from lighttime.emulator.client_protocol import (
@@ -49,7 +50,7 @@ class ApplicationPort(MailboxReader):
         self.greeting = Hello(PROTOCOL_VERSION, context.run_id, context.epoch, context.node)
         neighbor_count = len(self._plan.get_neighbors(context.node))
         self.max_descriptor = compute_max_client_descriptor(neighbor_count)
-        # Called when a mailbox may have new entries.
+        # Called when a mailbox may have new entries, or has been released.
         self.arrival_callbacks: list[Callable[[], None]] = []
         node_loop.after_events = self._notify_arrivals
         self._has_idle_timer = False
@@ -100,9 +101,8 @@ class ApplicationPort(MailboxReader):
             if claimant is owner:
                 del self._claims[key]
                 if key[0] == "bundles":
-                    self._idle_counts.pop(key[1], 0)
                     # The caller may be a durability callback, which must not start a request.
-                    self._node_loop.loop.call_later(0, self._commit_active_services)
+                    self._node_loop.loop.call_later(0, partial(self._deactivate_service, key[1]))
 
     def get_mailbox(self, kind: MailboxKind, service: int) -> Mailbox:
         return self._node_loop.node.agent.delivery.get_mailbox(kind, service)
@@ -145,6 +145,14 @@ class ApplicationPort(MailboxReader):
             self._observed_arrival_count = count
             for callback in self.arrival_callbacks:
                 callback()
+
+    def _deactivate_service(self, service: int) -> None:
+        """Let bundles for a released mailbox expire, unless a waiting session claims it."""
+        for callback in self.arrival_callbacks:
+            callback()
+        if ("bundles", service) not in self._claims:
+            self._idle_counts.pop(service, 0)
+            self._commit_active_services()
 
     def _schedule_idle_check(self) -> None:
         stored = get_active_services(self._node_loop.node.agent.journal)
