@@ -51,6 +51,26 @@ def test_nodes_exchange_submissions_of_over_half_their_budgets(algorithm, path):
     assert exchanged_count
 
 
+@pytest.mark.parametrize("size", [186_000, 194_000, 197_000])
+def test_submission_that_nearly_fills_its_source_passes_a_backlog_for_that_source(size):
+    summary, _ = run_scenario(
+        both_ways("a", "b", 100, 100_000),
+        [make_flow("a", "b", size=size), make_flow("b", "a", count=32, size=10_000)],
+        storage={"a": 200_000, "b": 500_000},
+    )
+    assert summary.bundles.delivered == 33
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/nearly-full-source-deadlock.md")
+def test_neighbors_exchange_submissions_that_nearly_fill_both():
+    summary, _ = run_scenario(
+        both_ways("a", "b", 100, 20_000),
+        [make_flow("a", "b", size=970_000), make_flow("b", "a", size=970_000)],
+        storage={"a": 1_000_000, "b": 1_000_000},
+    )
+    assert summary.bundles.delivered + summary.bundles.refused == 2
+
+
 def test_expedited_backlog_does_not_block_the_delivery_that_frees_its_next_hop():
     summary, _ = run_scenario(
         both_ways("a", "b", 100, 100_000),

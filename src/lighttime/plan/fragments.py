@@ -4,6 +4,7 @@ import weakref
 from bisect import bisect_left
 from collections.abc import Callable
 from functools import cached_property
+from math import isqrt
 from typing import Final
 
 import numpy as np
@@ -139,6 +140,13 @@ def choose_fragment_size(
         source, destination, min(size, max_bundle_size)
     )
     route_limit = min(route_limit, revised_limit)
+    source_capacity = plan.nodes[source].bundle_capacity
+    if source != destination and size < source_capacity < 2 * size:
+        bundle_size = min(size, _choose_storable_size(plan, max_bundle_size, size, source_capacity))
+        if not _fits_extra_fragment(size, bundle_size, source_capacity):
+            # Only a neighbor can have space for an exchange. This size takes the least in all.
+            optimal_size = max(MIN_FRAGMENT_SIZE, isqrt(BUNDLE_STORAGE_OVERHEAD * size))
+            route_limit = min(route_limit, optimal_size)
     capacity = get_endpoint_capacity(plan, source, destination)
     if route_limit >= min(size, max_bundle_size):
         return _choose_storable_size(plan, max_bundle_size, size, capacity)
