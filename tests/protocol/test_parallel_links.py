@@ -95,7 +95,6 @@ def test_normal_bundle_waits_for_the_link_with_the_earliest_arrival():
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 20
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/late-link-beside-expedited.md")
 def test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link():
     contacts = both_ways("a", "b", 0, 4000, 2e6, 120, 0, "s")
     contacts.append(("a", "b", 0, 4000, 256_000, 120, 0.05, "ka"))

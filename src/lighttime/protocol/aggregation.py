@@ -60,20 +60,22 @@ class Aggregator:
         """Return the least key of the bundles that `select_block` would take now, or NO_KEY."""
         key = NO_KEY
         for heap in self._hop.heaps:
-            if self._by_deadline and self._is_ready(heap, priority, transmitter):
+            if self._is_ready(heap, priority, transmitter):
+                if not self._by_deadline:
+                    return 0
                 found = self._find_next(heap)
                 if found is not None:
                     key = min(key, found[0].deadline)
         return key
 
-    def find_next_expiry(self, priority: int, transmitter: Transmitter) -> int:
-        """Return the expiry of the first bundle that `select_block` would take now, or NEVER."""
+    def find_next_range(self, priority: int, transmitter: Transmitter) -> BundleRange | None:
+        """Return the first range that `select_block` would take now."""
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
                 found = self._find_next(heap)
                 if found is not None:
-                    return found[1].expiry
-        return NEVER
+                    return found[1]
+        return None
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
         """Remove and return the ranges of the next block, which now count as in flight."""

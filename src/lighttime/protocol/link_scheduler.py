@@ -2,23 +2,18 @@
 
 from typing import Final
 
-from lighttime.plan.constants import ALL_LINK_TYPES, BULK, CONTROL, EXPEDITED, NEVER
+from lighttime.plan.constants import BULK, CONTROL, EXPEDITED, NEVER
 from lighttime.protocol.aggregation import Aggregator
 from lighttime.protocol.custody.transfers import TransferTable
 from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.hop_queue import HopQueue
+from lighttime.protocol.link_choice import LinkChoice, find_urgent_block
 from lighttime.protocol.ltp.link_health import LinkHealth
 from lighttime.protocol.ltp.send_queue import DataSender
 from lighttime.protocol.ltp.transmitter import Transmitter
 
 # A repair does not interrupt a burst that ends within 1/n of the repair's remaining lifetime.
 NEGLIGIBLE_WAIT_DIVISOR: Final = 256
-
-
-def _precedes(first: DataSender, second: DataSender) -> bool:
-    if first.priority != second.priority:
-        return first.priority > second.priority
-    return first.key < second.key and first.priority < EXPEDITED
 
 
 class LinkScheduler:
@@ -42,6 +37,7 @@ class LinkScheduler:
         self._hop = hop
         self._aggregator = aggregator
         self._transfers = transfers
+        self.choice = LinkChoice(transmitter, transfers.span, hop, aggregator)
         # The parallel links that may carry all of this link's traffic.
         self._substitutes = [
             other
@@ -52,27 +48,6 @@ class LinkScheduler:
                 if policy.node == self._context.node and policy.link_mask & self._type_bit
             )
         ]
-
-    def get_service_key(self, size: int, max_delay: int) -> tuple[int, int, float]:
-        return self._transmitter.get_service_key(size, max_delay)
-
-    def get_planned_delay(self) -> int:
-        return self._transmitter.get_planned_delay()
-
-    def measure_urgent_size(self) -> int:
-        """Return the bytes that wait for the neighbor at the highest priority that has any."""
-        sizes = [0, 0, 0, 0]
-        for queue in self._hop.queues:
-            sizes[queue.priority] += queue.measure_assigned(self._hop.peer)
-        for priority in range(CONTROL, BULK - 1, -1):
-            sender = self._queue.find_sender(priority, ALL_LINK_TYPES)
-            if sender is not None:
-                transmission = sender.pending[0]
-                sent_size = transmission.get_size_before(transmission.sent_count)
-                sizes[priority] += transmission.size - sent_size
-            if sizes[priority]:
-                return sizes[priority]
-        return 0
 
     def serve(self) -> None:
         """Start the most urgent segments, or set the timer for when that becomes possible."""
@@ -157,7 +132,7 @@ class LinkScheduler:
                 if queue.find_sender(priority, self._type_bit) is not None:
                     return now
         for other in self._parallel:
-            if self._can_take_over(other):
+            if self.choice.can_take_over(other):
                 return now
         if not self._hop.queues:
             return NEVER
@@ -196,7 +171,7 @@ class LinkScheduler:
                 return True
         for link in self._parallel:
             other = link.sender
-            if other is not None and _precedes(other, sender) and self._can_take_over(link):
+            if other is not None and other.priority > priority and self.choice.can_take_over(link):
                 return True
         return False
 
@@ -210,31 +185,33 @@ class LinkScheduler:
 
     def _select_sender(self) -> DataSender | None:
         sender = self._queue.find_sender(CONTROL, self._type_bit)
-        if sender is None:
-            sender = self._open_sender(EXPEDITED)
-        for priority in range(EXPEDITED - 1, BULK - 1, -1):
-            if sender is not None or self._has_expedited(priority):
+        for priority in range(EXPEDITED, BULK - 1, -1):
+            if sender is not None or (priority < EXPEDITED and self._has_expedited(priority)):
                 break
-            sender = self._open_sender(priority)
+            if self._parallel and self.choice.must_wait(priority):
+                break
+            sender = self._open_sender(priority) or self._take_over(priority)
             # Opening a block replaces expired bundles with reports, which are expedited.
-            if self._has_expedited(priority):
+            if priority < EXPEDITED and self._has_expedited(priority):
                 return self._open_sender(EXPEDITED)
         return sender
+
+    def _take_over(self, priority: int) -> DataSender | None:
+        """Return a session at `priority` that a slower parallel link has given up, if any."""
+        for link in self._parallel:
+            sender = link.sender
+            if (
+                sender is not None
+                and sender.priority == priority
+                and self.choice.can_take_over(link)
+            ):
+                link.preempt()
+                return self._queue.find_sender(priority, self._type_bit)
+        return None
 
     def _open_sender(self, priority: int) -> DataSender | None:
         """Return the open or new session at `priority` that has the least key."""
         sender = self._queue.find_sender(priority, self._type_bit)
-        for link in self._parallel:
-            other = link.sender
-            if (
-                other is not None
-                and other.priority == priority
-                and (sender is None or other.key <= sender.key)
-                and other.key <= self._aggregator.get_queue_key(priority, self._transmitter)
-                and self._can_take_over(link)
-            ):
-                link.preempt()
-                sender = self._queue.find_sender(priority, self._type_bit)
         if (
             sender is not None
             and self._aggregator.get_queue_key(priority, self._transmitter) >= sender.key
@@ -242,17 +219,6 @@ class LinkScheduler:
             return sender
         self._open_block(priority)
         return self._queue.find_sender(priority, self._type_bit)
-
-    def _can_take_over(self, link: Transmitter) -> bool:
-        """Return whether the session on the parallel `link` should continue on this one."""
-        sender, failure_time = link.sender, self._transmitter.get_failure_time()
-        return (
-            sender is not None
-            and sender.priority != CONTROL
-            and sender.link_mask & self._type_bit != 0
-            and failure_time <= link.get_failure_time()
-            and link.is_slower_than(self._transmitter)
-        )
 
     def _has_expedited(self, priority: int) -> bool:
         """Return whether `priority` must wait for an expedited bundle that may use this link.
@@ -274,21 +240,9 @@ class LinkScheduler:
             or self._transfers.expedited.is_resending(self._type_bit)
         )
 
-    def _must_wait_for_parallel_link(self, priority: int) -> bool:
-        """Return whether the next block is late here, but timely behind an expedited burst."""
-        transmitter = self._transmitter
-        for link in self._parallel:
-            sender = link.sender
-            if sender is not None and priority < sender.priority == EXPEDITED:
-                expiry = self._aggregator.find_next_expiry(priority, transmitter)
-                arrival = self._context.now + transmitter.get_planned_delay()
-                if link.deadline + link.get_planned_delay() <= expiry < arrival:
-                    return True
-        return False
-
     def _open_block(self, priority: int) -> None:
         """Start an export session at `priority`, if bundles are ready."""
-        if not self._hop.queues or self._must_wait_for_parallel_link(priority):
+        if not self._hop.queues:
             return
         ranges = self._aggregator.select_block(priority, self._transmitter)
         if ranges:
@@ -298,8 +252,7 @@ class LinkScheduler:
 
 
 def serve_parallel_links(links: list[LinkScheduler]) -> None:
-    """Offer work first to the link that delivers it soonest, and last to those that have failed."""
-    size = links[0].measure_urgent_size() if links else 0
-    max_delay = max([link.get_planned_delay() for link in links], default=0)
-    for link in sorted(links, key=lambda link: link.get_service_key(size, max_delay)):
+    """Offer the most urgent block first to the link that is best for it."""
+    block = find_urgent_block([link.choice for link in links])
+    for link in sorted(links, key=lambda link: link.choice.get_service_key(block)):
         link.serve()

@@ -125,7 +125,9 @@ class Transfer(Timer):
             charge = 0
             self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
+        expiry = NEVER
         for bundle_range in ranges:
+            expiry = min(expiry, bundle_range.expiry)
             bundle_range.attempt += 1
             bundle_range.decision = None
             bundle_range.move_to(self.ranges)
@@ -143,6 +145,7 @@ class Transfer(Timer):
             holding.link_mask,
             self,
         )
+        self.export.expiry = expiry
         if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER

@@ -49,7 +49,9 @@ INACTIVITY_TIMEOUT: Final = MINUTE
 # The receiver keeps an incomplete block longer than this, and recognizes more closed sessions.
 REPETITION_TIMEOUT: Final = 20 * MINUTE
 MAX_REPEATING_SESSIONS: Final = 128
-REPETITION_KEY: Final = 4 * NEVER  # after every other block
+REPETITION_KEY: Final = (
+    4 * NEVER - 2
+)  # after every other block, and before the key of an empty queue
 
 
 def choose_first_serial(session: int) -> int:

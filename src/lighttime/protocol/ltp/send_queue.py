@@ -2,7 +2,7 @@
 
 from librt import vecs
 
-from lighttime.plan.constants import CONTROL
+from lighttime.plan.constants import CONTROL, NEVER
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import DataTransmission, Transmission
 from lighttime.protocol.ltp.link_health import LinkHealth
@@ -30,8 +30,14 @@ class DataSender(Timer):
         self.priority = priority
         self.key = key
         self.link_mask = link_mask
+        self.expiry = NEVER  # the earliest of its bundles
         self.pending: list[DataTransmission] = []
         self.link: LinkHealth | None = None  # of its latest burst, if there are parallel links
+
+    def measure_unsent(self) -> int:
+        """Return the bytes of its first transmission that no finished burst has carried."""
+        transmission = self.pending[0]
+        return transmission.size - transmission.get_size_before(transmission.sent_count)
 
     def handle_burst_start(self, arrival: int) -> None:
         """Prepare a burst of `pending[0]` whose last bit is planned to arrive at `arrival`."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Final
 
 from lighttime.ledger.schema import USE_CONTROL
-from lighttime.plan.constants import EXPEDITED, MINUTE, NEVER, UNLIMITED
+from lighttime.plan.constants import MINUTE, NEVER, UNLIMITED
 from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.context import Context
 from lighttime.protocol.ltp.layout import Burst, Transmission, measure_header
@@ -17,10 +17,6 @@ from lighttime.protocol.ltp.send_queue import ControlTransmission, DataSender, S
 from lighttime.protocol.timers import Timer
 
 MAX_BURST_TIME: Final = MINUTE
-# A block stays on a slower link whose delay is longer by over 1/n of the airtime to be saved.
-MAX_DELAY_DIVISOR: Final = 32
-# 1/n of the expected wait for a repair counts against airtime, which also delays other blocks.
-REPAIR_DELAY_DIVISOR: Final = 8
 
 
 class Transmitter(Timer):
@@ -42,7 +38,6 @@ class Transmitter(Timer):
         # A burst of one segment cannot be preempted, so it is finished as soon as it starts.
         self._burst: Burst | None = None
         self._burst_delay = 0
-        self._segment_size: int = context.settings.ltp.segment_size
         self.sender: DataSender | None = None
         self.health = LinkHealth(round_trip) if round_trip.outbound.has_parallel_links else None
 
@@ -54,29 +49,34 @@ class Transmitter(Timer):
     def get_failure_time(self) -> int:
         return 0 if self.health is None else self.health.failure_time
 
-    def get_service_key(self, size: int, max_delay: int) -> tuple[int, int, float]:
-        """Return a sort key that is least for the working link that delivers `size` bytes first."""
+    def get_free_time(self) -> int:
+        """Return when the current burst ends, or the present."""
+        if self._burst is not None:
+            return self._burst.end_time
+        return max(self._context.now, self.radio.busy_until)
+
+    def measure_unsent(self, time: int) -> int:
+        """Return the bytes of the current burst's transmission that start at or after `time`."""
+        burst = self._burst
+        if burst is None:
+            return 0
+        index = min(burst.end, burst.find_segment(time - 1) + 1)
+        return burst.transmission.size - burst.transmission.get_size_before(index)
+
+    def compute_airtime(self, start: int, size: int) -> int:
+        """Return the airtime of `size` bytes at the rate of the first contact from `start` on."""
         schedule = self.radio.schedule
-        schedule.seek(self._context.now)
-        size = max(size, self._segment_size)
-        latency = compute_airtime(size, max(1, schedule.rate)) + schedule.delay
-        latency += self.estimate_repair_delay(size, max_delay)
-        return self.get_failure_time(), latency, schedule.loss
+        schedule.seek(start)
+        return compute_airtime(size, max(1, schedule.rate))
 
-    def get_planned_delay(self) -> int:
-        self.radio.schedule.seek(self._context.now)
-        return self.radio.schedule.delay
-
-    def estimate_repair_delay(self, size: int, max_delay: int) -> int:
-        """Return the weighted delay that the planned loss adds to `size` bytes that start now.
-
-        It counts in full up to the advantage over `max_delay`, the delay of a parallel link.
-        """
+    def can_finish(self, start: int, size: int) -> bool:
+        """Return whether the window that is open at `start` has the airtime for `size` bytes."""
         schedule = self.radio.schedule
-        schedule.seek(self._context.now)
-        probability = min(1.0, (1 + size // self._segment_size) * schedule.loss)
-        delay = int(probability * 2 * schedule.delay)
-        return min(delay, delay // REPAIR_DELAY_DIVISOR + max(0, max_delay - schedule.delay))
+        schedule.seek(start)
+        return (
+            schedule.start <= start
+            and start + compute_airtime(size, schedule.rate) <= schedule.window_end
+        )
 
     def find_segment_rate(self, size: int) -> int:
         """Return the rate of a segment of `size` bytes that starts now, or 0 if it must wait.
@@ -108,24 +108,6 @@ class Transmitter(Timer):
             if end <= schedule.end:
                 return rate, end
             time = schedule.end
-
-    def is_slower_than(self, other: Transmitter) -> bool:
-        """Return whether the rest of this burst's transmission should continue on `other`."""
-        burst, schedule, now = self._burst, other.radio.schedule, self._context.now
-        schedule.seek(now)
-        if burst is None or schedule.start >= burst.end_time or schedule.rate <= burst.rate:
-            return False
-        transmission = burst.transmission
-        index = burst.find_segment(max(now, schedule.start) - 1) + 1
-        size = transmission.size - transmission.get_size_before(min(index, transmission.count))
-        gain = compute_airtime(size, burst.rate) - compute_airtime(size, schedule.rate)
-        excess_delay = self._burst_delay - schedule.delay
-        # This link would start the next block, so that each one gets its excess delay.
-        if transmission.priority != EXPEDITED and excess_delay > gain // MAX_DELAY_DIVISOR:
-            return False
-        gain += self.estimate_repair_delay(size, schedule.delay)
-        gain -= other.estimate_repair_delay(size, self._burst_delay)
-        return size > 0 and gain + excess_delay > 0
 
     def preempt(self) -> None:
         """End the current burst with the segment that is being radiated."""
