@@ -108,6 +108,28 @@ def test_bound_is_at_least_the_best_schedule_and_usually_equals_it(monkeypatch):
     assert tighter_count >= 20
 
 
+def test_bound_of_large_plans_is_at_least_the_best_schedule(monkeypatch):
+    monkeypatch.setattr(path_bound, "_MAX_FLOW_COUNT", 0)
+    monkeypatch.setattr(capacity, "expand_with_unconfirmed_copies", lambda *_: None)
+    random, tighter_count = Random(0), 0
+    for _ in range(100):
+        plan, expected = make_searched_plan(random, includes_release=False)
+        tight, loose = compute_bounds(plan)
+        assert expected <= tight <= loose
+        tighter_count += tight < loose
+    assert tighter_count >= 10
+
+
+def test_large_plan_limits_a_periodic_flow_to_the_contacts_within_two_lifetimes():
+    contacts = [("a", "b", 0, 3_100_000, 1600, 0)]
+    contacts += [("a", "c", 1000 * n, 1000 * n + 10, 10**9, 0) for n in range(1, 3100)]
+    contacts += [("c", "b", 3_099_000, 3_099_500, 10**9, 0)]
+    flows = [make_flow("a", "b", count=3000, size=100_000, interval=1000, lifetime=4000)]
+    plan = make_scenario(contacts, [*flows, make_flow("a", "b", lifetime=3_100_000)]).plan
+    assert compute_capacity_bound(plan, Settings()).max_load > 100
+    assert 2 <= path_bound.compute_path_bound(plan, Settings()).max_load <= 4.01
+
+
 def test_flow_bound_with_gates_is_at_least_the_best_schedule():
     random = Random(0)
     for _ in range(200):
@@ -200,7 +222,8 @@ def test_bound_holds_when_the_solver_stops_at_its_work_limit(monkeypatch):
         ([1000], 1),
         ([10**9], 1),
         ([1000] * 60, 1),
-        pytest.param([1000], 3000, marks=pytest.mark.xfail(strict=True, reason="no path bound")),
+        ([1000], 3000),
+        ([1000] * 1000, 1),
     ],
 )
 def test_max_load_counts_each_lifetime_although_the_forecast_fits(other_sizes, pass_count):
@@ -244,4 +267,4 @@ def test_stated_multiple_ignores_added_submissions_without_a_route():
     flows = [make_flow("a", "b", count=1, size=10_000, interval=3600, lifetime=20)]
     plan = make_scenario(both_ways("a", "b", 0, 10, 40_000, 0), flows, end=3600).plan
     text = assess_capacity(plan, plan.contacts, Settings()).bottleneck
-    assert text == "a->b (50 kB), at 5 times the forecast traffic"
+    assert text == "a->b (50 kB), at 5 times the forecast traffic, an upper bound on what fits"

@@ -7,8 +7,10 @@ from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from ortools.graph.python.max_flow import SimpleMaxFlow
 
+from lighttime.plan.arrays import sort_unique
 from lighttime.plan.constants import ALL_LINK_TYPES
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Flow, IntArray, Plan
@@ -31,6 +33,7 @@ _MAX_GRID_COUNT: Final = 400
 # Destinations also get a maximum flow each while their number times the arcs stays below this.
 _MAX_TOTAL_ARC_COUNT: Final = 1_000_000
 _MAX_GROUP_COUNT: Final = 3
+_MAX_LIFETIME_CLASS_COUNT: Final = 4
 MAX_LOAD: Final = 256
 LOAD_PRECISION: Final = 1.03
 _DESCRIBED_BOTTLENECK_COUNT: Final = 4
@@ -71,10 +74,17 @@ class _Cut(NamedTuple):
 class _FlowNetwork:
     """The maximum flow of one group of flows, at any multiple of their traffic.
 
-    A destination absorbs as many bytes as are addressed to it, from any source.
+    A destination absorbs as many bytes as are addressed to it, from any source. Only the
+    submissions at the vertices that `is_origin` selects count.
     """
 
-    def __init__(self, graph: TimeExpandedGraph, arcs: IntArray, flows: list[Flow]) -> None:
+    def __init__(
+        self,
+        graph: TimeExpandedGraph,
+        arcs: IntArray,
+        flows: list[Flow],
+        is_origin: NDArray[np.bool_] | bool = True,
+    ) -> None:
         self._graph, self._arcs = graph, arcs
         self._solver = SimpleMaxFlow()
         self._source = len(graph.vertices.keys)
@@ -88,7 +98,8 @@ class _FlowNetwork:
             last_expiries[node] = max(last_expiries[node], flow.end + flow.lifetime)
         for node, expiry in last_expiries.items():
             self._add_arcs(graph.vertices.list_vertices(node, expiry), sink + 1 + node, MAX_VOLUME)
-        submitted_bytes = graph.vertices.sum_submitted_bytes(flows)
+        submitted_bytes = graph.vertices.sum_submitted_bytes(flows) * is_origin
+        self.submitted_bytes = int(submitted_bytes.sum())
         origins = np.flatnonzero(submitted_bytes)
         first_arc = self._solver.num_arcs()
         self._add_arcs(self._source, origins, 0)
@@ -181,6 +192,50 @@ def compute_capacity_bound(
     return CapacityBound(offered, deliverable, max_load, overloaded or limiting)
 
 
+def _list_period_lengths(plan: Plan, tick: int) -> list[int]:
+    """Return, in ticks, the longest lifetime between each two powers of 2, shortest first."""
+    min_length = len(plan.nodes) * plan.end // (_MAX_VERTEX_COUNT * tick) + 1
+    lengths = sorted(max(min_length, -(-flow.lifetime // tick)) for flow in plan.flows)
+    classes = {length.bit_length(): length for length in lengths if length * tick < plan.end}
+    return list(classes.values())[:_MAX_LIFETIME_CLASS_COUNT]
+
+
+def lower_by_lifetimes(
+    plan: Plan, settings: Settings, tables: dict[str, IntArray], bound: CapacityBound
+) -> CapacityBound:
+    """Lower `bound` with the flows of short lifetimes alone.
+
+    If time is divided into periods of at least a lifetime, each submission must arrive by the end
+    of the next period. The submissions of all even periods, or of all odd ones, thus form one
+    maximum flow, on a graph without arcs between their pairs of periods.
+    """
+    windows, delay = tables["windows"], settings.processing_delay
+    base = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
+    node_keys = np.arange(len(plan.nodes))[:, np.newaxis] * base.tick_count
+    for length in _list_period_lengths(plan, base.tick):
+        flows = [flow for flow in plan.flows if flow.lifetime <= length * base.tick]
+        groups = group_flows_by_destination(replace(plan, flows=flows))
+        keys = np.append(base.keys, node_keys + np.arange(0, base.tick_count, length))
+        vertices = replace(base, keys=sort_unique(keys))
+        graph = expand_with_retry_queues(plan, windows, delay, vertices)
+        if len(groups) * len(graph.tail) > _MAX_TOTAL_ARC_COUNT:
+            groups = _merge_commodities(groups)
+        periods = graph.vertices.keys % base.tick_count // length
+        deliverable = bound.offered_bytes
+        for flows, parity in product(groups, (0, 1)):
+            arcs, pairs = list_permitted_arcs(plan, windows, graph, flows), (periods - parity) // 2
+            arcs = arcs[pairs[graph.tail[arcs]] == pairs[graph.head[arcs]]]
+            network = _FlowNetwork(graph, arcs, flows, periods % 2 == parity)
+            deliverable -= network.submitted_bytes - network.forecast_cut.flow_bytes
+            max_load, arcs = network.find_max_load(bound.max_load)
+            if max_load < bound.max_load:
+                bottlenecks = list_bottlenecks(graph, arcs, graph.capacity[arcs])
+                bound = msgspec.structs.replace(bound, max_load=max_load, bottlenecks=bottlenecks)
+        deliverable = min(deliverable, bound.deliverable_bytes)
+        bound = msgspec.structs.replace(bound, deliverable_bytes=deliverable)
+    return bound
+
+
 def _remove_green_bytes(flow: Flow) -> Flow:
     rows = flow.submissions
     rows = rows and msgspec.structs.replace(rows, sizes=rows.sizes - flow.green_size)
@@ -204,10 +259,12 @@ def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
     load = f"{bound.max_load:.3g} times the forecast traffic"
     if bound.max_load < 1:
         load = f"the forecast traffic; at most {bound.max_load:.3g} times that fits"
-    elif unroutable := bound.offered_bytes - bound.deliverable_bytes:
+    elif bound.bottlenecks:
+        load += ", an upper bound on what fits"
+    if bound.max_load >= 1 and (unroutable := bound.offered_bytes - bound.deliverable_bytes):
         load += f"; {describe_size(unroutable)} has no permitted route in time"
     if not bound.bottlenecks:
-        return f"no link or store saturates at {load}"
+        return f"no link or store is proved to saturate at {load}"
     min_size = _MIN_DESCRIBED_SHARE * bound.bottlenecks[0].capacity_bytes
     bottlenecks = [item for item in bound.bottlenecks if item.capacity_bytes >= min_size]
     parts = []

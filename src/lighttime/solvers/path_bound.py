@@ -20,6 +20,7 @@ from lighttime.solvers.capacity import (
     compute_capacity_bound,
     list_bottlenecks,
     list_permitted_arcs,
+    lower_by_lifetimes,
 )
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
@@ -146,17 +147,21 @@ class _PathProgram:
 def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) -> CapacityBound:
     """Return the bound and the bottleneck that `check` and reports show.
 
-    That is the result of `compute_capacity_bound`, lowered unless the plan is too large.
+    That is the result of `compute_capacity_bound`, lowered by a linear program or, if the plan is
+    too large for one, by `lower_by_lifetimes`.
     """
     bound = compute_capacity_bound(plan, settings, efficiency)
     commodities = group_flows_by_destination(plan)
     flows = [*chain(*commodities)]
-    if not bound.deliverable_bytes or len(flows) > _MAX_FLOW_COUNT:
+    if not bound.deliverable_bytes:
         return bound
     tables = build_graph_tables(plan, np.ceil(plan.contacts.rate * efficiency).astype(np.int64))
     windows, delay = tables["windows"], settings.processing_delay
-    if len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT:
-        return bound
+    if (
+        len(flows) > _MAX_FLOW_COUNT
+        or len(commodities) * windows.shape[1] > _MAX_WINDOW_DESTINATION_COUNT
+    ):
+        return lower_by_lifetimes(plan, settings, tables, bound)
     vertices = choose_vertices(plan, windows, delay, _MAX_VERTEX_COUNT, _MAX_GRID_COUNT)
     graph = expand_with_retry_queues(plan, windows, delay, vertices)
     graph = graph.select_arcs(list_permitted_arcs(plan, windows, graph, flows))
@@ -170,7 +175,7 @@ def compute_path_bound(plan: Plan, settings: Settings, efficiency: float = 1.0) 
     arrivals = graph.start + np.append(windows[DELAY], 0)[graph.window]
     demands, sizes = _split_traffic(graph.vertices, flows)
     if len(sizes) > _MAX_DEMAND_COUNT:
-        return bound
+        return lower_by_lifetimes(plan, settings, tables, bound)
     signal_times = limit_by_expiry(signal_times, arrivals, first_expiry)
     program = _PathProgram(graph, signal_times, demands, sizes)
     bound = program.lower_max_load(program.lower_bytes(bound))
