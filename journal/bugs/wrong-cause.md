@@ -15,8 +15,10 @@
   252 that only an unlimited relay delivers, and for 28 before.
 - **Failed attempts:** Weaker forms of the rule (one hop only, or without the older bundles) left
   411 to 584 disagreements on the first 80 networks, against 354, and 795 before. None reached 0.
-- **Cost:** More route searches per diagnosis. **Open:** one cause per bundle is still a diagnosis.
-  Some bundles need two changes, and a larger relay changes which bundles arrive. Only the replays
-  under "What to change" prove an effect.
+- **Two causes:** A full relay was still blamed if its downlink lost every segment, or if either end
+  of that was down. Loss and downtime now reduce the unused volume, and are named first. The evidence
+  names the full relay as a second cause. The random networks were not measured again.
+- **Cost:** More route searches per diagnosis. A cause remains a diagnosis: a larger relay changes
+  which bundles arrive, so only the replays under "What to change" prove an effect.
 - **Test:** `test_short_contact_is_blamed_for_no_more_than_its_outage_removed`,
-  `test_overflow_is_blamed_for_what_a_larger_relay_recovers` (its last case is expected to fail).
+  `test_overflow_is_blamed_for_what_a_larger_relay_recovers`.

@@ -342,28 +342,36 @@ def test_short_contact_is_blamed_for_no_more_than_its_outage_removed(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("downlink_rate", "downlink_loss"),
+    ("downlink_rate", "options", "title"),
     [
-        (1e6, 0),
-        (8000, 0),
-        pytest.param(1e6, 1, marks=pytest.mark.xfail(strict=True, reason="two causes")),
+        (1e6, {}, "Relay overflow at relay"),
+        (8000, {}, "Insufficient contact capacity from relay"),
+        (
+            1e6,
+            {"faults": [make_fault("relay", "b", loss=1.0)]},
+            "Capacity lost to segment loss on relay->b",
+        ),
+        (1e6, {"crashes": [("b", 1150, 300)]}, "b was down"),
+        (1e6, {"crashes": [("relay", 1150, 300)]}, "relay was down"),
     ],
 )
 def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
-    tmp_path, downlink_rate, downlink_loss
+    tmp_path, downlink_rate, options, title
 ):
     contacts = [
         *both_ways("a", "relay", 0, 1100),
         *both_ways("relay", "b", 1200, 1400, downlink_rate),
     ]
     flows = [make_flow("a", "b", count=100, size=20_000, lifetime=2000)]
-    faults = [make_fault("relay", "b", loss=1.0)] * downlink_loss
     small, large = (
         create_run(
             tmp_path / str(size),
-            make_run_config(contacts, flows, faults=faults, storage={"relay": size}, end=3000),
+            make_run_config(contacts, flows, storage={"relay": size}, end=3000, **options),
         )
         for size in (500_000, 10**9)
     )
     recovered_size = large.summary.bytes.delivered - small.summary.bytes.delivered
     assert sum_sizes_by_title(small).get("Relay overflow at relay", 0) == recovered_size
+    last = explain_bundle(small, f"{small.plan.flows[0].name}:99").cause
+    assert last.title == title
+    assert ("A second cause: relay was full" in last.evidence[-1]) == (not recovered_size)

@@ -27,6 +27,17 @@ class Advisor:
         self._run = classifier.run
 
     def describe_failure(self, diagnosis: Diagnosis, bundle: UndeliveredBundle) -> Advice:
+        advice = self._describe_first_cause(diagnosis, bundle)
+        if diagnosis.full_relay < 0:
+            return advice
+        name = self._run.get_name(diagnosis.full_relay)
+        second_cause = (
+            f"A second cause: {name} was full while {format_bundle(self._run.plan, bundle)} "
+            f"waited. Its delivery can require more storage at {name} as well."
+        )
+        return replace(advice, evidence=[*advice.evidence, second_cause])
+
+    def _describe_first_cause(self, diagnosis: Diagnosis, bundle: UndeliveredBundle) -> Advice:
         run = self._run
         name = run.get_name(diagnosis.node)
         if diagnosis.node >= 0:

@@ -125,7 +125,17 @@ class FailureClassifier:
             return Diagnosis(Failure.SHORT_LIFETIME, source, bundle.destination)
         if is_in_transit:
             return Diagnosis(Failure.STOPPED, -1)
-        return self._diagnose_path(bundle, end)
+        diagnosis = self._diagnose_path(bundle, end)
+        return replace(diagnosis, full_relay=self._find_second_cause(bundle, diagnosis, end))
+
+    def _find_second_cause(self, bundle: UndeliveredBundle, diagnosis: Diagnosis, end: int) -> int:
+        """Return the full relay that also held `bundle` back, or -1."""
+        if diagnosis.waiting_node >= 0:
+            return diagnosis.full_relay
+        if diagnosis.failure == Failure.RELAY_OVERFLOW or not self._has_met_back_pressure(bundle):
+            return -1
+        overflow = self._find_overflow(bundle, bundle.created, end)
+        return overflow.node if overflow else -1
 
     def _diagnose_path(self, bundle: UndeliveredBundle, end: int) -> Diagnosis:
         """Find the failure at the node that kept `bundle` from a timely route."""
@@ -210,8 +220,22 @@ class FailureClassifier:
             return None  # an outage before the relay delayed it
         peers = self._find_next_hops(relay, bundle.stream)
         shortfall = find_shortfall(self.run, relay, peers, arrival, end)
+        if not shortfall and (crash := self._find_contact_crash(relay, peers, arrival, end)):
+            return replace(crash, waiting_node=visit.node, full_relay=relay)
         failure = Failure.SHORTFALL if shortfall else Failure.NO_CAPACITY
-        return Diagnosis(failure, relay, -1, arrival, end, shortfall, visit.node)
+        return Diagnosis(failure, relay, -1, arrival, end, shortfall, visit.node, relay)
+
+    def _find_contact_crash(
+        self, node: int, peers: set[int], start: int, end: int
+    ) -> Diagnosis | None:
+        """Return a downtime of `node` or a peer during one of their passes in `start:end`."""
+        passes = self.run.passes
+        for peer in sorted(peers):
+            for row in self.run.find_contacts(passes, (node, peer), start, end):
+                overlap = max(start, passes.start.item(row)), min(end, passes.end.item(row))
+                if crash := self._find_crash([node, peer], *overlap):
+                    return crash
+        return None
 
     def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether older bundles would have filled the volume that the hop's outages took."""

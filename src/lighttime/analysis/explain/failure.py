@@ -60,6 +60,7 @@ class Diagnosis:
     end: int = 0
     shortfall: Shortfall | None = None
     waiting_node: int = -1  # the custodian, if that is before `node` on the path
+    full_relay: int = -1  # a second cause: the bundle was also held back by this node's storage
 
 
 class Visit(NamedTuple):

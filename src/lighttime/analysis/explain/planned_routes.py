@@ -75,7 +75,7 @@ class PlannedRoutes:
     ) -> tuple[float, int]:
         """Return the most unused bytes, and the peer, of another hop that arrives in time.
 
-        `peers` limits the hops that are examined.
+        Segment loss and downtime reduce them. `peers` limits the hops that are examined.
         """
         run, node = self.run, bundle.node
         actual = run.run_config.actual
@@ -88,10 +88,16 @@ class PlannedRoutes:
             rows = slice(*actual.offsets[link : link + 2])
             end = self._find_latest_departure(bundle, peer, start)
             end -= actual.delay[rows].max(initial=0)
-            durations = np.minimum(actual.end[rows], end) - np.maximum(actual.start[rows], start)
-            capacity = (durations.clip(0) / SECOND) @ actual.rate[rows] / _BITS_PER_BYTE
+            first, last = np.maximum(actual.start[rows], start), np.minimum(actual.end[rows], end)
+            durations = (last - first).clip(0)
+            for crash in run.run_config.crashes:
+                if crash.node in (node, peer):
+                    restart = crash.time + crash.downtime
+                    durations -= (last.clip(max=restart) - first.clip(crash.time)).clip(0)
+            volumes = durations.clip(0) / SECOND * actual.rate[rows] / _BITS_PER_BYTE
             is_used = (bursts.link == link) & (bursts.end > start) & (bursts.start < end)
-            candidates.append((capacity - bursts.size[is_used].sum(), peer))
+            loss = volumes @ actual.loss[rows] / max(1, volumes.sum())
+            candidates.append(((volumes.sum() - bursts.size[is_used].sum()) * (1 - loss), peer))
         return max(candidates)
 
     def find_outdated_plan(

@@ -1,4 +1,4 @@
-"""Finds hops that carried much less than planned: by outages, a lower rate or no return link."""
+"""Finds hops that carried much less than planned: by outages, rate, loss or no return link."""
 
 from collections.abc import Iterable
 from enum import Enum
@@ -20,6 +20,7 @@ _BITS_PER_BYTE: Final = 8
 class ShortfallKind(Enum):
     OUTAGES = "Outages"
     REDUCED_RATE = "Reduced rate"
+    SEGMENT_LOSS = "Capacity lost to segment loss"
     RETURN_OUTAGES = "Return link outages"
 
 
@@ -54,6 +55,14 @@ def compute_volumes(
     )
 
 
+def _compute_lost_bits(run: FinishedRun, hop: tuple[int, int], start: int, end: int) -> float:
+    actual = run.run_config.actual
+    rows = run.find_contacts(actual, hop, start, end)
+    return float(
+        _clip_durations(actual, rows, start, end) @ (actual.rate[rows] * actual.loss[rows])
+    )
+
+
 def count_sent_bits(run: FinishedRun, node: int, peer: int, start: int, end: int) -> int:
     bursts = run.read_records(schema.TRANSMIT, node)
     bursts = bursts[(bursts.end > start) & (bursts.start < end)]
@@ -80,6 +89,7 @@ def find_shortfall(
         for kind, bits in (
             (ShortfallKind.OUTAGES, planned - nominal),
             (ShortfallKind.REDUCED_RATE, nominal - actual),
+            (ShortfallKind.SEGMENT_LOSS, _compute_lost_bits(run, (node, peer), start, end)),
         ):
             add_loss(kind, (node, peer), bits / planned, bits)
         planned, nominal, _ = compute_volumes(run, (peer, node), start, end)
@@ -110,6 +120,8 @@ def describe_shortfall(run: FinishedRun, shortfall: Shortfall) -> str:
             return f"Outages removed {volume}."
         case ShortfallKind.REDUCED_RATE:
             return f"A rate below the planned one removed {volume}."
+        case ShortfallKind.SEGMENT_LOSS:
+            return f"Segment loss removed {volume}."
         case ShortfallKind.RETURN_OUTAGES:
             name = run.get_name(shortfall.hop[1])
             return f"Outages removed {volume}, so {name} waited for reports and custody signals."
