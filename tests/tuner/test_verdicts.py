@@ -126,7 +126,8 @@ def test_starting_settings_can_be_a_path(tune, tmp_path):
     assert result.settings == structs.replace(scenario.settings, custody_signal_delay=15 * SECOND)
 
 
-def test_longer_crash_that_only_the_start_survives_is_stated(tune):
+def tune_idle_timer_storm(tune):
+    """Return the contacts, the flows, the starting settings and the result."""
     contacts = [
         row
         for start in range(0, 5760, 720)
@@ -134,7 +135,26 @@ def test_longer_crash_that_only_the_start_survives_is_stated(tune):
     ]
     flows = [make_flow("a", "b", count=6, size=100_000, interval=60, lifetime=1800)]
     start = load_settings(assignments=["timers.policy=fixed", "timers.round_trip=20s"])
-    result = tune(make_scenario(contacts, flows, end=5760), settings=start)
+    return contacts, flows, start, tune(make_scenario(contacts, flows, end=5760), settings=start)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/tuned-settings-tolerate-less-downtime.md",
+)
+def test_result_misses_no_more_than_the_start_under_any_crash(tune):
+    contacts, flows, start, result = tune_idle_timer_storm(tune)
+    for downtime in range(180, 2160, 180):
+        crashed = make_scenario(contacts, flows, end=5760, crashes=[("b", 0, downtime)])
+        before, after = (
+            replay_scenario(crashed, item).bundles for item in (start, result.settings)
+        )
+        assert after.delivered >= before.delivered
+
+
+def test_longer_crash_that_only_the_start_survives_is_stated(tune):
+    contacts, flows, start, result = tune_idle_timer_storm(tune)
     assert result.settings.timers.policy == "plan"
     (line,) = (line for line in list_verdicts(result) if "tolerates longer crashes" in line)
     downtime = parse_duration(re.search("b down for (.*) from 0", line)[1]) / SECOND
