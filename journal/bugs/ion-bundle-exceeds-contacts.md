@@ -11,6 +11,5 @@
   modelled.
 - **Test:** `tests/tuner/test_ion_limits.py`, `test_ion_bundles_fit_the_contacts_of_a_pass`
   and `test_ion_destination_number_has_32_bits`.
-- **Open:** This bound alone left ION at 1 of 2 in about half of the runs. That has another cause,
-  [ION's reforwarding loop](ion-reforwarding-loop.md), which is fixed for passes of several contacts
-  and open for separate passes and for rates below 8 kbit/s.
+- **Related:** This bound alone left ION at 1 of 2 in about half of the runs, because of
+  [its reforwarding loop](ion-reforwarding-loop.md).

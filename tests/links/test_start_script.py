@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import polars as pl
@@ -20,7 +21,7 @@ from tests.support.namespaces import require_user_namespaces
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 ION_PROGRAMS = {
-    "ionstart": 'pwd -P >> "$ION_NODE_LIST_DIR/ion_nodes"',
+    "ionstart": '[[ -z $TAG ]] && pwd -P >> "$ION_NODE_LIST_DIR/ion_nodes"',
     "ionadmin": '[[ $PWD != *" "* && $(wc -l < ../ion_nodes) -le 3 ]]',
     "bprecvfile": 'grep -qxF "$ION_NODE_WDNAME" ../ion_nodes && exec sleep 600',
     # Only node 2 reaches the destination.
@@ -34,6 +35,7 @@ def write_export(tmp_path, monkeypatch):
     require_user_namespaces()
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", f"{tmp_path / 'bin'}:{os.environ['PATH']}")
+    monkeypatch.setenv("TAG", "v1")  # `ionstart` would read only the sections with this tag
     monkeypatch.setenv("LIGHTTIME_STARTUP_SECONDS", "4")
 
     def write_export(target="ion", count=3, name="connected", **programs):
@@ -84,6 +86,21 @@ def test_each_arrival_counts_for_its_own_submission(write_export, tmp_path):
     assert process.returncode == 0
     table = pl.read_parquet("first run/submissions.parquet").drop_nulls("measured_s")
     assert table["flow"].to_list() == ["con\rnected"] * 100
+
+
+def test_backlog_at_its_destination_is_not_sent_through_ion(write_export, tmp_path):
+    write_export(bpsendfile="exit 1")
+    (tmp_path / "scenario/held.csv").write_text("node,source,destination,size\ne,a,e,1 kB\n")
+    path = tmp_path / "scenario/scenario.toml"
+    path.write_text(path.read_text().replace("[files]", '[files]\nbacklog = "held.csv"'))
+    assert run_main("tune", "scenario", "--target", "ion", "--plan-only", "--out", "tuned") == 0
+    with subprocess.Popen([*LINKS_COMMAND, "--out", "out"]) as process:
+        try:
+            files = partial(tmp_path.glob, "out/nodes/received-*/*")
+            wait_until(lambda: process.poll() is not None or any(p.stat().st_size for p in files()))
+        finally:
+            process.terminate()
+    assert pl.read_parquet("out/submissions.parquet")["measured_s"].count() == 1
 
 
 def test_bundles_that_cannot_be_told_apart_are_refused(write_export, capsys):
@@ -144,6 +161,6 @@ def test_documented_ion_commands_work_under_a_symbolic_link(write_export, tmp_pa
     script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}wait $!"
     with subprocess.Popen(["bash", "-c", script], start_new_session=True) as process:
         status = process.wait()
-        with contextlib.suppress(ProcessLookupError):  # refresh_routes.sh runs until the plan ends
+        with contextlib.suppress(ProcessLookupError):  # the scripts run until the plan ends
             os.killpg(process.pid, signal.SIGTERM)
     assert status == 0

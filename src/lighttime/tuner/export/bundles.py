@@ -14,11 +14,12 @@ from lighttime.solvers.tables import build_routing_tables
 
 @dataclass(frozen=True)
 class BundleMix:
-    """The traffic has `counts[i]` bundles with `sizes[i]` payload bytes."""
+    """The traffic has `counts[i]` bundles with `sizes[i]` payload bytes in `flow_indexes[i]`."""
 
     max_sizes: list[int]  # per flow: the size at which its submissions are split
     sizes: IntArray
     counts: IntArray
+    flow_indexes: IntArray
 
     def compute_max_cost(self, costs: IntArray, budget: int) -> int:
         """Return an upper bound on the sum of `costs` over bundles that fit a storage `budget`.
@@ -49,4 +50,6 @@ def build_bundle_mix(plan: Plan, settings: Settings) -> BundleMix:
         sizes += [last_sizes + 1, np.array([max_size])]
         counts += [np.full_like(last_sizes, count), count * full_counts.sum(keepdims=True)]
     all_sizes, all_counts = np.concatenate(sizes), np.concatenate(counts)
-    return BundleMix(max_sizes, all_sizes[all_counts > 0], all_counts[all_counts > 0])
+    flow_indexes = (np.arange(len(sizes)) // 2).repeat([len(item) for item in sizes])
+    is_used = all_counts > 0
+    return BundleMix(max_sizes, all_sizes[is_used], all_counts[is_used], flow_indexes[is_used])

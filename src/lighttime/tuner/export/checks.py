@@ -6,6 +6,7 @@ from dataclasses import replace
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
 from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration, format_count, format_size
 from lighttime.scenario.changes import Change, change_settings
 from lighttime.scenario.formats.times import describe_plan_time
@@ -13,7 +14,9 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS
+from lighttime.tuner.export.bundles import build_bundle_mix
 from lighttime.tuner.export.ion import find_max_ion_bundle_size
+from lighttime.tuner.export.ion_routes import count_routing_misses
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
@@ -48,6 +51,24 @@ def _check_arrival_order(
         "arrival, as those in the pipeline do."
         for item in (outcome.classes if outcome else [])
         if item.missed_count
+    ]
+
+
+def _check_ion_routes(plan: Plan, result: TuningResult, deadline: float) -> None:
+    plan = resolve_plan(plan, result.settings)
+    deadline = max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS)
+    try:
+        misses = count_routing_misses(plan, build_bundle_mix(plan, result.settings), deadline)
+    except TimeoutError:
+        result.is_incomplete = True
+        result.notes.append("NOT checked: ION's route search timed out. Use a larger --budget.")
+        return
+    result.refusals += [
+        f"NOT met: ION's route search at {plan.nodes[node].name} loses or delays "
+        f"{format_count(count, 'bundle')} of {plan.flows[flow_index].name}. It finds only the "
+        "earliest route for each contact of the first hop, whatever its volume, and refunds no "
+        "booking. Remove the slow links and short contacts on those routes from the plan."
+        for (flow_index, node), count in sorted(misses.items())
     ]
 
 
@@ -106,6 +127,8 @@ def check_target_result(
                 "NOT met: ION sends each bundle within one contact, and some passes have several. "
                 f"Set max_bundle_size to {format_size(size)}."
             )
+        if not result.has_misses:
+            _check_ion_routes(restricted.plan, result, deadline)
     plan, fastest = resolve_plan(stated.plan, stated.settings), None
     if result.confirmation and not result.has_misses and result.settings.routing.orders_by_expiry:
         _check_arrival_order(restricted, options, result, deadline)

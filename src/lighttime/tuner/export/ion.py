@@ -5,17 +5,22 @@ from dataclasses import replace
 from itertools import pairwise
 from typing import Final
 
-import numpy as np
-
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.cursor import compute_volume
 from lighttime.plan.fragments import MAX_UNFRAGMENTED_FACTOR
 from lighttime.plan.model import Flow, Plan
 from lighttime.plan.settings import Settings
-from lighttime.scenario.contact_list import Contact, ContactList, list_table_contacts
+from lighttime.scenario.contact_list import Contact, list_table_contacts
 from lighttime.scenario.formats.export import reduce_for_flight_software
-from lighttime.scenario.formats.ion import format_ion, split_contacts
+from lighttime.scenario.formats.ion import format_ion
 from lighttime.scenario.model import Scenario
+from lighttime.tuner.export.ion_contacts import (
+    format_closures,
+    list_closures,
+    list_ion_contacts,
+    merge_adjacent_contacts,
+)
+from lighttime.tuner.export.ion_routes import find_static_routes
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
     FLOWS_NAME,
@@ -79,6 +84,26 @@ for end in $(sed -n 's|^a contact [^ ]* +\([0-9]*\) .*|\1|p' ../contacts.ionrc |
   ionadmin ../refresh_routes.ionrc > /dev/null
 done
 """
+_CLOSURE_SCRIPT: Final = r"""#!/bin/bash
+# Makes ION start no bundle in the last seconds of each contact in closures.txt, whose columns are
+# the closure time and the contact's end, start, nodes and rate. Bundles in transmission continue.
+# Run it in a node's directory, after `ionadmin ../contacts.ionrc`. It ends with the plan.
+set -eu
+epoch_line=$(grep '^@ .*/' ../contacts.ionrc) ||
+  { echo "contacts.ionrc: the @ line needs a date" >&2; exit 1; }
+epoch=$(date -u -d "$(tr '@-' '  ' <<< "$epoch_line")" +%s)
+# ION observes a closure only if the hop has a later contact. No route uses one without a range.
+last_contact='a contact 2038/01/19-03:14:00 2038/01/19-03:14:01'
+ionadmin <(cut -d ' ' -f 4,5 closures.txt | sort -u | sed "s|.*|$last_contact & 1|") > /dev/null
+while read -r closure_time end contact; do
+  remaining_us=$(((epoch + closure_time) * 1000000 - $(date +%s%6N)))
+  ((remaining_us <= 0)) || sleep "${remaining_us}e-6"
+  # A revision at the contact's end would restart the transmitter.
+  (($(date +%s) < epoch + end - 1)) || continue
+  ionadmin <(printf '%s\n' "$epoch_line" "c contact +$contact 0.5") > /dev/null &
+done < closures.txt
+wait
+"""
 
 _LOSSES: Final = [
     "Storage: ION limits inbound and outbound data in files separately, in whole megabytes; each "
@@ -86,9 +111,8 @@ _LOSSES: Final = [
     "puts in the heap have their own limit, a fifth of heapWords.",
     "Priority: an urgent bundle waits for the bundle in transmission, and for the rest of its own "
     "block. The trials added the longest such wait to every hop.",
-    "Routing: ION does not refund bookings or avoid silent neighbors, as the trials did.",
-    "Bundle size: on a hop with several passes, ION can lose the data of later passes if a bundle "
-    "takes more than 1 s to transmit. The trials did not model that.",
+    "Routing: ION finds only one route per contact of the first hop, and does not avoid silent "
+    "neighbors. A model of that search checked the planned contacts only.",
     "Anonymous bundles: ION loses those of a cancelled LTP session, such as in a silent outage. "
     "The trials counted them as undelivered.",
 ]
@@ -136,7 +160,9 @@ def _format_memory(model: ExportModel, node: ExportedNode) -> str:
     return "".join(f"{key} {value}\n" for key, value in values.items())
 
 
-def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSelector) -> str:
+def _format_commands(
+    model: ExportModel, node: ExportedNode, routes: list[str], select_port: PortSelector
+) -> str:
     settings = model.settings
     megabytes = math.ceil(node.storage / 10**6)
     own_queue_seconds = math.ceil((settings.processing_delay + settings.timers.margin) / SECOND)
@@ -168,35 +194,18 @@ def _format_commands(model: ExportModel, node: ExportedNode, select_port: PortSe
         bundle.append(f"a planduct ipn:{peer}.0 ltp {peer}")
     ltp.append(f"s 'udplsi {HOST}:{PORTS.start + node.index}'")
     sections = {"ionadmin": ion, "ionsecadmin": ["1"], "ltpadmin": ltp, "bpadmin": [*bundle, "s"]}
+    if routes:
+        sections["ipnadmin"] = routes
     return "\n".join(
         "\n".join([f"## begin {program}", *lines, f"## end {program}", ""])
         for program, lines in sections.items()
     )
 
 
-def _merge_adjacent_contacts(contacts: ContactList) -> ContactList:
-    """Merge the adjacent rows of a link that have equal rates and delays.
-
-    ION abandons a route search after 250 ms, and each row multiplies the routes that it tries.
-    """
-    rows, keys = contacts.link_order
-    is_first = np.ones(len(rows), np.bool_)
-    is_first[1:] = contacts.start[rows[1:]] != contacts.end[rows[:-1]]
-    for column in keys, contacts.rate[rows], contacts.delay[rows]:
-        is_first[1:] |= column[1:] != column[:-1]
-    end = contacts.end.copy()
-    end[rows[is_first]] = contacts.end[rows[np.roll(is_first, -1)]]
-    return replace(contacts, end=end).select_rows(np.sort(rows[is_first]))
-
-
 def _list_divided_passes(plan: Plan) -> list[list[Contact]]:
     """Return the exported contacts of each pass that has several."""
-    contacts = reduce_for_flight_software(list_table_contacts(plan, plan.contacts), plan.nodes, [])
-    parts = sorted(
-        part for part, *_ in split_contacts(_merge_adjacent_contacts(contacts).list_contacts())
-    )
     passes: list[list[Contact]] = []
-    for previous, part in pairwise([None, *parts]):
+    for previous, part in pairwise([None, *list_ion_contacts(plan)]):
         assert part is not None
         if not (previous and previous[:2] == part[:2] and previous.end == part.start):
             passes.append([])
@@ -207,10 +216,8 @@ def _list_divided_passes(plan: Plan) -> list[list[Contact]]:
 def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
     """Return the bundle size to which exported passes of several contacts limit the traffic.
 
-    ION sends a bundle in one contact, while a trial continues it in the next. While the next
-    bundle exceeds the rest of a contact, in whole seconds, ION reforwards it in a loop, and each
-    iteration books the volume of a later contact. The result is `max_bundle_size` if each such
-    pass has a contact with space for several bundles, and sends any of its bundles in 1 s.
+    ION sends a bundle in one contact, while a trial continues it in the next. The result is
+    `max_bundle_size` if each such pass has a contact with space for several bundles.
     """
     size = min(settings.max_bundle_size, max(flow.max_size for flow in plan.flows))
     limit = UNLIMITED
@@ -218,14 +225,6 @@ def find_max_ion_bundle_size(plan: Plan, settings: Settings) -> int:
         volumes = [compute_volume(part.end - part.start, part.rate) for part in parts]
         if sum(volumes) >= size and max(volumes) < MAX_UNFRAGMENTED_FACTOR * size:
             limit = min(limit, max(volumes) // _BUNDLES_PER_CONTACT)
-        byte_rate = min(part.rate for part in parts) // 8
-        if any(
-            min(size, flow.max_size) > byte_rate
-            and int(parts[0].source) != plan.nodes[flow.destination.node].number
-            and int(parts[0].destination) != plan.nodes[flow.source.node].number
-            for flow in plan.flows
-        ):
-            limit = min(limit, byte_rate)
     if limit == UNLIMITED:
         return settings.max_bundle_size
     return min(size, max(_MIN_BUNDLE_SIZE, limit))
@@ -258,7 +257,7 @@ def export_ion(model: ExportModel) -> Export:
     contacts = replace(list_table_contacts(plan, plan.contacts), epoch=epoch)
     plan_losses: list[str] = []
     contacts = reduce_for_flight_software(contacts, plan.nodes, plan_losses)
-    contacts = _merge_adjacent_contacts(contacts)
+    contacts = merge_adjacent_contacts(contacts)
     text, format_losses = format_ion(contacts, plan.nodes)
     plan_losses = list(dict.fromkeys(plan_losses + format_losses))
 
@@ -273,15 +272,24 @@ def export_ion(model: ExportModel) -> Export:
         "contacts.ionrc": text if plan.has_epoch else f"@ +0\n{text}",
         "refresh_routes.ionrc": _REFRESH_COMMANDS,
         "refresh_routes.sh": _REFRESH_SCRIPT,
+        "close_contacts.sh": _CLOSURE_SCRIPT,
         FLOWS_NAME: model.format_flows(get_flow_columns),
     }
     allocator, redirected_files = PortAllocator(plan, len(plan.nodes)), {}
+    routes: list[list[str]] = [[] for _ in plan.nodes]
+    for (index, destination), peer in sorted(find_static_routes(plan).items()):
+        numbers = plan.nodes[destination].number, plan.nodes[peer].number
+        routes[index].append("a rtovrd 0 {} 0 {}".format(*numbers))
+    closures = list_closures(plan, model.bundles)
     for node in model.nodes:
         name = f"node{node.number}"
         path = f"{name}/{name}.rc"
-        files[path] = _format_commands(model, node, select_direct_port)
-        redirected_files[path] = _format_commands(model, node, allocator.allocate_port)
+        files[path] = _format_commands(model, node, routes[node.index], select_direct_port)
+        redirected_files[path] = _format_commands(
+            model, node, routes[node.index], allocator.allocate_port
+        )
         files[f"{name}/{name}.ionconfig"] = _format_memory(model, node)
+        files[f"{name}/closures.txt"] = format_closures(closures, node.number)
     loading_seconds = _LOADING_SECONDS * len(plan.nodes) * len(contacts.start) ** 2
     startup_seconds = _MIN_STARTUP_SECONDS + math.ceil(loading_seconds)
     ports_file = PortsFile(allocator.ports, "ion")

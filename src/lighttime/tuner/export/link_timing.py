@@ -13,6 +13,8 @@ from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.scenario.intervals import clip_to_windows, find_passes
+from lighttime.tuner.export.bundles import build_bundle_mix
+from lighttime.tuner.export.ion_contacts import list_closures, remove_closures
 
 # ION adds 6.25% to a bundle's volume, and the emulated headers about 1%.
 _ION_RATE_SHARE: Final = 0.95
@@ -70,7 +72,8 @@ def model_ion_contacts(plan: Plan, settings: Settings, table: ContactTable) -> C
 def clip_ion_passes(plan: Plan, settings: Settings, table: ContactTable) -> ContactTable:
     passes = find_passes(table)
     end = passes.end - _compute_ion_waits(plan, settings, passes)[0]
-    return _clip_passes(table, passes, passes.start + _CLOCK_PERIOD, end)
+    table = _clip_passes(table, passes, passes.start + _CLOCK_PERIOD, end)
+    return remove_closures(plan, list_closures(plan, build_bundle_mix(plan, settings)), table)
 
 
 def _find_ping_replies(plan: Plan, settings: Settings, passes: ContactTable, link: int) -> IntArray:

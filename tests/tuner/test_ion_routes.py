@@ -1,0 +1,63 @@
+"""ION's route search. The counts in the docstrings are those of ION 4.2.0."""
+
+from itertools import permutations
+from random import Random
+
+import pytest
+
+from lighttime.tuner.export.ion_routes import find_static_routes
+from lighttime.tuner.output.text import list_verdicts
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+BACKLOG = [make_flow("a", "e", size=10_000, count=60, start=1, interval=0.05)]
+
+
+def list_relay_contacts(relay, offset, has_short_downlink=True):
+    contacts = both_ways("a", relay, offset, offset + 20, 4e5, 1)
+    contacts += both_ways(relay, "e", offset + 30, offset + 40, 1e5, 1) * has_short_downlink
+    return contacts + both_ways(relay, "e", offset + 50, 110, 2e5, 1)
+
+
+def test_node_with_one_next_hop_has_a_static_route(tune, tmp_path):
+    """Without it, ION delivers only the 11 of 60 that fit the first downlink."""
+    scenario = make_scenario(list_relay_contacts("r", 0), BACKLOG, nodes="are")
+    assert tune(scenario, target="ion").get_exit_status() == 0
+    for directory in "ion", "ion/links":
+        assert "a rtovrd 0 3 0 2\n" in (tmp_path / directory / "node1/node1.rc").read_text()
+
+
+@pytest.mark.parametrize("has_short_downlink", [True, False])
+def test_short_downlinks_that_hide_later_ones_fail(tune, has_short_downlink):
+    """With them, ION delivers 22 of 60."""
+    contacts = list_relay_contacts("r", 0, has_short_downlink)
+    contacts += list_relay_contacts("q", 5, has_short_downlink)
+    result = tune(make_scenario(contacts, BACKLOG), target="ion")
+    assert result.get_exit_status() == 3 * has_short_downlink
+    text = "ION's route search at a loses or delays 38 bundles"
+    assert (text in list_verdicts(result)[0]) == has_short_downlink
+
+
+def test_slow_direct_link_that_hides_a_faster_relay_fails(tune):
+    """ION takes the first usable route in order of the arrival of an empty bundle."""
+    contacts = [*both_ways("a", "e", 0, 400, 8000, 1), *both_ways("a", "r", 0, 400, 8e5, 1)]
+    contacts += both_ways("r", "e", 0, 400, 8e5, 1)
+    flows = [make_flow("a", "e", size=10_000, count=20, start=2, deadline=100)]
+    result = tune(make_scenario(contacts, flows), target="ion")
+    assert (result.get_exit_status(), result.validation.has_passed) == (3, True)
+    assert "ION's route search at a" in list_verdicts(result)[0]
+
+
+def test_static_routes_are_those_with_one_next_hop_on_any_simple_path():
+    random, names = Random(0), "abcde"
+    for _ in range(100):
+        hops = set(random.sample([*permutations(range(5), 2)], 7))
+        contacts = [(names[node], names[peer], 0, 10) for node, peer in sorted(hops)]
+        plan = make_scenario(contacts, [make_flow("a", "e")], nodes=names).plan
+        next_hops = {node: set() for node in range(4)}
+        for length in range(1, 5):
+            for path in permutations(range(4), length):
+                if set(zip(path, (*path[1:], 4), strict=True)) <= hops:
+                    next_hops[path[0]].add((*path, 4)[1])
+        assert find_static_routes(plan) == {
+            (node, 4): peers.pop() for node, peers in next_hops.items() if len(peers) == 1
+        }
