@@ -170,6 +170,30 @@ def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
     assert [node.pid for node in read_manifest(tmp_path).closed_nodes] == [1000, 1001]
 
 
+@pytest.mark.xfail(strict=True, reason="the snapshot hides the progress of a recomputation")
+def test_stop_waits_for_a_node_that_is_being_recomputed(tmp_path, hosts, monkeypatch):
+    monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 50)
+    clock = Mock(monotonic=lambda: 100.0 + 10 * on_status.call_count)
+    monkeypatch.setattr(monitor, "time", clock)
+    write_record(tmp_path / MANIFEST_NAME, MANIFEST)
+    hosts[0].state.write_snapshot([NodeStatus(0, plan_time=HOUR)])
+    row = get_row(hosts[0])
+
+    def advance_node(_):
+        if on_status.call_count <= 20:
+            row[context.STATUS_PLAN_TIME] += SECOND
+            row[context.STATUS_PROGRESS_TIME] = time.monotonic_ns()
+
+    on_status, stop_requested = Mock(side_effect=advance_node), threading.Event()
+    stop_requested.set()
+    with (
+        closing(Deployment(LAYOUT, hosts)) as deployment,
+        pytest.raises(RunError, match="no node has advanced"),
+    ):
+        monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()
+    assert on_status.call_count == 26
+
+
 def test_stop_ends_although_a_node_never_closes(tmp_path, hosts, monkeypatch):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 0)
     write_record(tmp_path / MANIFEST_NAME, MANIFEST)
