@@ -170,7 +170,6 @@ def test_ledgers_are_collected_once_if_the_nodes_closed_during_a_stall(
     assert [node.pid for node in read_manifest(tmp_path).closed_nodes] == [1000, 1001]
 
 
-@pytest.mark.xfail(strict=True, reason="the snapshot hides the progress of a recomputation")
 def test_stop_waits_for_a_node_that_is_being_recomputed(tmp_path, hosts, monkeypatch):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 50)
     clock = Mock(monotonic=lambda: 100.0 + 10 * on_status.call_count)

@@ -122,7 +122,7 @@ class Monitor:
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
         self._direct_hosts(manifest, statuses)
-        self._record_progress(directory, nodes)
+        self._record_progress(directory, statuses, nodes)
         self._report_status(manifest, statuses, is_inspected)
         self._check_close_timeout(nodes)
         if is_inspected and _are_nodes_closed(nodes):
@@ -173,10 +173,14 @@ class Monitor:
         self.deployment.synchronize_pace(statuses, is_recorded=is_recorded)
         self.deployment.notify_hosts(direct_host)
 
-    def _record_progress(self, directory: Path, nodes: list[NodeStatus]) -> None:
+    def _record_progress(
+        self, directory: Path, statuses: list[HostStatus], nodes: list[NodeStatus]
+    ) -> None:
         """The snapshot supplies the progress of hosts that become unreachable or lose a disk."""
         layout = self.deployment.layout
         progress = [(node.phase, node.plan_time) for node in nodes]
+        # A node that is being recomputed reports its earlier plan time until it has caught up.
+        progress += [(status.epoch, status.progress_time) for status in statuses]
         if progress != self._progress:
             self._progress, self._progress_time = progress, time.monotonic()
         if layout.hosts and time.monotonic() >= self._snapshot_time:

@@ -95,8 +95,9 @@ class LocalHost:
             if origin := table.get_row(0)[STATUS_WALL_ORIGIN]:
                 status.elapsed_time = status.sample_time - origin
             times = (table.get_row(node.node)[STATUS_PROGRESS_TIME] for node in status.nodes)
-            if progress_time := max(times, default=0):
-                status.stall_time = status.sample_time - progress_time
+            status.progress_time = max(times, default=0)
+            if status.progress_time:
+                status.stall_time = status.sample_time - status.progress_time
         # The node that is furthest behind may be computing one long event.
         awaited = {node.node if node.waiting_for < 0 else node.waiting_for for node in status.nodes}
         slowest_pids = (node.pid for node in status.nodes if node.node in awaited)
