@@ -52,6 +52,7 @@ CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 # When the last fault occurs: as the nodes close, once some hosts have closed, or during a stop.
 STAGES = ["closing", "closed", "stop", "fast-forward"]
+MISSING_REPLICA_ERROR = "is empty and its mirror has no complete copy"
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
 CHECKPOINT_PERIODS_PER_NODE_S = [0.015, 0.03, 0.06, 1000]
@@ -70,6 +71,7 @@ class FaultyRun:
         options = ("--out", "run", *options, *self.list_host_options())
         self.launcher = testbed.start_command("run", scenario_directory, *options)
         self.plan_time = 0
+        self.has_lost_all_replicas = False  # of a fast-forward, which then must fail
 
     def list_host_options(self):
         return ["--hosts", self.testbed.write_hosts_file(self.daemons)] if self.daemons else []
@@ -333,6 +335,9 @@ class FaultyRun:
         self.launcher.kill()
         self.daemons[index].cut_power()
         self.testbed.scan_logs()
+        if self._has_fast_forward and len(self.daemons) == 1:
+            self.has_lost_all_replicas = True
+            self.testbed.expected_exception = MISSING_REPLICA_ERROR
         shutil.rmtree(self.daemons[index].directory)
         return index
 
@@ -373,6 +378,10 @@ def check_stopped_result(run, expected):
         run.launcher.process.wait(TIMEOUT_S)
     assert run.launcher.process.returncode is not None, describe_timeout("the stopped run ends")
     manifest = read_manifest(run.directory)
+    if run.has_lost_all_replicas and not manifest.is_audited:
+        # No disk shows that the clock has not started, so an empty store might hide lost bundles.
+        assert MISSING_REPLICA_ERROR in manifest.failure, run.launcher.read_output()
+        return
     assert manifest.is_audited, run.launcher.read_output()
     assert not read_summary(run.directory)["violations"], run.launcher.read_output()
     if manifest.plan_time >= manifest.plan_end and manifest.layout.speed is None:
