@@ -1,6 +1,10 @@
 import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from lighttime.plan.errors import InputError
@@ -50,3 +54,19 @@ def test_only_the_input_of_an_earlier_release_may_lack_checksums(tmp_path):
     path = tmp_path / "replay.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 2}))
     assert len(load_run_config(tmp_path).plan.nodes) == 2
+
+
+def test_threads_never_parse_array_headers_concurrently(tmp_path, monkeypatch):
+    save_run_config(make_run_config(both_ways("a", "b", 0, 10)), tmp_path)
+    load_array, parser_lock = np.load, threading.Lock()
+
+    def load_exclusively(*arguments, **options):
+        assert parser_lock.acquire(blocking=False)
+        time.sleep(0.001)
+        parser_lock.release()
+        return load_array(*arguments, **options)
+
+    monkeypatch.setattr(np, "load", load_exclusively)
+    with ThreadPoolExecutor(4) as executor:
+        run_configs = list(executor.map(load_run_config, [tmp_path] * 4))
+    assert [len(item.plan.nodes) for item in run_configs] == [2] * 4

@@ -1,6 +1,8 @@
 """A `RunConfig` on disk: `replay.json`, a memory-mapped `.npy` file per array, and checksums."""
 
 import hashlib
+import os
+import threading
 from functools import cache
 from pathlib import Path
 from typing import Any, Final
@@ -34,6 +36,13 @@ _MANIFEST_NAME: Final = "replay.json"
 _PACKED_NAME: Final = "packed"
 _TABLE_COLUMNS: Final = ("offsets", *CONTACT_COLUMNS)
 _LINK_COLUMNS: Final = ("link_source", "link_destination", "link_type")
+# `np.load` parses its header with `ast`, which is not thread-safe in CPython 3.11.
+_HEADER_LOCK: Final = threading.Lock()
+os.register_at_fork(
+    before=_HEADER_LOCK.acquire,
+    after_in_parent=_HEADER_LOCK.release,
+    after_in_child=_HEADER_LOCK.release,
+)
 
 
 class _PlanFields(msgspec.Struct):
@@ -164,7 +173,9 @@ def _map_run_config(directory: Path) -> RunConfig:
 
     @cache
     def map_array(name: str) -> NDArray[Any]:
-        return np.asarray(np.load(verify_file(f"{name}.npy"), mmap_mode="r"))
+        path = verify_file(f"{name}.npy")
+        with _HEADER_LOCK:
+            return np.asarray(np.load(path, mmap_mode="r"))
 
     def map_table(prefix: str) -> ContactTable:
         return ContactTable(**{name: map_array(f"{prefix}_{name}") for name in _TABLE_COLUMNS})

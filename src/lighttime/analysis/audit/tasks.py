@@ -194,7 +194,7 @@ class TaskRunner:
                 list(self._create_steps(task, read_ledger_chunks))
 
     def _get_input(self, run_directory: Path) -> tuple[RunConfig, FlowTable]:
-        """`np.load` parses its header with `ast`, which is not thread-safe in CPython 3.11."""
+        """Load the input once, however many threads need it."""
         with self._input_lock:
             return self._load_input(run_directory)
 
