@@ -2,6 +2,7 @@
 
 import pytest
 
+from lighttime.analysis.audit import stages
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, DAY, EXPEDITED, SECOND
 from lighttime.protocol.bp.header import Header, make_stream
@@ -9,6 +10,7 @@ from tests.analysis.test_audit_tampering import hold_expedited_bundle
 from tests.support.audit_cases import (
     ROVER,
     LedgerEditor,
+    divide_ledgers_at_every_commit,
     list_failed_checks,
     make_full_run_config,
     make_relay_run_config,
@@ -89,3 +91,52 @@ def test_rate_above_the_planned_one_refutes_no_hold():
     settings = ["routing.algorithm=sabr"]  # `balanced` holds no fragment that fits by itself
     summary = run_and_audit(make_run_config(contacts, flows, faults=faults, settings=settings))
     assert (summary.violations, summary.bundles.held) == ([], 1)
+
+
+@pytest.mark.parametrize(("loss", "size"), [(1.0, 1000), (0.8, 1_000_000)])
+def test_contact_that_loses_too_much_refutes_no_hold(loss, size):
+    contacts = [
+        ("probe", "earth", 0, 1000, 64_000, 240, 0.01),
+        ("probe", "earth", 1000, 1600, 64_000, 240, loss),
+        ("earth", "probe", 0, 7200, 8000, 240),
+    ]
+    flows = [
+        make_flow("probe", "earth", size=size, start=1100, priority=EXPEDITED),
+        make_flow("probe", "earth", size=100_000, count=200, priority=BULK),
+    ]
+    assert run_and_audit(make_run_config(contacts, flows, payload_mode="virtual")).violations == []
+
+
+@pytest.mark.parametrize("row_count", [1, 200, 300])
+def test_bookings_of_earlier_sections_explain_a_hold(monkeypatch, row_count):
+    """The downlink has the volume for 11 of the 12 images."""
+    contacts = [
+        *both_ways("rover", "relay", 0, 4000, 256_000),
+        *both_ways("relay", "earth", 3000, 3600, 8000),
+    ]
+    flows = [
+        make_flow("rover", "earth", size=50_000, count=12, interval=60, priority=EXPEDITED),
+        make_flow("rover", "earth", size=100, count=5, interval=600, priority=EXPEDITED),
+        make_flow("rover", "relay", size=10_000, count=40, interval=99, priority=BULK),
+    ]
+    monkeypatch.setattr(stages, "SECTION_ROW_COUNT", row_count)
+    summary = run_and_audit(make_run_config(contacts, flows, settings=["routing.algorithm=sabr"]))
+    assert (summary.violations, summary.bundles.held) == ([], 1)
+
+
+def test_route_of_an_earlier_section_refutes_a_hold(monkeypatch):
+    """Only the first bulk burst is in time for the downlink, whose light time spans sections."""
+    uplink = both_ways("rover", "relay", 10, 900)
+    flows = [
+        make_flow("rover", "earth", size=100, priority=BULK),
+        make_flow("rover", "relay", count=5, start=350, interval=20, priority=BULK),
+        make_flow("rover", "earth", start=600, priority=EXPEDITED),
+    ]
+    contacts = [*uplink, *both_ways("relay", "earth", 200, 900)]
+    editor = LedgerEditor(make_run_config(contacts, flows, end=1000))
+    hold_expedited_bundle(-1)(editor)
+    contacts = [*uplink, *both_ways("relay", "earth", 200, 400, 1e6, 200)]
+    editor.run_config = make_run_config(contacts, flows, end=1000)
+    assert "priority.withheld" in list_failed_checks(editor.audit_ledgers())
+    divide_ledgers_at_every_commit(monkeypatch)
+    assert "priority.withheld" in list_failed_checks(editor.audit_ledgers())

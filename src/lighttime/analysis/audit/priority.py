@@ -92,13 +92,15 @@ def _find_waits(shard: Shard) -> Table:
     waits = history[is_wait & ~is_repeat[:-1]]
     last_rows = (is_wait & ~is_repeat[1:]).nonzero()[0]
     is_open = history.is_last.take(last_rows)
+    is_carried = is_open & shard.is_continuing(waits)
     if shard.is_continued:
-        shard.carry_rows("waits", waits[is_open & shard.is_continuing(waits)])
+        shard.carry_rows("waits", waits[is_carried])
     next_time = history.time.take(last_rows + 1, mode="clip")
     end_time = shard.incarnations.end_time.take(waits.incarnation)
     is_forwarded = ~is_open & (history.kind.take(last_rows + 1, mode="clip") == schema.FORWARD)
     waits.set_columns(
         end=np.where(is_open, end_time, next_time),
+        is_carried=is_carried.astype(np.int64),
         is_forwarded=is_forwarded.astype(np.int64),
         follows_wait=np.append(False, is_followed).take(waits.index).astype(np.int64),
     )

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.audit.shard import Shard
-from lighttime.analysis.tables import Table, combine_columns, join_table
+from lighttime.analysis.tables import Table, combine_columns, join_table, sort_table
 from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MINUTE, NEVER, SECOND
 from lighttime.plan.model import ContactTable, IntArray
@@ -21,14 +21,15 @@ _CAPACITY_FACTOR: Final = 2
 
 
 def _list_contacts(radio: ContactTable, known: ContactTable, start: int, end: int) -> Table:
-    """Return the time in `start:end` that both tables have, with the worse rate and delay."""
+    """Return the time in `start:end` that both tables have, with the worse net rate and delay."""
     radio = select_rows(radio, ((radio.end > start) & (radio.start < end)).nonzero()[0])
     common, rows = clip_to_windows(radio, known.offsets, known.start, known.end)
+    loss = np.maximum(common.loss, known.loss.take(rows))
     return Table(
         link=common.link,
         start=common.start,
         end=common.end,
-        rate=np.minimum(common.rate, known.rate.take(rows)),
+        rate=(np.minimum(common.rate, known.rate.take(rows)) * (1 - loss)).astype(np.int64),
         delay=np.maximum(common.delay, known.delay.take(rows)),
     )
 
@@ -67,14 +68,52 @@ def _has_route(
     return True
 
 
-def _list_next_hops(shard: Shard, node: int, destination: int) -> IntArray:
-    """Return `destination` and the neighbors for which `node` queued bundles addressed to it."""
-    queued = shard.records[schema.QUEUE][shard.records[schema.QUEUE].node == node]
-    is_selected = shard.flows.find_endpoints(queued.stream)[1] == destination
-    return np.append(np.unique(queued.peer[is_selected]), destination)
+def _select_first_rows(table: Table, *columns: IntArray) -> Table:
+    """Return the first row of `table` for each distinct combination of `columns`."""
+    return table[np.unique(combine_columns(list(columns)), return_index=True)[1]]
 
 
-def _is_withheld(shard: Shard, waits: Table, rows: IntArray, bulk: Table) -> bool:
+def _list_next_hops(shard: Shard) -> Table:
+    """Return each `peer` for which a node has queued bundles addressed to a `destination`."""
+    queued = shard.records[schema.QUEUE]
+    destinations = shard.flows.find_endpoints(queued.stream)[1]
+    hops = queued.select_columns("node", "peer", destination=destinations)
+    hops = shard.prepend_carried("next_hops", hops)
+    hops = _select_first_rows(hops, hops.node, hops.peer, hops.destination)
+    if shard.is_continued:
+        shard.carry_rows("next_hops", hops)
+    return hops
+
+
+def _list_bookings(shard: Shard, waits: Table) -> Table:
+    """Return the `size` that a node's expedited bundles may have booked, from `time` on."""
+    sizes = waits.count * (waits.length + BUNDLE_STORAGE_OVERHEAD)
+    sizes *= (waits.kind == schema.QUEUE) | (waits.end > waits.time)
+    bookings = waits.select_columns("node", "time", "is_carried", size=sizes)
+    bookings = shard.prepend_carried("bookings", bookings)
+    if shard.is_continued:
+        size = int(bookings.size.sum(where=bookings.is_carried == 0))
+        first = bookings[np.arange(len(bookings))[:1]]
+        shard.carry_rows("bookings", first, time=-1, is_carried=0, size=size)
+    return bookings
+
+
+def _add_earlier_bursts(shard: Shard, unrouted: Table, bulk: Table) -> Table:
+    """Return `bulk`, after each link's first bursts in the waits that began in earlier sections."""
+    bulk = shard.prepend_carried("displacing_bursts", bulk)
+    start_times = unrouted.time[unrouted.is_carried > 0]
+    if len(start_times):
+        bursts = bulk[shard.is_continuing(bulk) & (bulk.last_start > start_times.min())]
+        bursts = sort_table(bursts, "start")
+        revision_times = np.array([item.time for item in shard.run_config.revisions], np.int64)
+        periods = np.union1d(start_times, revision_times).searchsorted(bursts.last_start)
+        shard.carry_rows("displacing_bursts", _select_first_rows(bursts, bursts.link, periods))
+    return bulk
+
+
+def _is_withheld(
+    shard: Shard, waits: Table, rows: IntArray, bulk: Table, hops: Table, bookings: Table
+) -> bool:
     """Return whether the span of `rows`, which share a node and a destination, has a route.
 
     If it has none, then neither has any of those waits.
@@ -84,12 +123,11 @@ def _is_withheld(shard: Shard, waits: Table, rows: IntArray, bulk: Table) -> boo
     destination = int(shard.flows.find_endpoints(waits.stream[row : row + 1])[1][0])
     peers = shard.run_config.plan.link_destination.take(bulk.link)
     is_candidate = bulk.incarnation == waits.incarnation[row]
-    is_candidate &= np.isin(peers, _list_next_hops(shard, node, destination))
+    next_hops = hops.peer[(hops.node == node) & (hops.destination == destination)]
+    is_candidate &= np.isin(peers, np.append(next_hops, destination))
     # Any expedited bundle of this node may have booked the route's contacts.
-    charges = waits.count * (waits.length + BUNDLE_STORAGE_OVERHEAD)
-    is_competing = (waits.node == node) & (waits.time < ends.min())
-    is_competing &= (waits.kind == schema.QUEUE) | (waits.end > waits.time)
-    volume = _CAPACITY_FACTOR * int(charges.sum(where=is_competing))
+    is_competing = (bookings.node == node) & (bookings.time < ends.min())
+    volume = _CAPACITY_FACTOR * int(bookings.size.sum(where=is_competing))
     revisions = shard.run_config.list_revisions(node)
     expiry_times = [*(revision.time for revision in revisions[1:]), end]
     for revision, expiry_time in zip(revisions, expiry_times, strict=True):
@@ -107,16 +145,18 @@ def _is_withheld(shard: Shard, waits: Table, rows: IntArray, bulk: Table) -> boo
 def check_unrouted_waits(shard: Shard, waits: Table, bulk: Table) -> None:
     """Reject the `waits` without a `peer` in which the bundle could have replaced `bulk` data."""
     unrouted = waits[(waits.peer < 0) & (waits.end > waits.time + _HOP_MARGIN)]
+    bulk = _add_earlier_bursts(shard, waits[waits.peer < 0], bulk)
     rows = unrouted.index[join_table(bulk, incarnation=unrouted.incarnation).is_found]
-    if not len(rows):
+    if not (len(rows) or shard.is_continued):
         return
+    hops, bookings = _list_next_hops(shard), _list_bookings(shard, waits)
     rows = rows[waits.end.take(rows).argsort(kind="stable")]
     destinations = shard.flows.find_endpoints(waits.stream.take(rows))[1]
     keys = combine_columns([waits.incarnation.take(rows), destinations])
     groups = [rows[keys == key] for key in np.unique(keys).tolist()]
     while groups:
         group = groups.pop()
-        if not _is_withheld(shard, waits, group, bulk):
+        if not _is_withheld(shard, waits, group, bulk, hops, bookings):
             continue
         if np.ptp(waits.time.take(group)) or np.ptp(waits.end.take(group)):
             groups += np.array_split(group, 2)
