@@ -6,7 +6,8 @@
 - **Cause:** A route needed a pass that carries the whole bundle, and nothing is fragmented twice.
 - **Fix:** LTP already resumes a block in the next pass. `balanced` now gives a bundle without a route
   the earliest route on which its blocks span passes. It books those links, so that it starts only
-  submissions that can complete. `cgr` and `sabr` keep their rule, as models of other software.
+  submissions that can complete. It also does so if the only other route is through a known outage,
+  since a failed relay can have planned passes until the end. `cgr` and `sabr` keep their rule, as models of other software.
 - **Failed attempts:** Fragmenting for the smallest pass lost data (fragments-sized-for-one-pass.md).
   Fragmentation in custody was examined, not built: a copy that was sent into an outage may have
   arrived, so reassembly, the stores and the audit would all need overlapping fragments.
@@ -15,5 +16,12 @@
   With relay-share-strands-backlog.md, on 1,015 random plans, most of them with lost large passes:
   16 deliver over 5% of their bytes more than dd7be1a, and 3 less, all because of that other fix.
   Against 8896c97, 73 deliver more and 12 less; 10 of those deliver the same as with dd7be1a or more.
+  The rule for outages improves 5 of 1,284 plans by over 5%. It worsens one, in which normal data
+  later displaces a bulk submission.
+- **Limit:** A backlog that exceeds its large passes takes the small ones only after the last large
+  one (`clients4-sixteenth-pass-strands-files`, by an independent tester of dd7be1a, now arrives). If
+  the small ones all precede it, only a client's choice of smaller fragments helps, up to 15 large
+  passes. Counting more would cost each submission of a long backlog one route search per pass.
+  `test_size_is_reduced_if_many_final_wide_passes_are_full` is an expected failure.
 - **Test:** `tests/protocol/test_spanning_routes.py`, and the last case of
   `test_files_that_miss_the_wide_passes_take_short_ones`.

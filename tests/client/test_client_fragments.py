@@ -100,6 +100,18 @@ def test_size_is_kept_if_the_short_passes_cannot_carry_the_excess_of_the_stored_
 
 
 @pytest.mark.parametrize(
+    "pass_count",
+    [15, pytest.param(16, marks=pytest.mark.xfail(strict=True, reason="16 count as sufficient"))],
+)
+def test_size_is_reduced_if_many_final_wide_passes_are_full(pass_count):
+    run_config = build_run_config(make_relay_scenario(10_000, 10_005, pass_count))
+    lifetime = (8100 + 2000 * pass_count) * SECOND  # no short pass follows the last wide one
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, lifetime, SIZE, 0, SIZE, 0)
+    sizer = FragmentSizer(run_config, 0)
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, (pass_count + 1) * SIZE) < 1_000_000
+
+
+@pytest.mark.parametrize(
     ("pass_count", "is_lost", "file_count"),
     [
         (2, False, 6),

@@ -66,6 +66,25 @@ def test_silent_neighbor_is_replaced_by_another_with_short_passes():
     assert run.sum_field(schema.DELIVER) == 8
 
 
+def replay_failed_relay(fault, count=4):
+    """The relay's passes recur until the plan's end, and the direct ones start after the first."""
+    contacts = [c for t in range(300, END_S, 3600) for c in both_ways("rover", "relay", t, t + 100)]
+    contacts += both_ways("relay", "earth", 0, END_S) + list_passes("rover", "earth", offset=600)
+    flows = [make_flow("rover", "earth", count=count, size=SIZE)]
+    return replay_audited(contacts, flows, faults=[fault])
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_bundles_do_not_wait_for_the_last_large_pass_of_a_failed_relay(is_announced):
+    run = replay_failed_relay(make_fault("rover", "relay", announced=is_announced))
+    assert run.sum_field(schema.DELIVER) == 4
+
+
+def test_bundles_return_to_a_relay_that_answers_again():
+    run = replay_failed_relay(make_fault("rover", "relay", 0, 36_000), count=12)
+    assert run.sum_field(schema.DELIVER) == 12
+
+
 def test_submissions_that_cannot_complete_take_no_airtime():
     flows = [
         make_flow("rover", "earth", count=4, size=3 * SIZE, lifetime=5500),

@@ -79,6 +79,7 @@ class ClassForwarder(Forwarder):
         self._owners: dict[Volume, PlannedQueue] = {}  # of the booked volumes
         self._unchecked: dict[int, list[RouteAssignment]] = {}  # by neighbor: fallback unknown
         self._unroutable = self._get_lapse(NEVER).held  # until a plan update
+        self._blocked: list[PlannedQueue] = []  # whose only route has an outage
         self._deferred = RangeList(STATE_NO_ROUTE, -1)
         self._deferral_end = NEVER
         self._damper = LoopDamper()
@@ -106,6 +107,8 @@ class ClassForwarder(Forwarder):
                 ranges, schedule.returning = schedule.returning, []
                 self._add_ranges(ranges, QUEUED_RETRY, True)
             super().drain_work()
+            while self._blocked:
+                self._bypass_outage(self._blocked.pop())
             if schedule.get_next_deadline() > context.now:
                 break
             self._plan_due_queues()
@@ -116,14 +119,15 @@ class ClassForwarder(Forwarder):
 
     def _estimate_route(self, bundle_range: BundleRange) -> tuple[int, int]:
         now, holding, expiry = self.context.now, bundle_range.holding, bundle_range.expiry
-        next_hop, arrival = self._get_estimate(bundle_range).find_next_hop(now, bundle_range)
-        is_late = arrival > min(expiry, NEVER - 1)
-        if is_late and self._spanning.find_earliest_arrival(now, holding, expiry) < NEVER:
-            size, previous_hop = bundle_range.encoded_size, bundle_range.previous_hop
-            route = self._spanning.find_route(now, holding, size, previous_hop, expiry)
-            if route is not None:
-                return route.next_hop, route.arrival
-        return next_hop, arrival
+        estimate, spanning = self._get_estimate(bundle_range), self._spanning
+        next_hop, arrival = estimate.find_next_hop(now, bundle_range)
+        size, route = bundle_range.encoded_size, None
+        if arrival > min(expiry, NEVER - 1):
+            if spanning.find_earliest_arrival(now, holding, expiry) < NEVER:
+                route = spanning.find_route(now, holding, size, bundle_range.previous_hop, expiry)
+        elif self.outages.get_resume_time(self.context.node, next_hop) > arrival:
+            route = spanning.find_bypass(now, bundle_range, size)
+        return (next_hop, arrival) if route is None else (route.next_hop, route.arrival)
 
     def _get_estimate(self, bundle_range: BundleRange) -> RouteEstimate:
         now = self.context.now
@@ -424,6 +428,8 @@ class ClassForwarder(Forwarder):
             return
         first = assignments[0]
         queue.peer = first.hop.peer
+        if self._spanning.is_blocked(first.allocation.route):
+            self._blocked.append(queue)
         is_full = was_full and queue.peer == previous_peer and queue.peer in plan.full_hops
         queue.state = STATE_NEIGHBOR_FULL if is_full else STATE_QUEUED
         if queue.is_recorded and (queue.peer != previous_peer or reason == QUEUED_CONTACT_ENDED):
@@ -519,6 +525,34 @@ class ClassForwarder(Forwarder):
         for bundle_range in ranges:
             bundle_range.move_to(self._unroutable)
         return others + self._bind_submissions(ranges)
+
+    def _bypass_outage(self, queue: PlannedQueue) -> None:
+        """Move the leading submissions of `queue` to routes on which their blocks span passes."""
+        now, spanning = self.context.now, self._spanning
+        if not queue.size:
+            return
+        head = queue.get_first_range()
+        if spanning.find_bypass(now, head, head.encoded_size) is None:
+            return
+        submissions: dict[tuple[int, int], list[BundleRange]] = {}
+        for bundle_range in queue.list_ranges():
+            if bundle_range.owner is queue:
+                bundle_range.holding.expand_ranges()
+        for bundle_range in queue.list_ranges():
+            key = bundle_range.holding.stream, bundle_range.first
+            submissions.setdefault(key, []).append(bundle_range)
+        while queue.size:
+            head = queue.get_head()
+            fragments = submissions.pop((head.holding.stream, head.first))
+            route = spanning.find_bypass(now, head, sum([item.encoded_size for item in fragments]))
+            if route is None:
+                break
+            decision = spanning.book_route(route, head)
+            for fragment in fragments:
+                if fragment.count > 1:
+                    tail = fragment.split(1)
+                    submissions.setdefault((tail.holding.stream, tail.first), []).append(tail)
+                self.bind_range(fragment, decision, QUEUED_NEIGHBOR_SILENT)
 
     def _bind_submissions(self, ranges: list[BundleRange]) -> list[BundleRange]:
         """Route `ranges` by submission, and return those that are not bound."""

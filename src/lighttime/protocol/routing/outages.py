@@ -45,6 +45,9 @@ class OutageTable:
         outage = None if outages is None else outages.get(sender)
         return 0 if outage is None else outage.until
 
+    def list_receivers(self) -> list[int]:
+        return list(self._outages)
+
     def list_outages(self, receiver: int) -> list[Outage]:
         return list(self._outages.get(receiver, {}).values())
 

@@ -8,7 +8,9 @@ from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.ranges import add_range, find_present
 from lighttime.protocol.routing import graph
 from lighttime.protocol.routing.balanced import BalancedRouter
+from lighttime.protocol.routing.holds import DAMPING_DEPTH
 from lighttime.protocol.routing.interface import BASIS_SPANNING, Decision
+from lighttime.protocol.routing.route import Route
 
 # A projection adds 1/n to the size, for the signals and repairs on the same links.
 _MARGIN_DIVISOR: Final = 8
@@ -32,11 +34,17 @@ class SpanningRouter:
         # By stream: the submissions with a late fragment, which makes the others useless.
         self._late_sequences: dict[int, list[int]] = {}
 
-    def find_earliest_arrival(self, now: int, holding: Holding, deadline: int) -> int:
+    def find_earliest_arrival(
+        self, now: int, holding: Holding, deadline: int, avoids_outages: bool = False
+    ) -> int:
         """Return a lower bound of a route's arrival that is cheap to compute, or NEVER."""
         router = self._router
         if holding.encoded_size <= router.segment_size:
             return NEVER
+        ready_times: dict[int, int] = {}
+        for receiver in router.outages.list_receivers() if avoids_outages else []:
+            for sender, keys in router.get_inbound_keys(receiver).items():
+                ready_times |= dict.fromkeys(keys, router.outages.get_resume_time(sender, receiver))
         return router.search.find_route(
             router.node,
             holding.destination,
@@ -44,15 +52,32 @@ class SpanningRouter:
             router.segment_size,
             holding.charge,
             holding.link_mask,
-            router.policies.get_bundle_restrictions(holding.header),
+            ready_times | (router.policies.get_bundle_restrictions(holding.header) or {}),
             deadline=min(NEVER, deadline),
         )[0]
+
+    def is_blocked(self, route: Route) -> bool:
+        """Return whether a known outage lasts beyond a window of `route`."""
+        outages = self._router.outages
+        return not outages.is_empty() and any(
+            outages.get_resume_time(hop.sender, hop.receiver) >= hop.end for hop in route.hops
+        )
+
+    def find_bypass(self, now: int, bundle: BundleRange, size: int) -> SpanningRoute | None:
+        """Return a timely route for `size` bytes without outages and the bundle's previous hop."""
+        holding, expiry = bundle.holding, bundle.expiry
+        late = self._late_sequences.get(holding.stream, [])
+        # Deep bundles wait beside a failed node, or they would circle it.
+        if bundle.depth >= DAMPING_DEPTH or find_present(late, bundle.first, bundle.first + 1):
+            return None
+        if self.find_earliest_arrival(now, holding, expiry, True) >= NEVER:
+            return None
+        return self._search_route(now, holding, size, bundle.previous_hop, expiry, True)
 
     def find_route(
         self, now: int, holding: Holding, size: int, previous_hop: int, deadline: int
     ) -> SpanningRoute | None:
         """Return a route for `size` bytes, if possible without outages and `previous_hop`."""
-        size += size // _MARGIN_DIVISOR
         route = self._search_route(now, holding, size, previous_hop, deadline, True)
         if route is None and previous_hop >= 0:
             route = self._search_route(now, holding, size, -1, deadline, True)
@@ -79,8 +104,12 @@ class SpanningRouter:
             if holding.is_fragment:
                 add_range(late, first, end)
             return Decision(-1, end - first, NEVER, NEVER, [])
+        return self.book_route(route, head)
+
+    def book_route(self, route: SpanningRoute, head: BundleRange) -> Decision:
+        """Return the decision for the first submission of `head`."""
         for link, time in route.hops:
-            self.busy_times[link, holding.priority] = time
+            self.busy_times[link, head.holding.priority] = time
         slack = min(NEVER, head.expiry) - route.arrival
         decision = Decision(route.next_hop, 1, route.hops[0][1] + slack, route.arrival, [])
         decision.queue_tier = 1
@@ -99,6 +128,7 @@ class SpanningRouter:
     ) -> SpanningRoute | None:
         router, search = self._router, self._router.search
         forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
+        size += size // _MARGIN_DIVISOR
         routes = {router.node: SpanningRoute(-1, now, [])}
         settled = {excluded_node}
         heap = [(now, router.node)]
