@@ -1,4 +1,4 @@
-# ION did not find the routes that the trials used (partly open)
+# ION did not find the routes that the trials used
 
 - **Found by:** reading ION's route search after a late bundle, then running ION 4.2.0.
 - **Symptom:** `tune` exited with 0. If a relay had a short pass and then a long one, ION delivered
@@ -14,6 +14,7 @@
   Raising the rates of other nodes' contacts was rejected: a source would overload a small relay.
 - **Cost:** Status 3 for plans with several relays that ION cannot route. The model takes about 2 s
   for a Halcyon week.
-- **Open:** The model has only the planned contacts. With loss or an outage, ION can run out of
-  routes where the trials find another.
+- **Limit:** The model has only the planned contacts. Of five plans with two relays and loss or an
+  outage, each exited with 3 already. On 12 random plans with two relays, ION delivered everything
+  on the 10 that exited with 0, and lost data on the other two.
 - **Test:** `tests/tuner/test_ion_routes.py`.

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from lighttime.tuner.export.ion_routes import find_static_routes
+from lighttime.tuner.export.next_hops import find_static_routes
 from lighttime.tuner.output.text import list_verdicts
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 

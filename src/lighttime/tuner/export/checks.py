@@ -2,6 +2,7 @@
 
 import time
 from dataclasses import replace
+from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
@@ -14,15 +15,31 @@ from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_plan
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS
-from lighttime.tuner.export.bundles import build_bundle_mix
+from lighttime.tuner.export.hdtn_pipeline import HdtnPipelineModel
 from lighttime.tuner.export.ion import find_max_ion_bundle_size
-from lighttime.tuner.export.ion_routes import count_routing_misses
+from lighttime.tuner.export.ion_routes import IonRoutingModel
+from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import MeasuredChange
-from lighttime.tuner.search.targets import build_target_config, resolve_unannounced_contacts
+from lighttime.tuner.search.targets import Target, build_target_config, resolve_unannounced_contacts
 from lighttime.tuner.trials.samples import SampleModel
+
+_ROUTING_FAILURES: Final = {
+    "ion": (
+        "ION's route search",
+        "It finds only the earliest route for each contact of the first hop, whatever its volume, "
+        "and refunds no booking. Remove the slow links and short contacts on those routes from "
+        "the plan.",
+    ),
+    "hdtn": (
+        "HDTN's pipeline",
+        "The bundles that it holds at the end of a pass take no other route until their LTP "
+        "retries are exhausted. Lower that hop's max_retries, or remove the overloaded pass from "
+        "the plan.",
+    ),
+}
 
 
 def _replay_scenario(
@@ -54,20 +71,21 @@ def _check_arrival_order(
     ]
 
 
-def _check_ion_routes(plan: Plan, result: TuningResult, deadline: float) -> None:
-    plan = resolve_plan(plan, result.settings)
-    deadline = max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS)
+def _check_routing(plan: Plan, target: Target, result: TuningResult, deadline: float) -> None:
+    model = ExportModel(plan, result.settings)
+    queues = (
+        IonRoutingModel(model.plan, model.bundles) if target == "ion" else HdtnPipelineModel(model)
+    )
     try:
-        misses = count_routing_misses(plan, build_bundle_mix(plan, result.settings), deadline)
+        misses = queues.count_misses(max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS))
     except TimeoutError:
         result.is_incomplete = True
-        result.notes.append("NOT checked: ION's route search timed out. Use a larger --budget.")
+        result.notes.append("NOT checked: the routing model timed out. Use a larger --budget.")
         return
+    subject, reason = _ROUTING_FAILURES[target]
     result.refusals += [
-        f"NOT met: ION's route search at {plan.nodes[node].name} loses or delays "
-        f"{format_count(count, 'bundle')} of {plan.flows[flow_index].name}. It finds only the "
-        "earliest route for each contact of the first hop, whatever its volume, and refunds no "
-        "booking. Remove the slow links and short contacts on those routes from the plan."
+        f"NOT met: {subject} at {plan.nodes[node].name} loses or delays "
+        f"{format_count(count, 'bundle')} of {plan.flows[flow_index].name}. {reason}"
         for (flow_index, node), count in sorted(misses.items())
     ]
 
@@ -127,8 +145,8 @@ def check_target_result(
                 "NOT met: ION sends each bundle within one contact, and some passes have several. "
                 f"Set max_bundle_size to {format_size(size)}."
             )
-        if not result.has_misses:
-            _check_ion_routes(restricted.plan, result, deadline)
+    if not result.has_misses:
+        _check_routing(restricted.plan, model.target, result, deadline)
     plan, fastest = resolve_plan(stated.plan, stated.settings), None
     if result.confirmation and not result.has_misses and result.settings.routing.orders_by_expiry:
         _check_arrival_order(restricted, options, result, deadline)

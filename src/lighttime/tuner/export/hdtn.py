@@ -91,9 +91,14 @@ def _build_duct(node: ExportedNode, span: ExportedSpan, direction: str) -> JsonO
     }
 
 
-def _build_pipeline(model: ExportModel, bundle_count: int, payload_size: int) -> JsonObject:
+def compute_pipeline_size(model: ExportModel, bundle_count: int, payload_size: int) -> int:
+    """Return the bytes of the half of a pipeline that HDTN uses."""
     size = payload_size + bundle_count * BUNDLE_STORAGE_OVERHEAD
-    size = max(size, model.settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE)
+    return max(size, model.settings.max_bundle_size + _BUNDLE_HEADER_ALLOWANCE)
+
+
+def _build_pipeline(model: ExportModel, bundle_count: int, payload_size: int) -> JsonObject:
+    size = compute_pipeline_size(model, bundle_count, payload_size)
     return {
         "maxNumberOfBundlesInPipeline": _PIPELINE_FACTOR * bundle_count,
         "maxSumOfBundleBytesInPipeline": _PIPELINE_FACTOR * size,

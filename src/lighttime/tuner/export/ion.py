@@ -20,7 +20,6 @@ from lighttime.tuner.export.ion_contacts import (
     list_ion_contacts,
     merge_adjacent_contacts,
 )
-from lighttime.tuner.export.ion_routes import find_static_routes
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
     FLOWS_NAME,
@@ -29,6 +28,7 @@ from lighttime.tuner.export.model import (
     ExportedNode,
     ExportModel,
 )
+from lighttime.tuner.export.next_hops import find_static_routes
 from lighttime.tuner.export.ports import (
     PORTS,
     PortAllocator,

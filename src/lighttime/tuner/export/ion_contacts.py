@@ -10,7 +10,6 @@ if another neighbor could take the bundle.
 """
 
 import math
-from collections import defaultdict, deque
 from dataclasses import replace
 from itertools import groupby, zip_longest
 from typing import Final, NamedTuple
@@ -25,6 +24,7 @@ from lighttime.scenario.formats.export import reduce_for_flight_software
 from lighttime.scenario.formats.ion import split_contacts
 from lighttime.scenario.intervals import remove_windows
 from lighttime.tuner.export.bundles import BundleMix
+from lighttime.tuner.export.next_hops import find_next_hops
 
 _HANDOVER_SECONDS: Final = 2  # ION's pacing runs 1 s ahead, and a block aggregates for 1 s
 
@@ -59,32 +59,6 @@ def list_ion_contacts(plan: Plan) -> list[Contact]:
     contacts = reduce_for_flight_software(list_table_contacts(plan, plan.contacts), plan.nodes, [])
     parts = split_contacts(merge_adjacent_contacts(contacts).list_contacts())
     return sorted(part for part, *_ in parts)
-
-
-def find_next_hops(plan: Plan) -> dict[tuple[int, int], list[int]]:
-    """Return, by node and destination, the neighbors that lead there without a loop."""
-    links = np.unique(plan.contacts.link)
-    senders = defaultdict(set)
-    for node, peer in np.column_stack((plan.link_source, plan.link_destination))[links].tolist():
-        senders[peer].add(node)
-    next_hops = {}
-    for destination in {flow.destination.node for flow in plan.flows}:
-        # The nodes that every path from a node to the destination visits, and the next hops.
-        dominators, peers = {destination: {destination}}, defaultdict(set)
-        pending = deque([destination])
-        while pending:
-            peer = pending.popleft()
-            for node in senders[peer] - {destination}:
-                peers[node].add(peer)
-                common = dominators.get(node, dominators[peer]) & dominators[peer] | {node}
-                if common != dominators.get(node):
-                    dominators[node] = common
-                    pending.append(node)
-        for node, candidates in peers.items():
-            next_hops[node, destination] = [
-                peer for peer in candidates if node not in dominators[peer]
-            ]
-    return next_hops
 
 
 def list_closures(plan: Plan, bundles: BundleMix) -> list[Closure]:

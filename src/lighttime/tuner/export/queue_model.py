@@ -1,0 +1,223 @@
+"""The forecast traffic in the queues of the exported contacts, without loss or faults.
+
+Subclasses add the routing behavior of a program that its trials lack.
+"""
+
+import heapq
+import math
+import time
+from abc import ABC, abstractmethod
+from bisect import bisect_right
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cache, partial
+from itertools import count
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from lighttime.plan.constants import PRIORITY_NAMES, SECOND
+from lighttime.plan.model import Plan
+from lighttime.tuner.export.bundles import BundleMix
+from lighttime.tuner.export.ion_contacts import list_ion_contacts
+from lighttime.tuner.export.next_hops import find_static_routes
+
+PACING_DELAY: Final = SECOND  # at the start of a pass, and for each block
+_HEADER_SIZE: Final = 80
+_OVERHEAD_FACTOR: Final = 1.0625
+_MAX_BATCH_COUNT: Final = 20_000
+
+
+@dataclass(eq=False)
+class HopContact:
+    peer: int
+    start: int
+    end: int
+    byte_time: float
+    delay: int
+    earlier_volume: float  # of the hop's earlier contacts
+    opening_time: int  # bundles start in `opening_time:closure_time`
+    closure_time: int
+    completion_time: int  # by which a started bundle must be transmitted
+
+
+@dataclass(eq=False)
+class Batch:
+    """`count` bundles, each of which consumes `size` bytes of a contact."""
+
+    flow_index: int
+    destination: int
+    priority: int
+    size: float
+    count: float
+    expiry: int
+    deadline: int
+    previous_hop: int = -1
+    booking_count: int = 0
+    booked_contact: HopContact | None = None
+    deciding_node: int = -1  # the last one whose routing the trials do not model
+
+
+@dataclass
+class Hop:
+    contacts: list[HopContact] = field(default_factory=list)
+    queues: list[deque[Batch]] = field(default_factory=lambda: [deque() for _ in PRIORITY_NAMES])
+    queued_sizes: list[float] = field(default_factory=lambda: [0.0] * len(PRIORITY_NAMES))
+    is_active: bool = False  # a transmission is scheduled
+
+    def find_index(self, time: float) -> int:
+        """Return the index of the first contact that ends after `time`."""
+        return bisect_right(self.contacts, time, key=lambda contact: contact.end)
+
+
+class Route(NamedTuple):
+    arrival: int
+    contacts: tuple[HopContact, ...]
+
+
+class QueueModel(ABC):
+    def __init__(self, plan: Plan, bundles: BundleMix) -> None:
+        self._plan, self._static_routes = plan, find_static_routes(plan)
+        self._hops: dict[int, dict[int, Hop]] = defaultdict(lambda: defaultdict(Hop))
+        self._events: list[tuple[int, int, Callable[[], None]]] = []
+        self._event_numbers = count()
+        self._now = 0
+        self._pending: set[Batch] = set()
+        self._find_route = cache(self._search_route)
+        indexes = {str(node.number): index for index, node in enumerate(plan.nodes)}
+        volumes: dict[tuple[int, int], float] = defaultdict(float)
+        for item in list_ion_contacts(plan):
+            node, peer, byte_time = indexes[item[0]], indexes[item[1]], 8 * SECOND / item.rate
+            contacts = self._hops[node][peer].contacts
+            is_continuation = bool(contacts) and contacts[-1].end == item.start
+            contact = HopContact(
+                peer,
+                item.start,
+                item.end,
+                byte_time,
+                item.delay,
+                volumes[node, peer],
+                opening_time=item.start + PACING_DELAY * (not is_continuation),
+                closure_time=item.end,
+                completion_time=item.end,
+            )
+            volumes[node, peer] += (item.end - item.start) / byte_time
+            contacts.append(contact)
+            self._schedule_event(item.end, partial(self._end_contact, node, contact))
+        for index, max_size in enumerate(bundles.max_sizes):
+            self._submit_flow(index, max_size)
+
+    @abstractmethod
+    def _forward_or_hold(self, node: int, batch: Batch) -> None: ...
+
+    @abstractmethod
+    def _end_contact(self, node: int, contact: HopContact) -> None: ...
+
+    def _schedule_event(self, time: float, action: Callable[[], None]) -> None:
+        heapq.heappush(self._events, (math.ceil(time), next(self._event_numbers), action))
+
+    def _submit_flow(self, index: int, max_size: int) -> None:
+        """Submit each bundle or, of very many, evenly spaced ones for the others."""
+        plan, flow = self._plan, self._plan.flows[index]
+        submission_count = flow.count_submissions(plan.end)
+        max_count = max(1, _MAX_BATCH_COUNT // len(plan.flows))
+        sample_count = min(submission_count, max_count)
+        numbers = np.arange(sample_count) * submission_count // max(1, sample_count)
+        columns = flow.get_times, flow.get_sizes, flow.get_lifetimes, flow.get_deadlines
+        for created, size, lifetime, deadline in np.array(
+            [get(numbers) for get in columns]
+        ).T.tolist():
+            full_count, last_size = divmod(size - 1, max_size)
+            batch_count = min(full_count, max_count // sample_count)
+            parts = [(max_size, full_count / max(1, batch_count))] * batch_count
+            for part_size, part_count in [*parts, (last_size + 1, 1)]:
+                batch = Batch(
+                    index,
+                    flow.destination.node,
+                    flow.priority,
+                    (part_size + _HEADER_SIZE) * _OVERHEAD_FACTOR,
+                    part_count * submission_count / sample_count,
+                    created + lifetime,
+                    created + min(lifetime, deadline),
+                )
+                self._pending.add(batch)
+                action = partial(self._receive_batch, flow.source.node, batch, -1)
+                self._schedule_event(max(0, created), action)
+
+    def _search_route(self, origin: int, source: int, destination: int, start: int) -> Route | None:
+        """Return the earliest route from `source` that avoids `origin`."""
+        frontier, visited = [(start, 0, source, tuple[HopContact, ...]())], {origin}
+        while frontier:
+            arrival, hop_count, node, path = min(frontier, key=lambda label: label[:2])
+            if node == destination:
+                return Route(arrival, path)
+            visited.add(node)
+            frontier = [label for label in frontier if label[2] != node]
+            for peer, hop in self._hops[node].items():
+                if peer not in visited and (index := hop.find_index(arrival)) < len(hop.contacts):
+                    contact = hop.contacts[index]
+                    time = max(arrival, contact.start) + contact.delay
+                    frontier.append((time, hop_count + 1, peer, (*path, contact)))
+        return None
+
+    def _receive_batch(self, node: int, batch: Batch, previous_hop: int) -> None:
+        batch.previous_hop, batch.booking_count, batch.booked_contact = previous_hop, 0, None
+        if node != batch.destination:
+            self._forward_or_hold(node, batch)
+        elif self._now <= batch.deadline:
+            self._pending.remove(batch)
+
+    def _queue_batch(self, node: int, peer: int, batch: Batch) -> None:
+        hop = self._hops[node][peer]
+        hop.queues[batch.priority].append(batch)
+        hop.queued_sizes[batch.priority] += batch.size * batch.count
+        if not hop.is_active:
+            self._transmit_batch(node, hop)
+
+    def _take_overdue(self, node: int, contact: HopContact) -> list[Batch]:
+        """Remove and return the queued batches that were routed to `contact`."""
+        hop, overdue = self._hops[node][contact.peer], list[Batch]()
+        for priority, queue in enumerate(hop.queues):
+            overdue += [batch for batch in queue if batch.booked_contact is contact]
+            hop.queues[priority] = deque(b for b in queue if b.booked_contact is not contact)
+        for batch in overdue:
+            hop.queued_sizes[batch.priority] -= batch.size * batch.count
+        return overdue
+
+    def _transmit_batch(self, node: int, hop: Hop) -> None:
+        queue = next(filter(None, reversed(hop.queues)), None)
+        index = hop.find_index(self._now)
+        hop.is_active = bool(queue) and index < len(hop.contacts)
+        if not (queue and hop.is_active):
+            return
+        contact, batch = hop.contacts[index], queue[0]
+        time: float = min(contact.opening_time, contact.end)
+        if self._now >= min(
+            contact.closure_time, contact.completion_time - batch.size * contact.byte_time
+        ):
+            time = contact.end
+        elif self._now >= time:
+            queue.popleft()
+            hop.queued_sizes[batch.priority] -= batch.size * batch.count
+            time = self._now + batch.size * batch.count * contact.byte_time
+            action = partial(self._receive_batch, contact.peer, batch, node)
+            self._schedule_event(time + PACING_DELAY + contact.delay, action)
+        self._schedule_event(time, partial(self._transmit_batch, node, hop))
+
+    def count_misses(self, deadline: float) -> Counter[tuple[int, int]]:
+        """Return the late or lost bundles that have a `deciding_node`, by flow index and that node.
+
+        Raises:
+            TimeoutError: `time.monotonic()` passed `deadline`.
+        """
+        while self._events and self._pending and self._events[0][0] <= self._plan.end:
+            if time.monotonic() > deadline:
+                raise TimeoutError
+            self._now, _, action = heapq.heappop(self._events)
+            action()
+        misses: Counter[tuple[int, int]] = Counter()
+        for batch in self._pending:
+            if batch.deciding_node >= 0:
+                misses[batch.flow_index, batch.deciding_node] += round(batch.count)
+        return misses
