@@ -58,10 +58,16 @@ def test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay():
     assert run_and_audit(make_small_relay(storage={"captive": 3_000_000})).delivered >= 540
 
 
-@pytest.mark.xfail(strict=True, reason="288 arrive: the flow omits copies that await a signal")
-def test_quotas_deliver_no_less_than_routing_without_them():
-    """The program is skipped below 500 submissions. Without quotas, all 480 arrive."""
-    assert run_and_audit(make_small_relay(240)).delivered == 480
+@pytest.mark.parametrize("count", [160, 240, 260])
+def test_quotas_deliver_no_less_than_routing_without_them(count):
+    """Only the copies that await a custody signal fill the relay."""
+    assert run_and_audit(make_small_relay(count)).delivered == 2 * count
+
+
+def test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve():
+    """About 2,160 can arrive, and 1,928 do without quotas."""
+    run_config = make_small_relay(1200, storage={"small": 15_000_000})
+    assert run_and_audit(run_config).delivered >= 2100
 
 
 def test_bundles_of_a_lost_contact_take_a_later_one():

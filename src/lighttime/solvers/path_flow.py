@@ -224,6 +224,17 @@ class PathFlowSolver:
         return float((self._values * sizes).sum())
 
 
+def measure_unconfirmed_loads(
+    graph: TimeExpandedGraph, signal_times: IntArray, load: IntArray
+) -> IntArray:
+    """Return the bytes of `load` that each storage arc holds after their transmission."""
+    first, end = _find_held_rows(graph, signal_times)
+    changes = np.zeros(len(load) + 1, dtype=np.int64)
+    np.add.at(changes, first, load)
+    np.subtract.at(changes, end, load)
+    return changes.cumsum()[:-1]
+
+
 def _find_held_rows(graph: TimeExpandedGraph, signal_times: IntArray) -> IntArray:
     """Return, per arc, the (first, end) of the sender's storage arcs before `signal_times`."""
     vertices = graph.vertices

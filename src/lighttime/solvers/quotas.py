@@ -5,7 +5,7 @@ traffic first, then by ascending load.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
 from typing import Final
 
@@ -33,7 +33,7 @@ from lighttime.solvers.expansion import (
     expand_plan,
     group_flows_by_destination,
 )
-from lighttime.solvers.schedule import build_schedule
+from lighttime.solvers.schedule import build_schedule, measure_unconfirmed_copies
 
 # Larger plans get no quotas, and further destinations none once the arcs add up to the limit.
 _MAX_WINDOW_COUNT: Final = 40_000
@@ -52,8 +52,16 @@ _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
 
 
-def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> dict[str, IntArray]:
-    """Return "forecast" and "quotas"; nothing without congestion."""
+def build_quota_tables(
+    plan: Plan,
+    settings: Settings,
+    search: RouteSearch,
+    build_reservations: Callable[[], dict[str, IntArray]],
+) -> dict[str, IntArray]:
+    """Return "forecast" and "quotas"; nothing without congestion.
+
+    Where storage or lifetimes bind, the result of `build_reservations` is preferred: it is exact.
+    """
     windows = search.windows
     commodities = group_flows_by_destination(plan)
     offered = sum(map(count_offered_bytes, commodities))
@@ -85,7 +93,13 @@ def build_quota_tables(plan: Plan, settings: Settings, search: RouteSearch) -> d
     # A store limits the bytes that it holds, and those that it can grant credit for.
     is_store_limit = (graph.window == STORAGE_ARC) | (capacity < graph.capacity)
     fills_store = (graph.capacity - residual >= capacity)[is_store_limit].any()
-    if fills_store or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows):
+    if (
+        fills_store
+        or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
+        or (measure_unconfirmed_copies(plan, settings, search, graph, residual) > residual).any()
+    ):
+        if reservations := build_reservations():
+            return reservations
         result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
         if result is not None:
             schedule, residual = result

@@ -23,6 +23,7 @@ from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.expansion import (
     STORAGE_ARC,
     TimeExpandedGraph,
+    count_offered_bytes,
     find_release_times,
 )
 from lighttime.solvers.path_flow import (
@@ -30,12 +31,13 @@ from lighttime.solvers.path_flow import (
     PathFlow,
     PathFlowSolver,
     find_signal_times,
+    measure_unconfirmed_loads,
     split_demands,
 )
 
 _MAX_ARC_DESTINATION_COUNT: Final = 60_000
 _MAX_DEMAND_COUNT: Final = 10_000
-# A fractional flow is a poor model of fewer submissions.
+# A fractional flow is a poor model of fewer submissions, if they can expire.
 _MIN_SUBMISSION_COUNT: Final = 500
 _MIN_OPTIMALITY: Final = 0.97
 _DEADLINE_MARGIN: Final = 30 * SECOND
@@ -61,7 +63,10 @@ def build_schedule(
     if not _can_model(plan, settings, flows):
         return None
     demands = split_demands(graph.vertices, [_shorten_lifetime(flow) for flow in flows])
-    if len(demands.flow) > _MAX_DEMAND_COUNT or demands.count.sum() < _MIN_SUBMISSION_COUNT:
+    can_expire = any(flow.start + flow.lifetime < plan.end for flow in flows)
+    if len(demands.flow) > _MAX_DEMAND_COUNT or (
+        can_expire and demands.count.sum() < _MIN_SUBMISSION_COUNT
+    ):
         return None
     sizes, priorities = np.array([(flow.size, flow.priority) for flow in flows]).T[:, demands.flow]
     sizes += BUNDLE_HEADER_SIZE
@@ -90,6 +95,25 @@ def build_schedule(
     residual = np.where(load > _FULL_SHARE * graph.capacity, 0, graph.capacity - load)
     release_times = _pace_arcs(plan, graph, residual, search.windows)
     return _build_quotas(graph, search.windows, flows, demands, path_flow, release_times), residual
+
+
+def measure_unconfirmed_copies(
+    plan: Plan,
+    settings: Settings,
+    search: RouteSearch,
+    graph: TimeExpandedGraph,
+    residual: IntArray,
+) -> IntArray:
+    """Return, per storage arc, the unconfirmed bytes of the flow that leaves `residual`."""
+    load = graph.capacity - residual
+    arcs = np.flatnonzero((load > 0) | (graph.window == STORAGE_ARC))
+    used_graph = graph.select_arcs(arcs)
+    offered = count_offered_bytes(plan.flows)
+    find_arrival = partial(_find_signal_arrival, plan, settings, search)
+    signal_times = find_signal_times(used_graph, search, offered, find_arrival)
+    sizes = np.zeros_like(load)
+    sizes[arcs] = measure_unconfirmed_loads(used_graph, signal_times, load[arcs])
+    return sizes
 
 
 def _can_model(plan: Plan, settings: Settings, flows: list[Flow]) -> bool:

@@ -1,5 +1,7 @@
 """The arrays that routers need, computed once per run."""
 
+from functools import cache, partial
+
 import numpy as np
 
 from lighttime.plan.backlog import approximate_backlog
@@ -31,9 +33,11 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
     search = create_sampling_search(tables, settings, plan.flows)
     tables |= estimate_loads(plan, search, hop_costs)
     if algorithm == "balanced":
-        tables |= build_quota_tables(approximate_backlog(plan), settings, search)
-        if "quotas" not in tables:
-            tables |= build_reservation_table(plan, settings, tables, search)
+        build_reservations = cache(partial(build_reservation_table, plan, settings, tables, search))
+        quota_tables = build_quota_tables(
+            approximate_backlog(plan), settings, search, build_reservations
+        )
+        tables |= quota_tables or build_reservations()
     return tables
 
 
