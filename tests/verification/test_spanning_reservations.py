@@ -4,8 +4,6 @@ import pytest
 
 from verification.feasible_plans import check_seed
 
-LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/feasible-plans-lose-data.md")
-
 
 @pytest.mark.parametrize(
     ("kind", "seed"),
@@ -13,9 +11,9 @@ LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/feasible-plans-
         ("small", 70159),
         ("small", 70404),
         ("small", 70554),
-        pytest.param("small", 70339, marks=LOSES_DATA),
-        pytest.param("small", 70844, marks=LOSES_DATA),
-        pytest.param("wide", 70330, marks=LOSES_DATA),
+        ("small", 70339),
+        ("small", 70844),
+        ("wide", 70330),
     ],
 )
 def test_default_router_delivers_everything(kind, seed):
