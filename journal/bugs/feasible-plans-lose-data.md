@@ -1,17 +1,28 @@
-# The default router loses data on some plans with a proved schedule
+# The default router lost data on some plans with a proved schedule
 
 - **Found by:** an independent test of 8896c97, replay part. Cases:
   `replay-known-k16-feasible-plans-lose-data` (K16).
 - **Symptom:** Small seeds 70159, 70404, 70554 and 70844, and wide seed 70330, of
   `verification.feasible_plans` delivered only under `cgr` or `sabr`.
-- **Cause:** In the small plans, a submission larger than any window got no reservation. It bound late, and
-  filled a small store that the others needed. The wide plan has a [second copy](../reservations.md) that
-  displaces a submission.
-- **Fix:** Partial. After the best round, an unreserved submission may take several windows per hop, if no
-  other reservation uses them. Of 7,500 small plans, 8 more deliver everything and one, 70339, no longer does;
-  500 wide plans do not change. **Still open:** small 70339 and 70844, and wide 70330.
-- **Failed attempts:** Spanning windows in every round fixed all four small plans and broke 10 others of the
-  same 1,000; only after the best round, it broke 5. A reservation does not enforce its airtime, so the large
-  submission displaced those that shared its windows.
-- **Cost:** Up to three more searches per plan.
-- **Test:** `tests/verification/test_spanning_reservations.py`, with three expected failures.
+- **Cause:** No node enforced the reserved storage. Bundles without a reservation filled a small store just before a
+  reserved submission needed it: a submission larger than any window, or a [second copy](../reservations.md).
+- **Fix:** A relay declines bundles in transit without a reservation that would take the storage of reserved submissions
+  which have yet to arrive (`custody/reserved_storage.py`). It looks ahead by its longest wait for a contact, so a
+  reservation of next week blocks nothing today. Also, after the best round, an unreserved submission may take several
+  windows per hop, if no other reservation uses them.
+
+  | Plans from seed 70,000 that deliver everything | 8896c97 | dd7be1a | Now | Plans that deliver less than at dd7be1a |
+  |---|---|---|---|---|
+  | 1,000 small | 995 | 997 | 999 | 0 |
+  | 500 wide | 491 | 491 | 495 | 0 |
+  | 600 small and 200 wide, with 9% of passes damaged | | 511 | 512 | 3, by at most 0.6 points; 7 deliver more |
+
+- **Failed attempts:**
+  - Spanning windows in every round fixed four small plans and broke 10 others of the same 1,000. A reservation does not
+    enforce its airtime, so the large submission displaced those that shared its windows.
+  - No second copy unless every relay has unreserved space for it: as many plans deliver without faults, but 7 of the
+    damaged plans lost data, one of them half.
+  - Keeping a relay's share for its own submissions under reservations fixed 70844, and broke wide seed 70034.
+- **Cost:** Up to three more searches per plan. On a plan with reservations, clients' bundles and those that a fault has
+  diverted can wait for a reserved submission to pass.
+- **Test:** `tests/verification/test_spanning_reservations.py`.

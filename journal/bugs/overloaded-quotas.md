@@ -1,15 +1,24 @@
-# Quotas cost an overloaded plan with small stores up to 15%
+# Quotas cost a plan with small stores up to 40%
 
 - **Found by:** the continuations of [backlog](../backlog.md) (K17).
 - **Symptom:** Half a day of `crossing` with load 4 and halved stores, seeds 41, 100 and 101, delivered
-  42.3%, 46.0% and 47.7% with quotas, and 49.5%, 49.1% and 51.8% without.
-- **Cause:** If the linear program is skipped, the minimum-cost flow gives the quotas. It omits the
-  storage of copies that await their custody signal, so it plans more than a full store can pass.
-- **Fix:** Such a flow gives no quotas if it both fills a store and drops traffic.
-- **Failed attempt:** No quotas whenever it fills a store. At load 2 those plans then delivered 93%, 95%
-  and 99% instead of 78%, 93% and 95%, but the shared relay of `tests/solvers/test_quotas.py` fell from
-  198 bundles to 155, and `solar-system` with an eighth of its stores and load 3 from 86.8% to 86.2%.
-  Plans that the flow believes to fit therefore keep their quotas, and that loss: 288 of 480
-  bundles in `test_quotas_deliver_no_less_than_routing_without_them`, which is expected to fail.
-- **Cost:** None measured.
-- **Test:** `test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay`.
+  42.3%, 46.0% and 47.7% with quotas, and 49.5%, 49.1% and 51.8% without. A small relay behind a 600 s link
+  passed 288 of 480 bundles, which all arrive without quotas.
+- **Cause:** The minimum-cost flow omits the storage of copies that await their custody signal. It therefore plans
+  more than a full store can pass, and did not notice a store that only such copies fill.
+- **Fix:** The flow's copies are counted afterwards. If a store is then full, the plan gets reservations, or else the
+  linear program, which both model them. The program now also serves under 500 submissions, unless some can expire.
+  If neither applies, a flow that both fills a store and drops traffic gives no quotas.
+- **Failed attempts:**
+  - No quotas whenever the flow fills a store: the shared relay of `tests/solvers/test_quotas.py` fell from 198 bundles to 155.
+  - No quotas if the copies overfill one: 3 of 300 random plans with small relays gained over a point, and 5 lost.
+  - A second flow on the storage that the copies leave: still 288, since bytes that cross a relay within one vertex take no storage.
+  - The program for few submissions that can expire: a plan with two lifetimes fell from 200 bundles to 185.
+- **Limit:** A plan for which neither reservations nor the program apply, and whose flow drops nothing, keeps the flow's
+  quotas. `crossing` with load 2 and halved stores is one; seed 41 delivers 80%, and 93% without quotas.
+- **Cost:** Of those 300 plans, 25 deliver more than at dd7be1a and 2 less (86% to 81%, and to 75%). Both are overloaded,
+  and the program leaves traffic at its source that late binding passes. The mean rises from 82.1% to 82.8%.
+  Sixty plans of `congested_plans.py` and 13 overloaded workloads keep their digests.
+- **Test:** `test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay`,
+  `test_quotas_deliver_no_less_than_routing_without_them` and
+  `test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve`.
