@@ -8,7 +8,11 @@
 - **Fix:** They are numbered per node. A store of an earlier release may still have a shared
   mailbox, so a node with several listeners checks each bundle's destination before the transfer,
   and moves it to its own peer's mailbox.
-- **Failed attempts:** None.
+- **Still open:** Such a bundle moves only once the mailbox's present owner has a session. Until then it
+  stays in custody, and can expire with a report.
+- **Failed attempts:** Letting other sessions read that mailbox was examined, not built: reading hands a
+  bundle over, so those of the absent peer would no longer expire.
 - **Cost:** Such a node decodes each outbound bundle.
 - **Test:** `test_two_listeners_of_a_node_have_separate_mailboxes`,
   `test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer`.
+  `test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer` is an expected failure.

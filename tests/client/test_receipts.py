@@ -240,6 +240,11 @@ def test_send_takes_a_key_of_the_maximum_size_with_any_path(send_files, tmp_path
     assert send.derive_file_key("sol-12", "./a.raw") == "sol-12\0a.raw"  # as in earlier releases
 
 
+def test_send_refuses_an_empty_key(send_files, tmp_path):
+    status, output, errors = send_files("--key", "", *write_inputs(tmp_path, {"a": b"1"}))
+    assert (status, output) == (2, "") and "key must have 1 to 512 bytes" in errors
+
+
 def test_restored_backup_reuses_no_bundle_id_if_the_clock_is_behind(tmp_path, monkeypatch):
     (tmp_path / "hooks").mkdir()
     (tmp_path / "hooks/sitecustomize.py").write_text(

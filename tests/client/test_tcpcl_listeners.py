@@ -68,6 +68,25 @@ def test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer
             assert b"for %d" % number in peer.receive_bundle()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first peer reads it")
+def test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer(
+    live_run, ports, monkeypatch
+):
+    mailboxes = dict.fromkeys(ports, Endpoint(2, FIRST_EXTERNAL_SERVICE))
+    with monkeypatch.context() as patch:
+        patch.setattr(conversion, "map_external_nodes", lambda _: mailboxes)
+        with Client(live_run.directory) as client:
+            client.submit("earth", "ipn:201.1", b"old")
+    with Client(live_run.directory) as client:
+        for number in (201, 200):
+            client.submit("earth", f"ipn:{number}.1", b"new")
+    bundles = []
+    for number in (201, 200, 201):
+        with Peer(ports[number], f"ipn:{number}.0") as peer:
+            bundles.append(peer.receive_bundle())
+    assert b"old" in bundles[0]
+
+
 def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):
     def submit_during_transfer(_):
         time.sleep(MAX_IDLE_CHECKS + 2)

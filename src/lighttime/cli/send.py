@@ -149,8 +149,7 @@ def send_command(
 ) -> None:
     """Submit files to a paced run, and exit once the source node has stored them durably."""
     convert_lifetime(lifetime)
-    if key:
-        encode_key(key)
+    encode_key(key)
     files = list(zip(paths, check_files(paths), strict=True))
     template = Submission(
         destination,
