@@ -239,6 +239,36 @@ def test_failed_run_gives_its_bundles_from_a_mirror(held_run, tmp_path):
     assert not (held_run.directory / "held").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="only the assigned store and mirror are read")
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_failed_run_gives_its_bundles_from_the_newest_replica(held_run, tmp_path, has_moved):
+    layout = read_manifest(held_run.directory).layout
+    (host,) = find_local_hosts(held_run.store.parents[3])
+    if has_moved:  # as after a `resume --hosts` that failed before it had copied the mirror
+        for each_host in held_run.hosts:
+            each_host.kill_nodes(layout.epoch)
+        shutil.rmtree(held_run.store)
+        layout = msgspec.structs.replace(
+            layout, node_hosts=layout.mirror_hosts, mirror_hosts=layout.node_hosts
+        )
+        expected = CONTENTS
+    else:
+        host.kill_nodes(layout.epoch)
+        backup = shutil.copytree(held_run.store, tmp_path / "backup")
+        with closing(Deployment.open(held_run.directory, read_manifest(held_run.directory))) as run:
+            run.map_hosts(lambda _, remote_host: remote_host.start_nodes())
+        wait_for_status(held_run.directory, "running")
+        with Client(held_run.directory) as client:
+            client.submit("rover", "rover", b"later", name="third")
+        host.kill_nodes(layout.epoch)
+        shutil.rmtree(held_run.store)
+        backup.rename(held_run.store)
+        expected = CONTENTS | {"third": b"later"}
+    update_manifest(held_run.directory, layout=layout, failure="another store is corrupt")
+    held_run.run_command("extract", "--out", tmp_path / "out", expected_status=1)
+    assert read_files(tmp_path / "out") == expected
+
+
 def test_deleted_stores_are_named_in_one_line(held_run, tmp_path):
     held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "out", "--count", 2)
     held_run.run_command("stop")
