@@ -239,7 +239,6 @@ def test_failed_run_gives_its_bundles_from_a_mirror(held_run, tmp_path):
     assert not (held_run.directory / "held").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="only the assigned store and mirror are read")
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_failed_run_gives_its_bundles_from_the_newest_replica(held_run, tmp_path, has_moved):
     layout = read_manifest(held_run.directory).layout

@@ -2,11 +2,13 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Final, NamedTuple
 
 from lighttime.client.held_bundles import describe_export_damage
 from lighttime.cluster.launch.provisioning import hold_daemons
+from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.manifest import Manifest, RunError, get_lock_path, open_run
 from lighttime.cluster.remote.remote_host import RemoteHost
@@ -14,18 +16,47 @@ from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.errors import InputError
 from lighttime.transport.cluster_key import read_key
 
+_HOST_ERRORS: Final = (OSError, InputError, RunError)
 
-def _fetch_from_host(
-    manifest: Manifest, host: int, nodes: list[int], directory: Path, reads_mirrors: bool
-) -> None:
+
+class _Source(NamedTuple):
+    host: int
+    is_mirror: bool
+
+
+@contextlib.contextmanager
+def _connect_host(manifest: Manifest, host: int) -> Iterator[RemoteHost]:
     entry, key = manifest.layout.hosts[host], read_key(Path(manifest.key_file))
     with contextlib.ExitStack() as resources:
         hold_daemons(resources, [entry], key)
-        remote = RemoteHost(entry, key, manifest.layout.run_id)
-        resources.callback(remote.close)
-        remote.collect_held_bundles(
-            directory, nodes, has_ended=bool(manifest.closed_nodes), reads_mirrors=reads_mirrors
+        yield resources.enter_context(
+            contextlib.closing(RemoteHost(entry, key, manifest.layout.run_id))
         )
+
+
+def _list_sources(manifest: Manifest, problems: list[str]) -> list[list[_Source]]:
+    """Return each node's replicas, newest first. Append the errors of the hosts to `problems`.
+
+    The assigned ones are the newest only once the run has closed. Before, a store may be a
+    backup, and a node may have moved without its replicas.
+    """
+    layout = manifest.layout
+    replicas: list[tuple[int, ReplicaVersion]] = []
+    for host in range(0 if manifest.closed_nodes else len(layout.hosts)):
+        try:
+            with _connect_host(manifest, host) as remote:
+                replicas += [(host, replica) for replica in remote.list_replicas()]
+        except _HOST_ERRORS as error:
+            problems.append(str(error))
+    replicas.sort(key=lambda item: (item[1].version, not item[1].is_mirror), reverse=True)
+    sources: list[list[_Source]] = [[] for _ in layout.node_names]
+    for host, replica in replicas:
+        sources[replica.node].append(_Source(host, replica.is_mirror))
+    for is_mirror, hosts in ((False, layout.node_hosts), (True, layout.mirror_hosts)):
+        for node, host in enumerate(hosts):
+            if _Source(host, is_mirror) not in sources[node]:
+                sources[node].append(_Source(host, is_mirror))
+    return sources
 
 
 def fetch_held_bundles(
@@ -33,7 +64,7 @@ def fetch_held_bundles(
 ) -> list[str]:
     """Replace the missing or damaged files of `nodes` in `directory`, by default `run_directory`.
 
-    A node's mirror supplies what its own host cannot. Return the errors of the hosts.
+    Each node's newest readable replica supplies them. Return the errors of the hosts.
     """
     with open_run(run_directory, None) as (pinned_directory, manifest):
         lock_path = get_lock_path(pinned_directory, "audit")
@@ -47,23 +78,20 @@ def fetch_held_bundles(
 def _fetch_from_hosts(
     manifest: Manifest, nodes: Iterable[int], target: Path, lock_path: Path
 ) -> list[str]:
-    layout = manifest.layout
     problems: list[str] = []
-    if not layout.hosts:
+    if not manifest.layout.hosts:
         return problems
-    sources = (
-        [layout.node_hosts, layout.mirror_hosts] if layout.mirror_hosts else [layout.node_hosts]
-    )
-    for node_hosts in sources:
-        nodes = [node for node in nodes if describe_export_damage(target, node)]
-        nodes_by_host = defaultdict(list)
+    sources, has_ended = _list_sources(manifest, problems), bool(manifest.closed_nodes)
+    while nodes := [n for n in nodes if sources[n] and describe_export_damage(target, n)]:
+        nodes_by_source = defaultdict(list)
         for node in nodes:
-            nodes_by_host[node_hosts[node]].append(node)
-        for host, host_nodes in nodes_by_host.items():
+            nodes_by_source[sources[node].pop(0)].append(node)
+        for source, source_nodes in nodes_by_source.items():
             try:
-                with hold_file_lock(lock_path):
-                    reads_mirrors = node_hosts is layout.mirror_hosts
-                    _fetch_from_host(manifest, host, host_nodes, target, reads_mirrors)
-            except (OSError, InputError, RunError) as error:
+                with hold_file_lock(lock_path), _connect_host(manifest, source.host) as remote:
+                    remote.collect_held_bundles(
+                        target, source_nodes, has_ended=has_ended, reads_mirrors=source.is_mirror
+                    )
+            except _HOST_ERRORS as error:
                 problems.append(str(error))
     return problems

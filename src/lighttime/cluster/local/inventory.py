@@ -2,12 +2,20 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.store.errors import StoreError
 from lighttime.store.identity import ReplicaIdentity, read_identity, write_identity
-from lighttime.store.layout import has_files
+from lighttime.store.layout import CURRENT_NAME, has_files, read_active_segment
+
+
+class ReplicaVersion(NamedTuple):
+    node: int
+    is_mirror: bool
+    version: tuple[int, int, int]  # the epoch, term and sequence number of its last frame
 
 
 def read_inventory(state: HostState) -> HostInventory:
@@ -21,6 +29,22 @@ def read_inventory(state: HostState) -> HostInventory:
         is_mirror = directory.parent == state.mirror_directory
         (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch
     return inventory
+
+
+def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
+    """Read the logs of all complete replicas, and skip those that are unreadable."""
+    assignment = state.read_assignment()
+    versions = []
+    for directory, identity in _list_replicas(state, assignment) if assignment else ():
+        try:
+            frames = read_active_segment(directory / CURRENT_NAME)[1].frames
+        except (StoreError, OSError):
+            continue
+        epochs = [frame.incarnations[-1].epoch for frame in frames if frame.incarnations]
+        version = max([identity.epoch, *epochs]), frames[-1].term, frames[-1].sequence
+        is_mirror = directory.parent == state.mirror_directory
+        versions.append(ReplicaVersion(identity.node, is_mirror, version))
+    return versions
 
 
 def adopt_replicas(state: HostState, assignment: Assignment) -> None:

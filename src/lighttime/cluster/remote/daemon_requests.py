@@ -13,6 +13,7 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.local.inventory import read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
@@ -140,6 +141,8 @@ class RequestServer:
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
+            case messages.ListReplicas(run_id):
+                return read_replica_versions(self._get_run(run_id).state)
             case messages.CheckInput(run_id):
                 return self._has_damaged_input(run_id)
             case messages.CollectStacks(run_id):

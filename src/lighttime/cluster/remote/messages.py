@@ -68,6 +68,10 @@ class GetStatus(RunRequest, frozen=True):
     inspect_processes: bool
 
 
+class ListReplicas(RunRequest, frozen=True):
+    """The reply is a list of `inventory.ReplicaVersion`."""
+
+
 class GetInventory(RunRequest, frozen=True):
     """The reply is an `epochs.HostInventory`."""
 
@@ -145,6 +149,7 @@ AnyRequest = (
     | ListRuns
     | GetStatus
     | GetInventory
+    | ListReplicas
     | CollectStacks
     | UploadInput
     | CheckInput

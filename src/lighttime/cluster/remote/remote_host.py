@@ -11,6 +11,7 @@ import msgspec
 
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
+from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.epochs import HostInventory
@@ -137,6 +138,10 @@ class RemoteHost(DaemonClient):
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
+
+    def list_replicas(self) -> list[ReplicaVersion]:
+        reply = self.send_request(messages.ListReplicas(self._run_id))
+        return msgspec.msgpack.decode(reply, type=list[ReplicaVersion])
 
     def collect_stacks(self) -> str:
         reply = self.send_request(messages.CollectStacks(self._run_id))
