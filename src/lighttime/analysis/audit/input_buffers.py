@@ -53,7 +53,7 @@ def list_arrivals(shard: Shard, budgets: IntArray, usage: IntArray, is_checked: 
 
 
 def match_arrivals(evidence: Evidence) -> Evidence:
-    """Return the data that may precede a reservation, and the resent checkpoints that make one."""
+    """Return the data that may precede a reservation, and the arrivals that make one."""
     arrivals = evidence["arrivals"]
     burst = join_table(evidence["transmissions"], link=arrivals.link, start=arrivals.start)
     is_data = burst.is_found & (burst.data_size > 0)
@@ -62,28 +62,36 @@ def match_arrivals(evidence: Evidence) -> Evidence:
     decisive = arrivals[arrivals.is_decisive > 0]
     is_decided = join_table(decisive, link=arrivals.link, start=arrivals.start).is_found
     data_size = (arrivals.size * (burst.data_size / burst.size.clip(1))).astype(np.int64)
-    arrivals.set_columns(session=burst.session, data_size=data_size)
-    # So does the rest of its session, which a checkpoint reopens if the node has forgotten it.
-    decisive = arrivals[arrivals.is_decisive > 0]
-    keys = [[table.link, table.session, table.time] for table in (decisive, arrivals)]
-    decision = decisive[search_rows(*keys)]
-    # A restart ends all reservations of its node.
-    restarts = evidence["restarts"]
-    restart = restarts[search_rows([restarts.node, restarts.time], [arrivals.node, arrivals.time])]
-    is_decided |= decision.is_found & ~(restart.is_found & (restart.time > decision.time))
+    arrivals.set_columns(sender=burst.node, session=burst.session, data_size=data_size)
     is_checkpoint = (arrivals.is_decisive > 0) & (burst.use == schema.USE_CHECKPOINT_RESEND)
-    names = ("node", "time", "position", "link", "session", "free_size", "data_size")
+    names = ("node", "time", "position", "link", "sender", "session", "free_size", "data_size")
     return {
         "early_data": arrivals[is_data & is_first & ~is_decided].select_columns(*names),
         "late_checkpoints": arrivals[is_data & is_checkpoint].select_columns(*names),
+        "decisions": arrivals[arrivals.is_decisive > 0].select_columns("sender", "session", "time"),
     }
+
+
+def select_unreserved(evidence: Evidence) -> Table:
+    """Return the `early_data` that follows no reservation or refusal of its session, on any link.
+
+    A checkpoint reopens such a session if the node has forgotten it.
+    """
+    early, decisions, restarts = (
+        evidence[name] for name in ("early_data", "decisions", "restarts")
+    )
+    keys = [[table.sender, table.session, table.time] for table in (decisions, early)]
+    decision = decisions[search_rows(*keys)]
+    # A restart ends all reservations of its node.
+    restart = restarts[search_rows([restarts.node, restarts.time], [early.node, early.time])]
+    return early[~decision.is_found | (restart.is_found & (restart.time > decision.time))]
 
 
 def check_input_buffers(plan: Plan, evidence: Evidence, findings: Findings) -> None:
     """Check that the data in excess of each link's input buffer fits in the free storage."""
     if not len(evidence["late_checkpoints"]):
         return
-    early = sort_table(evidence["early_data"], "link", "time")
+    early = sort_table(select_unreserved(evidence), "link", "time")
     checkpoints = sort_table(evidence["late_checkpoints"], "time")
     checkpoint = join_table(checkpoints, link=early.link, session=early.session)
     later = early[(np.arange(len(early)) + _MAX_LATER_COUNT).clip(max=len(early) - 1)]
