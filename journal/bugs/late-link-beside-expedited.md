@@ -9,6 +9,7 @@
 - **Fix:** A link opens no block whose first bundle would expire within its delay, if that bundle can be timely
   behind the expedited burst of a parallel link.
 - **Cost:** The bundles behind it wait too.
-- **Open:** Airtime and loss are not compared. With equal delays of 120 s and 5% loss on the slower link, the
-  tester received 11 of 20 MB, and 20 with 0.3.0.
-- **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`, and one expected failure.
+- **Later:** Airtime and loss were not compared: with 5% loss on the slower link, 11 of 20 MB arrived, and 20
+  with 0.3.0. [One estimate](parallel-link-estimate.md) replaced this rule.
+- **Test:** `test_normal_bundle_waits_for_the_link_with_the_earliest_arrival`,
+  `test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link`.

@@ -10,4 +10,5 @@
 - **Cost:** A block that only the loss-free link carried is repeated too, in idle airtime.
   Of 2,000 generated scenarios, about 23 deliver more and 2 deliver less (at worst 5.2 MB instead of 7 MB, of 16 MB
   offered). The cause of those two was not examined.
+- **Later:** [Only the links that carried a block count](one-way-repetition-scheduling.md).
 - **Test:** `test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link` in `tests/protocol/test_one_way_links.py`.

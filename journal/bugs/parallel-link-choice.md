@@ -11,4 +11,5 @@
   Repairs now count in full against that advantage.
 - **Cost:** Each service of parallel links sums the neighbor's queues. While the better link is busy, the
   other still takes the next block, as in 0.3.0.
+- **Later:** [One estimate](parallel-link-estimate.md) replaced the allowance.
 - **Test:** `test_bundle_takes_the_link_with_the_earliest_arrival`.

@@ -94,3 +94,32 @@ def test_block_on_a_lossy_link_is_repeated_beside_a_loss_free_link():
     run = RecordedRun(make_run_config(contacts, flows, payload_mode="virtual"))
     assert audit_ledgers(run.run_config, run.ledgers).violations == []
     assert run.sum_field(schema.DELIVER) == 30
+
+
+def replay_parallel(lossy_rate, lossless_rate, flow):
+    contacts = [
+        ("a", "b", 0, 4000, lossy_rate, 1, 0.05, "ka"),
+        ("a", "b", 0, 4000, lossless_rate, 1, 0, "x"),
+    ]
+    return RecordedRun(make_run_config(contacts, [flow], payload_mode="virtual"))
+
+
+def test_lossless_link_is_preferred_and_repeats_nothing():
+    flow = make_flow("a", "b", count=10, size=200_000, interval=100, lifetime=10)
+    run = replay_parallel(300_000, 256_000, flow)
+    assert run.sum_field(schema.DELIVER) == 10
+    assert run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR) == []
+
+
+def test_repetitions_use_a_fast_lossy_link_in_whole_bursts():
+    run = replay_parallel(2e6, 64_000, make_flow("a", "b", count=40, size=1_000_000, interval=1))
+    assert run.sum_field(schema.DELIVER) == 40
+    assert len(run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR)) < 500
+
+
+@pytest.mark.parametrize("max_sessions", [1, 4])
+def test_repetitions_do_not_count_against_the_session_limit(max_sessions):
+    flows = [make_flow("a", "b", count=200, size=32_000, interval=5, priority=BULK)]
+    options = {"settings": [f"ltp.max_sessions={max_sessions}"], "payload_mode": "virtual"}
+    run = RecordedRun(make_run_config([("a", "b", 0, 1050, 64_000, 5, 0.001)], flows, **options))
+    assert run.sum_field(schema.FORWARD) == 200

@@ -104,3 +104,68 @@ def test_normal_bundle_without_time_for_a_repair_waits_for_the_lossless_link():
         make_flow("a", "b", priority=EXPEDITED, **options),
     ]
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 20
+
+
+def test_fragments_wait_for_the_link_that_can_complete_their_submission():
+    contacts = both_ways("a", "b", 0, 4000, 2e6, 120, 0, "s")
+    contacts.append(("a", "b", 0, 4000, 256_000, 120, 0.01, "ka"))
+    contacts.append(("a", "b", 13, 373, 2000, 20, 0, "x"))  # this pass limits the fragment size
+    options = {"count": 5, "size": 1_000_000, "interval": 600}
+    flows = [
+        make_flow("a", "b", lifetime=140, **options),
+        make_flow("a", "b", priority=EXPEDITED, **options),
+    ]
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 10
+
+
+KEEPS_NO_SESSION = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-estimate.md")
+
+
+@pytest.mark.parametrize("return_start", [1400, pytest.param(0, marks=KEEPS_NO_SESSION)])
+def test_slow_link_does_not_start_every_expedited_block(return_start):
+    contacts = [
+        ("a", "b", 0, 4000, 256_000, 1, 0, "x"),
+        ("b", "a", return_start, 4000, 2e6, 20, 0, "x"),
+    ]
+    contacts.append(("a", "b", 0, 4000, 2000, 120, 0.05, "ka"))
+    flow = make_flow(
+        "a", "b", count=5, size=1_000_000, interval=1, lifetime=140, priority=EXPEDITED
+    )
+    run = replay_audited(contacts, [flow], settings=["routing.algorithm=cgr"])
+    assert run.sum_field(schema.DELIVER) >= 4
+
+
+def test_lossy_link_is_avoided_while_no_return_contact_permits_a_repair():
+    contacts = [
+        ("a", "b", 0, 4000, 256_000, 1, 0, "ka"),
+        ("a", "b", 0, 4000, 2e6, 1, 0.05, "x"),
+        ("b", "a", 3000, 4000, 64_000, 1, 0, "x"),
+    ]
+    flow = make_flow("a", "b", count=10, size=200_000, interval=200, lifetime=600)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) == 10
+
+
+def test_repair_waits_for_the_link_that_acknowledges_its_report():
+    contacts = both_ways("a", "b", 0, 4000, 2e6, 1, 0.02, "x")
+    contacts[1] = ("b", "a", 0, 4000, 2e6, 1, 0, "x")
+    contacts.append(("a", "b", 0, 4000, 64_000, 700, 0, "ka"))
+    run = replay_audited(contacts, [make_flow("a", "b", count=5, size=200_000, interval=300)])
+    assert get_last_delivery_time(run, 0, 5) < 1230 * SECOND
+
+
+def test_backlog_of_a_lossless_link_does_not_idle_a_lossy_one():
+    contacts = [
+        ("a", "b", 0, 2000, 256_000, 1, 0.0001, "ka"),
+        ("a", "b", 0, 2000, 64_000, 1, 0.01, "x"),
+        ("b", "a", 800, 2000, 64_000, 20, 0, "x"),
+    ]
+    flow = make_flow("a", "b", count=190, size=200_000, interval=5.263, lifetime=140)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 160
+
+
+def test_early_fixed_timeout_is_no_link_failure():
+    contacts = both_ways("a", "b", 0, 4000, 2e6, 700, 0, "x")
+    contacts.append(("a", "b", 0, 4000, 2000, 1, 0, "ka"))
+    flow = make_flow("a", "b", count=20, size=200_000, interval=100, lifetime=720)
+    run = replay_audited(contacts, [flow], settings=["timers.policy=fixed"])
+    assert run.sum_field(schema.DELIVER) == 20

@@ -99,7 +99,7 @@ class Aggregator:
             return NEVER
         if heap.priority == EXPEDITED:
             return now
-        if span.session_counts[heap.priority] >= span.parameters.max_sessions:
+        if span.exports.count_limited(heap.priority) >= span.parameters.max_sessions:
             return NEVER
         schedule = transmitter.radio.schedule
         schedule.seek(now)

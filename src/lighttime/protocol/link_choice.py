@@ -13,7 +13,7 @@ from lighttime.protocol.ltp.parameters import MAX_RESIDUAL_LOSS
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ltp.transmitter import Transmitter
 
-# A block waits for a busy link only if that lowers its probability of expiry by more than this.
+# A wait of over one segment's airtime must lower the probability of expiry by more than this.
 MIN_WAIT_GAIN: Final = 0.5
 MAX_ESTIMATED_ATTEMPTS: Final = 9  # a block's first transmission, and its repairs
 
@@ -69,29 +69,33 @@ class LinkChoice:
         return NextBlock(size, head.expiry, holding.link_mask, max(0, queued_size - size))
 
     def must_wait(self, priority: int) -> bool:
-        """Return whether the next block would probably expire on this link, but not on a busy one.
+        """Return whether the next block at `priority` is left to a better link that is busy.
 
-        That link must also have time for the other queued data first, and need less airtime for it
-        than this link for the block. So no backlog grows beside an idle link.
+        That link must be better even if it first sends the other queued data, and need less airtime
+        for that than this link for the block. So no backlog grows beside an idle link.
         """
         block = self.find_next_block(priority)
         if block is None:
             return False
         transmitter, now, size = self._transmitter, self._context.now, block.size
-        probability, _ = self._estimate_arrival(transmitter, now, size, block.expiry)
+        estimate = self._estimate_arrival(transmitter, now, size, block.expiry)
+        segment_end = now + transmitter.compute_airtime(now, self._span.parameters.segment_size)
         for link in self._span.transmitters:
-            start = link.get_free_time()
-            other_airtime = link.compute_airtime(start, block.other_size)
+            free_time = link.get_free_time()
+            other_airtime = link.compute_airtime(free_time, block.other_size)
             if (
-                start > now
+                free_time > now
                 and link.type_bit & block.link_mask
                 and link.get_failure_time() <= transmitter.get_failure_time()
-                and link.can_finish(start, block.other_size + size)
+                and link.can_finish(free_time, block.other_size + size)
                 and other_airtime < transmitter.compute_airtime(now, size)
-                and self._estimate_arrival(link, start + other_airtime, size, block.expiry)[0]
-                < probability - MIN_WAIT_GAIN
             ):
-                return True
+                start = free_time + other_airtime
+                other_estimate = self._estimate_arrival(link, start, size, block.expiry)
+                if other_estimate[0] < estimate[0] - MIN_WAIT_GAIN or (
+                    start < segment_end and other_estimate < estimate
+                ):
+                    return True
         return False
 
     def can_take_over(self, link: Transmitter) -> bool:

@@ -90,6 +90,10 @@ class ExportTable:
         self.buffered_session = 0  # the latest whose block uses the peer's input buffer
         self.repeating: dict[ExportSession, None] = {}  # oldest first
 
+    def count_limited(self, priority: int) -> int:
+        """Return the sessions at `priority` that count against `max_sessions`: no repetitions."""
+        return self.counts[priority] - (len(self.repeating) if priority == BULK else 0)
+
     def add_session(self, export: ExportSession) -> None:
         self.sessions[export.session] = export
         self.counts[export.priority] += 1
@@ -147,6 +151,7 @@ class ExportSession(DataSender):
         self._report_serials: list[int] | None = None
         self._initial_count = 0  # pending transmissions that carry data for the first time
         self._planned_arrival = 0  # the latest of all radiated segments
+        self._max_loss = 0.0  # planned, of all bursts on parallel links
 
     def start(self, use: int) -> None:
         """Queue the block's first transmission, whose airtime counts as `use`."""
@@ -215,6 +220,8 @@ class ExportSession(DataSender):
         if self._is_closed:
             return
         self._planned_arrival = max(self._planned_arrival, arrival)
+        if self.link is not None:
+            self._max_loss = max(self._max_loss, self.link.loss)
         self.has_long_delay = arrival - departure > MAX_SHORT_DELAY
         transmission = self.pending[0]
         is_finished = False
@@ -319,9 +326,11 @@ class ExportSession(DataSender):
             self.hop.context.emit_event(event)
 
     def _queue_repetitions(self, departure: int) -> bool:
-        """Send the red part again in idle airtime, if a contact at `departure` has losses."""
+        """Send the red part again in idle airtime, if a link that carried it has losses."""
         hop, table, end = self.hop, self._table, self._red_length
-        loss = hop.round_trip.outbound.find_max_loss(departure - 1)
+        loss = self._max_loss
+        if self.link is None:
+            loss = hop.round_trip.outbound.find_max_loss(departure - 1)
         count = hop.parameters.count_repetitions(end, loss)
         if not count:
             return False
@@ -340,6 +349,7 @@ class ExportSession(DataSender):
         table.counts[BULK] += 1
         self.priority = BULK
         self.key, self._is_scheduled = REPETITION_KEY, True
+        self.expiry = 0  # any idle link takes a repetition, whatever its loss rate
         hop.queue.add_sender(self, False)
         hop.context.set_timer(self, hop.context.now + REPETITION_TIMEOUT)
         table.repeating[self] = None

@@ -70,8 +70,10 @@ class Request(Timer):
     def fire(self) -> None:
         if self.postpone():
             return
-        if self.link is not None:
-            self.link.record_timeout(self.prober.context.now)
+        now, round_trip = self.prober.context.now, self.prober.policy.round_trip
+        # A fixed timer that expires before an answer is possible shows no failure.
+        if self.link is not None and round_trip.find_reply_deadline(self.departure - 1) <= now:
+            self.link.record_timeout(now)
         if self.prober.policy.uses_probes:
             self.prober.add_overdue(self)
         else:
