@@ -70,6 +70,13 @@ def test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve():
     assert run_and_audit(run_config).delivered >= 2100
 
 
+def test_flow_whose_unconfirmed_copies_overfill_a_relay_gives_no_quotas():
+    """There are too many submissions to reserve, and a source that can be full has no program."""
+    storage = {"small": 15_000_000, "captive": 11_990_000}
+    run_config = make_small_relay(1200, storage=storage)
+    assert run_and_audit(run_config).delivered >= 1900
+
+
 def test_bundles_of_a_lost_contact_take_a_later_one():
     run_config = make_small_relay(
         contacts=both_ways("flexible", "large", 6000, 6600),

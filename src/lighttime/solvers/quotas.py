@@ -93,11 +93,10 @@ def build_quota_tables(
     # A store limits the bytes that it holds, and those that it can grant credit for.
     is_store_limit = (graph.window == STORAGE_ARC) | (capacity < graph.capacity)
     fills_store = (graph.capacity - residual >= capacity)[is_store_limit].any()
-    if (
-        fills_store
-        or any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
-        or (measure_unconfirmed_copies(plan, settings, search, graph, residual) > residual).any()
-    ):
+    copies = measure_unconfirmed_copies(plan, settings, search, graph, residual)
+    overfills_store = (copies > residual).any()
+    drops_expiring = any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
+    if fills_store or overfills_store or drops_expiring:
         if reservations := build_reservations():
             return reservations
         result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
@@ -107,7 +106,7 @@ def build_quota_tables(
                 "quotas": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
-    if fills_store and truncated_flows:
+    if overfills_store or (fills_store and truncated_flows):
         return {}  # the flow omits the copies that await a custody signal, and has no slack
     if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
         return {}  # that node's own bookings cover all contacts
