@@ -23,6 +23,8 @@
   - No second copy unless every relay has unreserved space for it: as many plans deliver without faults, but 7 of the
     damaged plans lost data, one of them half.
   - Keeping a relay's share for its own submissions under reservations fixed 70844, and broke wide seed 70034.
+- **Open:** Small seed 70114, and wide seeds 70101, 70223, 70239, 70311 and 70332, still lose data, as they did at 8896c97
+  and do under `cgr` and `sabr`. The test has two of them as expected failures.
 - **Cost:** Up to three more searches per plan. On a plan with reservations, clients' bundles and those that a fault has
   diverted can wait for a reserved submission to pass.
 - **Test:** `tests/verification/test_spanning_reservations.py`.

@@ -8,17 +8,17 @@
   more than a full store can pass, and did not notice a store that only such copies fill.
 - **Fix:** The flow's copies are counted afterwards. If a store is then full, the plan gets reservations, or else the
   linear program, which both model them. The program now also serves under 500 submissions, unless some can expire.
-  If neither applies, a flow that both fills a store and drops traffic gives no quotas.
+  If neither applies, the flow gives no quotas if its copies overfill a store, or if it fills one and drops traffic.
 - **Failed attempts:**
   - No quotas whenever the flow fills a store: the shared relay of `tests/solvers/test_quotas.py` fell from 198 bundles to 155.
-  - No quotas if the copies overfill one: 3 of 300 random plans with small relays gained over a point, and 5 lost.
+  - No quotas if the copies overfill one, without trying the program: 3 of 300 random plans with small relays gained over a point, and 5 lost.
   - A second flow on the storage that the copies leave: still 288, since bytes that cross a relay within one vertex take no storage.
   - The program for few submissions that can expire: a plan with two lifetimes fell from 200 bundles to 185.
-- **Limit:** A plan for which neither reservations nor the program apply, and whose flow drops nothing, keeps the flow's
-  quotas. `crossing` with load 2 and halved stores is one; seed 41 delivers 80%, and 93% without quotas.
 - **Cost:** Of those 300 plans, 25 deliver more than at dd7be1a and 2 less (86% to 81%, and to 75%). Both are overloaded,
   and the program leaves traffic at its source that late binding passes. The mean rises from 82.1% to 82.8%.
-  Sixty plans of `congested_plans.py` and 13 overloaded workloads keep their digests.
+  Sixty plans of `congested_plans.py` keep their digests. Of 13 overloaded workloads, six gain (`crossing` seed 41, with
+  load 2 and halved stores, from 79.9% to 94.9%), and seed 104 falls from 87.1% to 84.7%. A `solar-system` plan with an
+  eighth of its stores falls from 97.6% to 97.0%.
 - **Test:** `test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay`,
-  `test_quotas_deliver_no_less_than_routing_without_them` and
+  `test_quotas_deliver_no_less_than_routing_without_them`, `test_flow_whose_unconfirmed_copies_overfill_a_relay_gives_no_quotas` and
   `test_unconfirmed_copies_are_counted_for_too_many_submissions_to_reserve`.

@@ -4,6 +4,8 @@ import pytest
 
 from verification.feasible_plans import check_seed
 
+LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/feasible-plans-lose-data.md")
+
 
 @pytest.mark.parametrize(
     ("kind", "seed"),
@@ -14,6 +16,8 @@ from verification.feasible_plans import check_seed
         ("small", 70339),
         ("small", 70844),
         ("wide", 70330),
+        pytest.param("small", 70114, marks=LOSES_DATA),
+        pytest.param("wide", 70223, marks=LOSES_DATA),
     ],
 )
 def test_default_router_delivers_everything(kind, seed):
