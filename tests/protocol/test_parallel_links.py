@@ -125,7 +125,7 @@ KEEPS_NO_SESSION = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-
 def test_slow_link_does_not_start_every_expedited_block(return_start):
     contacts = [
         ("a", "b", 0, 4000, 256_000, 1, 0, "x"),
-        ("b", "a", return_start, 4000, 2e6, 20, 0, "x"),
+        ("b", "a", return_start, 4000, 256_000, 1, 0, "x"),
     ]
     contacts.append(("a", "b", 0, 4000, 2000, 120, 0.05, "ka"))
     flow = make_flow(
