@@ -8,7 +8,7 @@
   reserved submission needed it: a submission larger than any window, or a [second copy](../reservations.md).
 - **Fix:** A relay declines bundles in transit without a reservation that would take the storage of reserved submissions
   which have yet to arrive (`custody/reserved_storage.py`). It looks ahead by its longest wait for a contact, so a
-  reservation of next week blocks nothing today. Also, after the best round, an unreserved submission may take several
+  reservation of next week blocks nothing today, and an empty class keeps its floor. Also, after the best round, an unreserved submission may take several
   windows per hop, if no other reservation uses them.
 
   | Plans from seed 70,000 that deliver everything | 8896c97 | dd7be1a | Now | Plans that deliver less than at dd7be1a |
@@ -24,7 +24,8 @@
     damaged plans lost data, one of them half.
   - Keeping a relay's share for its own submissions under reservations fixed 70844, and broke wide seed 70034.
 - **Open:** Small seed 70114, and wide seeds 70101, 70223, 70239, 70311 and 70332, still lose data, as they did at 8896c97
-  and do under `cgr` and `sabr`. The test has two of them as expected failures.
+  and do under `cgr` and `sabr`. The test has two of them as expected failures. In 70114 a block of one segment is
+  lost, and its checkpoint timer of about 30 s ends after the contact, although later blocks were reported. The others were not traced.
 - **Cost:** Up to three more searches per plan. On a plan with reservations, clients' bundles and those that a fault has
   diverted can wait for a reserved submission to pass.
-- **Test:** `tests/verification/test_spanning_reservations.py`.
+- **Test:** `tests/verification/test_spanning_reservations.py` and `tests/protocol/test_reserved_storage.py`.

@@ -181,7 +181,9 @@ class BlockReception:
             if kept_size:
                 budget = services.custodian.budget
                 space = budget.shared_limit - budget.get_stored_size() - kept_size
-                count = min(count, max(0, space) // holding.charge)
+                # A class that holds nothing keeps its floor, which prevents deadlocks.
+                min_count = 0 if budget.class_usage.get(holding.storage_class, 0) else 1
+                count = min(count, max(min_count, space // holding.charge))
         return services.division.count_admissible(
             self._peer, holding.traffic_class, holding.charge, count
         )
