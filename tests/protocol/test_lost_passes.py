@@ -1,0 +1,29 @@
+"""The checkpoints that are resent after a lost pass take no storage from the blocks that follow."""
+
+import pytest
+
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.ledger import schema
+from lighttime.plan.constants import BULK, EXPEDITED
+from tests.support.records import RecordedRun
+from tests.support.scenarios import make_fault, make_flow, make_run_config
+
+
+@pytest.mark.xfail(strict=True, reason="resent checkpoints reserve the whole store")
+@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
+def test_resent_checkpoints_leave_the_store_to_the_next_pass(priority):
+    contacts = []
+    for start in range(0, 8 * 7200, 7200):
+        contacts.append(("a", "b", start, start + 600, 128_000, 1))
+        contacts.append(("b", "a", start + 1500, start + 2100, 8000, 1))
+    run_config = make_run_config(
+        contacts,
+        [make_flow("a", "b", count=600, size=64_000, interval=0.01, priority=priority)],
+        faults=[make_fault("a", "b", 7200, 7800)],
+        storage={"b": 2_880_000},
+        payload_mode="virtual",
+    )
+    run = RecordedRun(run_config)
+    assert audit_ledgers(run_config, run.ledgers).violations == []
+    assert run.select_records(schema.CANCEL, reason=schema.CANCELLED_NO_STORAGE) == []
+    assert run.sum_field(schema.DELIVER) == 600
