@@ -4,7 +4,9 @@
 - **Symptom:** Under `day`, the rows 30, 31, 1 put the last pass first. `3:00` beside a cell `PM` was read as
   03:00, with only the warning about an ignored column.
 - **Cause:** Only days of the year were checked for a restart, and no check looked at such a column.
-- **Fix:** Both are refused as ambiguous: days up to 31 that fall by over 15 to below the first row's day, and
-  a column of only AM and PM beside times whose hours are all from 1 to 12.
-- **Cost:** A file that is sorted by link, and whose first link starts on a later day, can be refused too.
-- **Test:** `tests/scenario/test_time_columns.py`, `test_days_of_two_months_are_refused` and the three after it.
+- **Fix:** Both are refused as ambiguous: days up to 31 that fall by over 15, within one link or flow or to below
+  all earlier rows for good; and a column of only AM and PM beside times whose hours are all from 1 to 12.
+- **Failed attempt:** A comparison with the first row's day missed a plan that starts on day 1, and refused one that
+  is sorted by link (`changes5-next-month-days-misread`, `changes5-unsorted-days-refused`, by an independent tester).
+- **Cost:** A link whose rows are in no order can be refused too.
+- **Test:** `tests/scenario/test_time_columns.py`, `test_days_of_two_months_are_refused` and the five after it.

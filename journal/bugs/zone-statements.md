@@ -10,6 +10,7 @@
   or weekdays.
 - **Failed attempt:** At first any `UTC` in the line voided a mention, even `(UTC+9)`
   (`clients3-utc-offset-title-read-as-utc`, by an independent tester of ab4fc20).
-- **Later:** `Pass times for HST (UTC)`, which 0.3.0 read, was still refused. A name after `for` is now a mention.
+- **Later:** `Pass times for HST (UTC)`, which 0.3.0 read, was still refused. A name directly before `(UTC)` now states no zone.
+  Treating every name after `for` as a mention misread real zones (`changes5-zone-after-for-read-as-utc`).
 - **Cost:** None.
 - **Test:** `tests/scenario/test_time_columns.py`, the last two tests.

@@ -80,13 +80,27 @@ def test_clock_without_colons_beside_a_date_is_refused(tmp_path, interval):
         load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
 
 
-@pytest.mark.parametrize("days", [(30, 31, 1), (20, 27, 3, 10), (30, 1, 30, 1)])
+@pytest.mark.parametrize("days", [(30, 31, 1), (20, 27, 3, 10), (1, 16, 31, 1)])
 def test_days_of_two_months_are_refused(tmp_path, days):
     with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
         load_plan_text(tmp_path, format_day_plan("day", days))
 
 
-@pytest.mark.parametrize("days", [(1, 30, 1, 30), (3, 2, 1), (60, 30)])
+def format_link_plan(rows):
+    return "\n".join([f"day,{PLAN_TITLES}", *(f"{row},10:00,11:00,8,1" for row in rows)])
+
+
+def test_days_of_two_months_on_separate_links_are_refused(tmp_path):
+    with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
+        load_plan_text(tmp_path, format_link_plan(["30,a,b", "31,b,c", "1,c,a"]))
+
+
+def test_each_link_may_start_at_an_earlier_day(tmp_path):
+    contacts = load_plan_text(tmp_path, format_link_plan(["2,a,b", "20,a,b", "1,b,a", "20,b,a"]))
+    assert sorted(contacts.start // (24 * HOUR)) == [0, 1, 19, 19]
+
+
+@pytest.mark.parametrize("days", [(3, 2, 1), (60, 30)])
 def test_days_need_not_be_sorted(tmp_path, days):
     assert len(load_plan_text(tmp_path, format_day_plan("day", days)).start) == len(days)
 
@@ -156,6 +170,7 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
                 "Times are Pacific",
                 "Schedule in PST",
                 "Pass times for HST",
+                "Pass times for PST (add 8 h for UTC)",
                 "Pass times for DSS-14 PST (UTC-8)",
                 "Pass schedule (UTC+9)",
                 "Local time (UTC+09:00)",

@@ -47,10 +47,19 @@ def _infer_day_first(table: CsvTable) -> bool | None:
     return None if day_first == month_first else day_first
 
 
-def _may_restart(days: IntArray) -> bool:
-    """Return whether the numbers `days`, in row order, may continue in the next year or month."""
-    is_next_month = (np.diff(days) < -15) & (days[1:] < days[0]) & (days.max() <= 31)
-    return bool(np.diff(np.unique(days)).max(initial=0) > 183 or is_next_month.any())
+def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
+    """Return whether the numbers `days`, in row order, may continue in the next year or month.
+
+    Rows with other `labels`, such as those of the next link, may return to an earlier day.
+    """
+    if days.max() > 31:
+        return bool(np.diff(np.unique(days)).max(initial=0) > 183)
+    day = pl.col("day_number")
+    follows_all_rows = day.cum_max(reverse=True) < day.cum_min().shift()
+    has_fallen = day.diff() < -15
+    has_group_fallen = has_fallen.over(labels) if labels else has_fallen
+    is_restart = has_group_fallen | (has_fallen & follows_all_rows)
+    return bool(rows.with_columns(day_number=days).select(is_restart.any()).item())
 
 
 def _parse_time_of_day(cell: str) -> int:
@@ -147,7 +156,9 @@ class TimeParser:
         if dates.max() > times.MAX_PLAN_TIME:
             return dates
         has_month = re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE)
-        if has_month or _may_restart(dates // DAY):
+        columns = table.header.columns
+        labels = [key for key in columns if columns[key].kind == "label" or key == "flow"]
+        if has_month or _may_restart(dates // DAY, table.cells.filter(mask), labels):
             message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
             table.reject_cells(meaning, mask, lambda _: message)
         if self.first_day is None:

@@ -11,18 +11,20 @@ ZONE_NAME: Final = (
     rf"(?:(?:[A-Z]{{1,2}}[SDE]|[ECMPT])T|TAI|TDB|GPS|UT1|(?:UTC|GMT){_OFFSET}[\d:]*)(?!\w)"
 )
 _UTC: Final = rf"(?:{UTC_FORMATS}|z|(?:coordinated )?universal|greenwich|0+)\b(?!{_OFFSET})"
+# A name before this is that of a spacecraft, as in "HST (UTC)".
+_UTC_SUFFIX: Final = r" \(UTC\)|, (?:all |in )?UTC\W*$"
 _UNIT: Final = rf"(?:{'|'.join(TIME_UNITS)}|h+:mm|yyyy|unix)\b"
 MONTH: Final = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\b"
 # These state the zone of the times: a name, or anything but UTC where one is expected.
 _DECLARATION: Final = re.compile(
-    rf"(?i:\btimes\b).{{0,20}}?\b(?:(?<!for ){ZONE_NAME}(?! \(UTC\))|(?i:local\b))"
+    rf"(?i:\btimes\b).{{0,20}}?\b(?:{ZONE_NAME}(?!{_UTC_SUFFIX})|(?i:local\b))"
     rf"|(?i:\b(?:time[ _]?(?:zone|system|scale)|(?:tz|(?:utc|gmt) offset)(?= ?[:=,;\t]))\b"
     rf"(?: is\b)?+\W*+(?!{_UTC})\w+)"
     rf"|(?i:\ball times(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|this\b|the\b)\w+)"
 )
 # These may do so, unless the line also has UTC.
 _MENTION: Final = re.compile(
-    rf"(?:\(|\bin |(?i:\btimes for )){ZONE_NAME}\)?|(?i:\blocal time\b)"
+    rf"(?:\(|\bin ){ZONE_NAME}\)?|(?i:\blocal time\b)"
     rf"|(?i:\btimes(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|{MONTH}|\d)\w+)"
     rf"|\b(?i:all times|times are)(?: are)? [A-Z]\w*\W*$"
 )
