@@ -16,6 +16,7 @@
   With relay-share-strands-backlog.md, on 1,015 random plans, most of them with lost large passes:
   16 deliver over 5% of their bytes more than dd7be1a, and 3 less, all because of that other fix.
   Against 8896c97, 73 deliver more and 12 less; 10 of those deliver the same as with dd7be1a or more.
+  Halcyon at 22 minutes, also at twice its load, and a stress plan of 200 nodes keep their digests.
   The rule for outages improves 5 of 1,284 plans by over 5%. It worsens one, in which normal data
   later displaces a bulk submission.
 - **Limit:** A backlog that exceeds its large passes takes the small ones only after the last large

@@ -33,6 +33,8 @@ class SpanningRouter:
         self.busy_times: dict[tuple[int, int], int] = {}  # by link and priority
         # By stream: the submissions with a late fragment, which makes the others useless.
         self._late_sequences: dict[int, list[int]] = {}
+        self._failure_time = -1
+        self._failures: set[tuple[int, int, int, int, int]] = set()  # the requests of that time
 
     def find_earliest_arrival(
         self, now: int, holding: Holding, deadline: int, avoids_outages: bool = False
@@ -78,11 +80,20 @@ class SpanningRouter:
         self, now: int, holding: Holding, size: int, previous_hop: int, deadline: int
     ) -> SpanningRoute | None:
         """Return a route for `size` bytes, if possible without outages and `previous_hop`."""
+        router, deadline = self._router, min(deadline, self._router.plan_end)
+        policy_index = router.policies.get_index(holding.header)
+        request = holding.traffic_class, policy_index, holding.charge, size, deadline
+        if now != self._failure_time:
+            self._failure_time, self._failures = now, set()
+        if request in self._failures:
+            return None
         route = self._search_route(now, holding, size, previous_hop, deadline, True)
         if route is None and previous_hop >= 0:
             route = self._search_route(now, holding, size, -1, deadline, True)
         if route is None and not self._router.outages.is_empty():
             route = self._search_route(now, holding, size, -1, deadline, False)
+        if route is None:
+            self._failures.add(request)
         return route
 
     def route_submissions(self, now: int, fragments: list[BundleRange]) -> Decision:
