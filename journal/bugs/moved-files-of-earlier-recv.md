@@ -7,6 +7,9 @@
   that was staged but never saved leaves exactly the same (recv-link-count.md).
 - **Fix:** The directory cannot tell the two apart, so `recv` refuses, as in
   repeated-file-without-rename-flag.md. It does so only when such a bundle is received again.
+- **Failed attempts:** The first version also refused for an incomplete staged file, and called it a copy
+  (`changes5-recv-offers-hidden-partial-copy`, by an independent tester). Such a file is now discarded.
 - **Cost:** The user must delete or move the copies, also after a hard-link backup.
 - **Test:** `test_moved_file_of_an_earlier_release_is_not_repeated`,
+  `test_incomplete_file_of_an_earlier_release_needs_no_decision`,
   `test_acknowledged_file_of_an_earlier_release_needs_no_decision`.

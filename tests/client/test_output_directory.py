@@ -183,7 +183,7 @@ def test_moved_file_of_an_earlier_release_is_not_repeated(upgraded_directory, re
     for _ in range(2):
         with (
             OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output,
-            pytest.raises(InputError, match="such as aaaa, that a killed process may have saved"),
+            pytest.raises(InputError, match="a killed process may have saved aaaa"),
         ):
             save_bundles(output)
     resolve_uncertain_files(upgraded_directory, received_names)
@@ -191,6 +191,14 @@ def test_moved_file_of_an_earlier_release_is_not_repeated(upgraded_directory, re
         assert received_names + save_bundles(output) == list(CONTENTS)
         output.forget_bundles(BUNDLES)
     assert not list(upgraded_directory.glob(".*"))
+
+
+def test_incomplete_file_of_an_earlier_release_needs_no_decision(upgraded_directory):
+    os.truncate(upgraded_directory.parent / "moved", 2)
+    for expected_names in (list(CONTENTS), []):
+        with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
+            assert save_bundles(output) == expected_names
+    assert (upgraded_directory / "aaaa").read_bytes() == b"aaaa"
 
 
 def test_acknowledged_file_of_an_earlier_release_needs_no_decision(upgraded_directory):

@@ -146,7 +146,8 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self, bundles: list[Bundle], read_chunks: ChunkReader
     ) -> Future[list[SaveResult]]:
         """Start to save durably. `read_chunks` is called before the return, for absent payloads."""
-        self._check_uncertain_files(bundles)
+        if self._uncertain_directory.exists():  # only the linker writes the list
+            self._linker.submit(self._check_uncertain_files, bundles).result()
         stage_bundles = partial(self._stage_bundles, bundles, read_chunks)
         if all(len(bundle.payload) == bundle.size for bundle in bundles):
             get_results = self._stager.submit(stage_bundles).result
@@ -158,17 +159,22 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self._saved_names.difference_update(list(map(self._get_staging_name, bundles)))
 
     def _check_uncertain_files(self, bundles: list[Bundle]) -> None:
-        if not self._uncertain_directory.exists():
-            return
+        """Refuse a bundle that may have been saved. An incomplete staged file never was."""
         for bundle in bundles:
-            name = self._get_staging_name(bundle)
-            if name in self._saved_names and (self._uncertain_directory / name).exists():
+            path = self._uncertain_directory / self._get_staging_name(bundle)
+            if path.name not in self._saved_names or not path.exists():
+                continue
+            if path.stat().st_size == bundle.size:
                 raise InputError(
-                    f"{self._uncertain_directory} has copies of files, such as "
-                    f"{choose_file_name(bundle)}, that a killed process may have saved before they "
-                    "were moved or deleted. Delete the copies of those that you have received, "
-                    f"move the others to {self.path} to receive them again, and repeat the command"
+                    f"a killed process may have saved {choose_file_name(bundle)} before it left "
+                    f"{self.path}. If you have that file, delete {path}. If not, move that hidden "
+                    f"file to {self.path} under the same name, to receive the bundle again. Do the "
+                    "same for the other hidden files beside it, and repeat the command"
                 )
+            self._saved_names.remove(path.name)
+            self._write_list(self._saved_names)
+            path.unlink()
+            sync_path(self._uncertain_directory)
 
     def _resolve_linked_files(self, paths: list[Path]) -> None:
         """List those staged `paths` that may have been linked, and delete or set aside each."""
