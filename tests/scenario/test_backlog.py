@@ -2,6 +2,7 @@
 
 import polars as pl
 import pytest
+from msgspec import structs
 
 from lighttime.analysis.backlog import find_backlog
 from lighttime.analysis.explain.bundle import explain_bundle
@@ -257,6 +258,16 @@ def test_pending_report_has_one_row_at_its_custodian(
     assert find_backlog(rest, 0).rows.equals(rows)
 
 
+def test_store_that_is_full_of_reports_gives_a_backlog_that_fits(load_backlog, tmp_path):
+    tables = FLOW + 'size = "1 kB"\ncount = 1\nstart = 7190\n'
+    header = "node,source,destination,size,lifetime,flow\n"
+    text = header + "".join(f"relay,rover,earth,1,300,data{index}\n" for index in range(20))
+    run = replay_scenario(load_backlog(text, tables=tables), tmp_path / "run")
+    run.plan.nodes[1] = structs.replace(run.plan.nodes[1], storage_bytes=20 * 256)
+    backlog = find_backlog(run, 500 * SECOND)
+    assert (len(backlog.rows), backlog.report_count, backlog.omitted_report_count) == (19, 19, 1)
+
+
 def test_fragments_are_listed_once_at_their_newest_custodian(load_backlog, tmp_path):
     tables = FLOW + 'size = "3 MB"\ncount = 1\n[settings]\nmax_bundle_size = "100 kB"\n'
     run = replay_scenario(load_backlog(tables=tables + CRASH.format(1190)), tmp_path / "run")
@@ -274,7 +285,7 @@ def test_submissions_that_await_a_retry_are_not_in_custody(load_backlog, tmp_pat
         + 'size = "300 kB"\ninterval = 1\ncount = 20\nretry = true\n'
     )
     run = replay_scenario(load_backlog(tables=tables), tmp_path / "run")
-    rows, _, omitted_count, _ = find_backlog(run, 500 * SECOND)
+    rows, _, omitted_count, *_ = find_backlog(run, 500 * SECOND)
     assert (len(rows), omitted_count) == (13, 7)
     build_run_config(load_backlog(rows.write_csv(), "start = 500", tables))
 

@@ -32,6 +32,7 @@ class Backlog(NamedTuple):
     split_count: int  # submissions that have a row at each of several nodes
     omitted_count: int  # submissions of `retry` flows for which their source had no storage yet
     report_count: int  # rows of expired submissions, which stand for their pending reports
+    omitted_report_count: int  # a row takes 1 B more than its report, which a full node lacks
 
 
 def _list_live_submissions(run: FinishedRun, time: int) -> pl.DataFrame:
@@ -186,11 +187,11 @@ def _get_flow(run: FinishedRun, parts: pl.DataFrame) -> Flow:
     return Flow(name, source, destination, source, 0, 0, 0, 0, 0, parts["priority"][0])
 
 
-def _omit_pending_retries(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
-    """Omit the latest unrecorded submissions of `retry` flows that exceed their source's budget."""
+def _omit_excess_rows(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
+    """Omit the latest unrecorded `retry` submissions, then reports, beyond a node's budget."""
     plan, settings = run.plan, run.run_config.settings
     retry_streams = [index for index, flow in enumerate(plan.flows) if flow.retry]
-    if not retry_streams or parts.is_empty():
+    if parts.is_empty() or not (retry_streams or parts["is_report"].any()):
         return parts
     parts = pl.concat(
         group.with_columns(
@@ -201,7 +202,8 @@ def _omit_pending_retries(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame
     is_certain = pl.col("is_recorded") | ~pl.col("stream").is_in(retry_streams)
     capacities = pl.lit(pl.Series([node.bundle_capacity for node in plan.nodes]))
     has_storage = pl.col("charge").cum_sum().over("node") <= capacities.gather(pl.col("node"))
-    return parts.sort(~is_certain, "created", *_SUBMISSION_KEY).filter(is_certain | has_storage)
+    parts = parts.sort(~is_certain, "is_report", "created", *_SUBMISSION_KEY)
+    return parts.filter(is_certain & ~pl.col("is_report") | has_storage)
 
 
 def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flow:
@@ -236,10 +238,13 @@ def find_backlog(run: FinishedRun, time: int) -> Backlog:
     parts = pl.concat(
         [_assign_part_groups(run, parts), reports.with_columns(part_group=0)],
         how="diagonal_relaxed",
-    )
-    stored = _omit_pending_retries(run, parts).sort("node", "stream", "created", "sequence")
+    ).with_columns(is_report=is_expired)
+    stored = _omit_excess_rows(run, parts).sort("node", "stream", "created", "sequence")
     groups = stored.partition_by("node", "stream", "green_size")
     flows = [_build_backlog_flow(run, group, time) for group in groups]
     rows = tabulate_backlog(replace(run.plan, end=run.plan.end - time), flows)
     split_count = parts.filter(pl.col("part_group") > 0)["part_group"].n_unique()
-    return Backlog(rows, split_count, len(parts) - len(stored), len(reports))
+    report_count = int(stored["is_report"].sum())
+    omitted_report_count = len(reports) - report_count
+    omitted_count = len(parts) - len(stored) - omitted_report_count
+    return Backlog(rows, split_count, omitted_count, report_count, omitted_report_count)

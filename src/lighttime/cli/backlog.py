@@ -20,7 +20,7 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
         time = parse_plan_time(time_text, plan.start_unix_time if plan.has_epoch else None)
     except InputError as error:
         raise InputError(f"--backlog-at: {error}") from error
-    rows, split_count, omitted_count, report_count = find_backlog(run, time)
+    rows, split_count, omitted_count, report_count, omitted_report_count = find_backlog(run, time)
     check_table_path(path, rows.columns, rows.columns[:-ADDED_COLUMN_COUNT])
     content = io.BytesIO()
     if path.suffix.lower() == ".csv":
@@ -41,6 +41,12 @@ def write_backlog(run: FinishedRun, time_text: str, path: Path) -> None:
             f'To continue from there, set start = "{describe_plan_time(plan, time)}" at the top '
             "of scenario.toml, and name this file as `backlog` under [files]."
             + ("" if plan.has_epoch else " If the run had a `start`, add the two.")
+        )
+    if omitted_report_count:
+        typer.echo(
+            f"warning: the file omits {format_count(omitted_report_count, 'expiry report')} for "
+            "whose rows a full node has no storage",
+            err=True,
         )
     if omitted_count:
         typer.echo(
