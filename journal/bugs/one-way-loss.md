@@ -10,5 +10,9 @@
   repaired, since the sender has no evidence of it, nor is loss on a saturated link.
 - **Failed attempts:** Resending whole bundles was rejected on paper: each attempt loses half of them, and a
   relay forwards every copy that arrives.
+- **Unplanned outages:** The sender observes the same with and without one, so a fix must repeat on every
+  loss-free link, and an outage that covers the repetitions defeats any schedule. An attempt repeated each block at
+  once, and after 1, 5 and 19 minutes. It delivered after an outage of 1,000 s, but not of 1,500 s. It took five
+  times the airtime without any fault, which `test_loss_free_link_repeats_nothing` forbids, and was not kept.
 - **Cost:** Up to nine times the airtime on such a link, and a quarter of the receiver's store.
 - **Test:** `tests/protocol/test_one_way_links.py`, with one expected failure.

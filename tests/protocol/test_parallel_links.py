@@ -118,11 +118,14 @@ def test_fragments_wait_for_the_link_that_can_complete_their_submission():
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 10
 
 
-KEEPS_NO_SESSION = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-estimate.md")
+EXCHANGES_SESSIONS = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-estimate.md")
 
 
-@pytest.mark.parametrize("return_start", [1400, pytest.param(0, marks=KEEPS_NO_SESSION)])
-def test_slow_link_does_not_start_every_expedited_block(return_start):
+@pytest.mark.parametrize(
+    ("return_start", "algorithm"),
+    [(1400, "cgr"), (0, "balanced"), pytest.param(0, "cgr", marks=EXCHANGES_SESSIONS)],
+)
+def test_slow_link_does_not_start_every_expedited_block(return_start, algorithm):
     contacts = [
         ("a", "b", 0, 4000, 256_000, 1, 0, "x"),
         ("b", "a", return_start, 4000, 256_000, 1, 0, "x"),
@@ -131,7 +134,7 @@ def test_slow_link_does_not_start_every_expedited_block(return_start):
     flow = make_flow(
         "a", "b", count=5, size=1_000_000, interval=1, lifetime=140, priority=EXPEDITED
     )
-    run = replay_audited(contacts, [flow], settings=["routing.algorithm=cgr"])
+    run = replay_audited(contacts, [flow], settings=[f"routing.algorithm={algorithm}"])
     assert run.sum_field(schema.DELIVER) >= 4
 
 

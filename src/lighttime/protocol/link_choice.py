@@ -71,8 +71,8 @@ class LinkChoice:
     def must_wait(self, priority: int) -> bool:
         """Return whether the next block at `priority` is left to a better link that is busy.
 
-        That link must be better even if it first sends the other queued data, and need less airtime
-        for that than this link for the block. So no backlog grows beside an idle link.
+        That link must need less airtime for the other queued data than this link for the block.
+        So no backlog grows beside an idle link.
         """
         block = self.find_next_block(priority)
         if block is None:
@@ -90,10 +90,9 @@ class LinkChoice:
                 and link.can_finish(free_time, block.other_size + size)
                 and other_airtime < transmitter.compute_airtime(now, size)
             ):
-                start = free_time + other_airtime
-                other_estimate = self._estimate_arrival(link, start, size, block.expiry)
+                other_estimate = self._estimate_arrival(link, free_time, size, block.expiry)
                 if other_estimate[0] < estimate[0] - MIN_WAIT_GAIN or (
-                    start < segment_end and other_estimate < estimate
+                    free_time + other_airtime < segment_end and other_estimate < estimate
                 ):
                     return True
         return False
