@@ -42,6 +42,19 @@ def exit_once(sync):
     join_host(sync)
 Synchronizer.join_host = exit_once
 """
+# Kills the relay once, while its frame log is empty and the shared memory has no trace of it.
+RESTART_BEFORE_LOGGING = """
+import os, pathlib, signal
+from lighttime.emulator import node_process
+open_frame_log = node_process.open_frame_log
+def exit_once(context):
+    log, marker = open_frame_log(context), pathlib.Path(__file__).parent / "killed"
+    if context.run_config.plan.nodes[context.node].name == "relay" and not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    return log
+node_process.open_frame_log = exit_once
+"""
 RESEND_EVERY_MESSAGE = """
 payload_mover.MAX_NODE_COUNT = 0
 send_message, retain_message = Outbox.send_message, Outbox.retain_message
@@ -129,6 +142,14 @@ def test_restart_explains_no_later_loss(testbed, customize_python, mutation, hos
     violations = read_summary(testbed.directory / "run")["violations"]
     expected_checks = ["delivery.regenerated"] if mutation else []
     assert [violation["check"] for violation in violations] == expected_checks
+
+
+@pytest.mark.xfail(strict=True, reason="an empty frame log does not count as a restart")
+def test_restart_with_an_empty_frame_log_is_recorded(testbed, customize_python):
+    customize_python(RESTART_BEFORE_LOGGING)
+    run_chain(testbed, 0)
+    failures = open_ledger(testbed.directory / "run/ledger").read_records(schema.FAILURE)
+    assert failures["node"].to_list() == [NODE_NAMES.index("relay")]
 
 
 def test_every_hop_of_an_unpaced_run_syncs_its_copy(testbed, customize_python):
