@@ -144,7 +144,6 @@ def test_restart_explains_no_later_loss(testbed, customize_python, mutation, hos
     assert [violation["check"] for violation in violations] == expected_checks
 
 
-@pytest.mark.xfail(strict=True, reason="an empty frame log does not count as a restart")
 def test_restart_with_an_empty_frame_log_is_recorded(testbed, customize_python):
     customize_python(RESTART_BEFORE_LOGGING)
     run_chain(testbed, 0)

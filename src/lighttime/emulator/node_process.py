@@ -34,6 +34,7 @@ from lighttime.emulator.pattern import get_pad
 from lighttime.emulator.recomputation import (
     create_initial_node,
     discard_store,
+    get_frame_log_path,
     open_frame_log,
     open_successor,
     open_unpaced_store,
@@ -266,9 +267,11 @@ def run_node(context: NodeContext) -> None:
     elif len(context.routes) >= _MIN_LARGE_NODE_COUNT:
         limit_freed_memory()
     checkpoints = Checkpoints(context)
-    was_started = context.table.reached_times[context.node] > 0
+    was_started = (
+        context.table.reached_times[context.node] > 0 or get_frame_log_path(context).exists()
+    )
     sync = _create_synchronizer(context, checkpoints)
-    if was_started or sync.node.has_run or context.table.logged_times[context.node]:
+    if was_started or sync.node.has_run:
         sync.node.record_failure(-1, FAILED_PROCESS)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)

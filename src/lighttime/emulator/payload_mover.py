@@ -158,8 +158,10 @@ class PayloadMover:
             identifier, offset = pieces.stream
             stream = self._listener.find_stream(identifier)
         if stream is None or offset < stream.offset:
-            is_for_earlier_process = pieces.connection_time <= self._listener.start_time
-            inbound.mark_lost(LOST_AT_RECEIVER if is_for_earlier_process else pieces.loss_cause)
+            cause = pieces.loss_cause
+            if cause == LOST_UNSENT and pieces.connection_time <= self._listener.start_time:
+                cause = LOST_AT_RECEIVER
+            inbound.mark_lost(cause)
             return
         ranges = pieces.ranges
         operation = _Operation(inbound, stream, measure_ranges(ranges))

@@ -113,9 +113,12 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     committer.protect_stored_payloads(previous.protected_size, previous.protected_time)
 
 
+def get_frame_log_path(context: NodeContext) -> Path:
+    return context.frame_directory / str(context.node)
+
+
 def open_frame_log(context: NodeContext) -> FrameLog:
-    path = context.frame_directory / str(context.node)
-    return open_published_log(path, context.table, [context.node], "")
+    return open_published_log(get_frame_log_path(context), context.table, [context.node], "")
 
 
 def replay_frame_log(context: NodeContext, sync: Synchronizer, start: LogPosition | None) -> None:
