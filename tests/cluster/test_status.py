@@ -149,6 +149,13 @@ def test_clock_of_an_epoch_that_lacked_replicas_needs_a_record(hosts, is_recorde
     assert (hosts[0].get_status().elapsed_time is not None) == is_recorded
 
 
+def test_daemon_of_an_earlier_release_is_named_as_such(hosts):
+    hosts[0].get_status = Mock(return_value=HostStatus(epoch=LAYOUT.epoch))  # without `host_name`
+    with closing(Deployment(LAYOUT, hosts)) as deployment:
+        errors = [status.connection_error for status in deployment.poll_hosts()]
+    assert "protocol version of release 0.3.0" in errors[0] and not errors[1]
+
+
 def test_damaged_service_record_stands_for_the_epoch_of_its_assignment(hosts):
     hosts[0].state.served_path.write_bytes(bytes(1))
     assert hosts[0].get_inventory().served_epoch == 0

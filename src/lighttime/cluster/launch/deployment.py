@@ -19,6 +19,10 @@ from lighttime.transport.retry_log import RetryLog
 ResultT = TypeVar("ResultT")
 
 _MAX_CLOCK_OFFSET_NS: Final = 5_000_000
+_OLD_DAEMON_ERROR: Final = (
+    "its daemon has the protocol version of release 0.3.0 or earlier; end it with SIGTERM, and "
+    "install the same lighttime on all hosts"
+)
 
 
 def merge_node_statuses(layout: Layout, statuses: list[HostStatus]) -> list[NodeStatus]:
@@ -101,6 +105,8 @@ class Deployment:
             except (OSError, RunError) as error:
                 return HostStatus(connection_error=str(error) or repr(error))
             name = self.layout.get_host_name(index)
+            if status.epoch == self.layout.epoch and not status.host_name:
+                return HostStatus(connection_error=_OLD_DAEMON_ERROR)
             if status.epoch == self.layout.epoch and status.host_name != name:
                 return HostStatus(connection_error=f"host {status.host_name} has its address")
             return status
