@@ -263,7 +263,8 @@ def test_store_that_is_full_of_reports_gives_a_backlog_that_fits(load_backlog, t
     header = "node,source,destination,size,lifetime,flow\n"
     text = header + "".join(f"relay,rover,earth,1,300,data{index}\n" for index in range(20))
     run = replay_scenario(load_backlog(text, tables=tables), tmp_path / "run")
-    run.plan.nodes[1] = structs.replace(run.plan.nodes[1], storage_bytes=20 * 256)
+    relay = structs.replace(run.plan.nodes[1], storage_bytes=20 * 256, input_buffer_count=0)
+    run.plan.nodes[1] = relay
     backlog = find_backlog(run, 500 * SECOND)
     assert (len(backlog.rows), backlog.report_count, backlog.omitted_report_count) == (19, 19, 1)
 
