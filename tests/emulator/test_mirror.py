@@ -4,6 +4,7 @@ import shutil
 import time
 from contextlib import closing, suppress
 from functools import partial
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -60,6 +61,20 @@ def test_random_workload_survives_loss_or_rollback_of_either_disk(host, tmp_path
     with closing(host.create_store(directories[0])) as store:
         workload.verify_recovery(store)
     host.verify_mirror(workload)
+
+
+@pytest.mark.parametrize("side", ["primary", "mirror"])
+def test_copy_of_a_store_counts_as_progress(host, tmp_path, side):
+    directory, report_progress = tmp_path / "store", Mock()
+    with closing(host.create_store(directory)) as store:
+        workload = Workload(0)
+        workload.verify_recovery(store)
+        workload.run_steps(store, 30)
+    host.wait_for_session_exit()
+    shutil.rmtree(directory if side == "primary" else host.directory / "0")
+    with closing(host.create_store(directory, report_progress=report_progress)) as store:
+        workload.verify_recovery(store)
+    assert report_progress.call_count > 2
 
 
 @pytest.mark.parametrize("damage", [*DAMAGE_ERRORS, *PAYLOAD_DAMAGES])

@@ -58,8 +58,12 @@ class MirrorHost:
     def wait_for_session_exit(self):
         wait_until(lambda: not list_child_pids(self.server.pid), "the sessions have exited")
 
-    def create_store(self, directory, epoch=0, previous_addresses=(), **options):
-        client = MirrorClient(self.address, KEY, "run", 0, epoch, previous_addresses)
+    def create_store(
+        self, directory, epoch=0, previous_addresses=(), report_progress=lambda: None, **options
+    ):
+        client = MirrorClient(
+            self.address, KEY, "run", 0, epoch, previous_addresses, report_progress=report_progress
+        )
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, replicator=client, identity=identity, **options)
 

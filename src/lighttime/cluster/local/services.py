@@ -1,5 +1,6 @@
 """The bodies of the processes that a supervisor forks."""
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +10,12 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.checkpoints import prepare_checkpoints
-from lighttime.emulator.context import STATUS_WALL_ORIGIN, CoordinatorContext, NodeContext
+from lighttime.emulator.context import (
+    STATUS_PROGRESS_TIME,
+    STATUS_WALL_ORIGIN,
+    CoordinatorContext,
+    NodeContext,
+)
 from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.node import EmulatedNode
@@ -29,6 +35,10 @@ from lighttime.store.layout import get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
+
+
+def _record_progress(status: memoryview) -> None:
+    status[STATUS_PROGRESS_TIME] = time.monotonic_ns()
 
 
 class HostServices:
@@ -162,6 +172,7 @@ class HostServices:
                 epoch=layout.epoch,
                 previous_addresses=[] if has_served else previous_addresses,
                 report_error=partial(self._state.record_mirror_error, node),
+                report_progress=partial(_record_progress, status),
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)

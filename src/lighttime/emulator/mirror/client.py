@@ -4,7 +4,7 @@ import contextlib
 import logging
 import random
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
@@ -50,7 +50,8 @@ class MirrorClient:
 
     `previous_addresses` held the mirror in earlier epochs; recovery also fences and consults
     them. While a mirror is unreachable, recovery and durability wait. `report_error` receives the
-    cause of a lasting outage, and "" whenever a session succeeds.
+    cause of a lasting outage, and "" whenever a session succeeds. `report_progress` is called for
+    each part of a copy of the store, in either direction.
     """
 
     def __init__(
@@ -62,6 +63,7 @@ class MirrorClient:
         epoch: int,
         previous_addresses: Sequence[MirrorAddress] = (),
         report_error: Callable[[str], None] = lambda _: None,
+        report_progress: Callable[[], None] = lambda: None,
     ) -> None:
         self._address = address
         self._previous_addresses = previous_addresses
@@ -72,6 +74,7 @@ class MirrorClient:
         self._nonce = 0
         self._epoch = epoch
         self._report_error = report_error
+        self._report_progress = report_progress
         self._retry_log = RetryLog(f"the mirror session of node {node}")
         self._retry_seconds = _MIN_RETRY_SECONDS
         self._random = random.Random()
@@ -193,7 +196,7 @@ class MirrorClient:
         name = self._describe_mirror(host)
         if state.selection.is_superseded_by(name, reply.history, reply.identity_epoch):
             send_message(connection, protocol.Fetch())
-            state.restore_files(_receive_copy(connection))
+            state.restore_files(_track_copy(_receive_copy(connection), self._report_progress))
 
     def _run_replication(self, writer: LogWriter) -> None:
         try:
@@ -215,7 +218,7 @@ class MirrorClient:
             check_replacement(opened.history, writer.replica.get_history(), *names)
             writer.full_mirror_disk = ""
             _send_pieces(connection, writer.replica, opened.damaged_pieces)
-            _update_mirror(connection, writer, opened.history)
+            _update_mirror(connection, writer, opened.history, self._report_progress)
             writer.acknowledge_sequence(writer.replica.version.sequence)
             self._is_streaming = True
         try:
@@ -242,7 +245,20 @@ class MirrorClient:
                 connection.shutdown()
 
 
-def _update_mirror(connection: BlockingConnection, writer: LogWriter, history: History) -> None:
+def _track_copy(
+    ranges: Iterable[FileRange], report_progress: Callable[[], None]
+) -> Iterator[FileRange]:
+    for file_range in ranges:
+        report_progress()
+        yield file_range
+
+
+def _update_mirror(
+    connection: BlockingConnection,
+    writer: LogWriter,
+    history: History,
+    report_progress: Callable[[], None],
+) -> None:
     """Send the frames after the mirror's `history` if possible, and otherwise a full copy."""
     replica = writer.replica
     # The first frame of an epoch marks a mirror as complete, so no confirmed frame may follow it.
@@ -256,8 +272,9 @@ def _update_mirror(connection: BlockingConnection, writer: LogWriter, history: H
             for frame in frames:
                 _send_frame(connection, replica, frame)
                 _receive_synced_sequence(connection, writer)
+                report_progress()
             return
-    protocol.send_copy(connection, replica.export_files())
+    protocol.send_copy(connection, _track_copy(replica.export_files(), report_progress))
     _receive_synced_sequence(connection, writer)
 
 
