@@ -7,7 +7,8 @@
 - **Fix:** Hosts record the first directory that has collected a run. A later one refuses to open a
   mailbox that has entries, and names `extract`, which saves them. Releases up to 0.3.0 left no
   such record, but they did leave the exported ledgers on the hosts. A directory that is rebuilt after
-  an export therefore counts as a later one.
+  an export therefore counts as a later one. A host with only mirrors has no export, so its stop
+  marker counts (`changes5-mirror-only-host-repeats-bundles`, by an independent tester).
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
 - **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,

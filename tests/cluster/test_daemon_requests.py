@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.placement.layout import Assignment, Layout
 from lighttime.cluster.remote import daemon_requests, messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.transport.blocking import BlockingConnection
@@ -33,6 +35,17 @@ def test_worker_terminated_by_a_shutdown_appears_as_a_lost_host(monkeypatch):
 
 def test_error_of_a_killed_worker_ends_with_its_status(monkeypatch):
     assert request_signaled_export(monkeypatch, "KILL").error == "the export ended with status -9"
+
+
+@pytest.mark.parametrize(("host", "is_exported"), [(0, False), (1, True)])
+def test_stopped_host_without_nodes_cannot_rule_out_an_export(tmp_path, host, is_exported):
+    registry = RunRegistry(tmp_path, b"key")
+    state = registry.create_run("0" * 16).state
+    state.control_directory.mkdir()
+    assignment = Assignment(Layout(state.run_id, ["rover"], [0]), host)
+    write_record(state.assignment_path, assignment)
+    state.stop_path.touch()
+    assert [run.is_exported for run in registry.list_runs()] == [is_exported]
 
 
 def test_run_thread_ends_quietly_when_the_daemon_exits(tmp_path, monkeypatch):
