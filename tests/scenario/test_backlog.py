@@ -258,6 +258,15 @@ def test_pending_report_has_one_row_at_its_custodian(
     assert find_backlog(rest, 0).rows.equals(rows)
 
 
+def test_longer_lifetime_does_not_turn_a_report_into_data(load_backlog, tmp_path):
+    scenario = load_backlog(
+        HEADER + "relay,600,rover,earth,1,500,,data\nrelay,0,rover,earth,1,500,,data\n"
+    )
+    settings = load_settings(assignments=["flows.data.lifetime=3d"])
+    counts = replay_scenario(scenario, tmp_path / "run", settings=settings).summary.bundles
+    assert (counts.expired, counts.delivered) == (1, 1)
+
+
 def test_store_that_is_full_of_reports_gives_a_backlog_that_fits(load_backlog, tmp_path):
     tables = FLOW + 'size = "1 kB"\ncount = 1\nstart = 7190\n'
     header = "node,source,destination,size,lifetime,flow\n"

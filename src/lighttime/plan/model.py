@@ -196,8 +196,19 @@ class Flow(msgspec.Struct, frozen=True):
         column = self.submissions.part_groups if self.submissions else None
         return _select_values(column, 0, sequence_numbers)
 
+    def is_report(self, sequence_numbers: IntArray) -> NDArray[np.bool_]:
+        """Return which are expired backlog rows of 1 B, which stand for pending expiry reports."""
+        expiries = self.get_times(sequence_numbers) + self.get_lifetimes(sequence_numbers)
+        return np.asarray((expiries < 0) & (self.get_sizes(sequence_numbers) == 1))
+
     def replace_lifetime(self, lifetime: int) -> "Flow":
-        """Return this flow with `lifetime` for every submission."""
+        """Return this flow with `lifetime` for every submission, except those of `is_report`."""
+        if self.is_backlog and self.submissions:
+            numbers = np.arange(len(self.submissions.times))
+            if (is_report := self.is_report(numbers)).any():
+                lifetimes = np.where(is_report, self.get_lifetimes(numbers), lifetime)
+                listed = structs.replace(self.submissions, lifetimes=lifetimes)
+                return structs.replace(self, lifetime=int(lifetimes.max()), submissions=listed)
         rows = self.submissions and structs.replace(self.submissions, lifetimes=None)
         return structs.replace(self, lifetime=lifetime, submissions=rows)
 

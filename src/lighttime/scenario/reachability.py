@@ -55,6 +55,7 @@ class _SourceChecker:
         """Test the first submission after each sampled time; it cannot arrive any earlier."""
         numbers = flow.count_before(self._times)
         is_tested = (np.diff(numbers, append=NEVER) > 0) & (numbers < routed_count)
+        is_tested[is_tested] = ~flow.is_report(numbers[is_tested])
         numbers = numbers[is_tested]
         times = flow.get_times(numbers)
         latencies = self._arrivals[flow.destination.node][is_tested] - times
