@@ -9,9 +9,7 @@ from tests.support.records import RecordedRun
 from tests.support.scenarios import make_fault, make_flow, make_run_config
 
 
-@pytest.mark.xfail(strict=True, reason="resent checkpoints reserve the whole store")
-@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
-def test_resent_checkpoints_leave_the_store_to_the_next_pass(priority):
+def replay_lost_pass(priority, storage_size):
     contacts = []
     for start in range(0, 8 * 7200, 7200):
         contacts.append(("a", "b", start, start + 600, 128_000, 1))
@@ -20,10 +18,23 @@ def test_resent_checkpoints_leave_the_store_to_the_next_pass(priority):
         contacts,
         [make_flow("a", "b", count=600, size=64_000, interval=0.01, priority=priority)],
         faults=[make_fault("a", "b", 7200, 7800)],
-        storage={"b": 2_880_000},
+        storage={"b": storage_size},
         payload_mode="virtual",
     )
     run = RecordedRun(run_config)
     assert audit_ledgers(run_config, run.ledgers).violations == []
+    return run
+
+
+@pytest.mark.parametrize("priority", [BULK, EXPEDITED])
+def test_resent_checkpoints_leave_the_store_to_the_next_pass(priority):
+    run = replay_lost_pass(priority, 2_880_000)
     assert run.select_records(schema.CANCEL, reason=schema.CANCELLED_NO_STORAGE) == []
+    assert run.sum_field(schema.DELIVER) == 600
+
+
+def test_ample_store_has_a_lost_block_repaired_in_its_session():
+    run = replay_lost_pass(BULK, 10**9)
+    assert run.select_records(schema.CANCEL) == []
+    assert run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR)
     assert run.sum_field(schema.DELIVER) == 600

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Final
 
-from lighttime.plan.constants import CONTROL, DAY
+from lighttime.plan.constants import CONTROL, DAY, MILLISECOND, NEVER
 from lighttime.protocol.ltp.events import (
     ImportOpened,
     ImportRefused,
@@ -17,10 +17,11 @@ from lighttime.protocol.ltp.messages import (
     GREEN_END_OF_BLOCK,
     REASON_RETRY_LIMIT,
     REASON_SYSTEM,
+    REASON_USER,
     Batch,
 )
 from lighttime.protocol.ranges import measure_ranges
-from lighttime.protocol.timers import Timer
+from lighttime.protocol.timers import Timer, round_up
 
 # Late segments of this many closed sessions are recognized and discarded.
 CLOSED_SESSION_LIMIT: Final = 256
@@ -28,6 +29,8 @@ CLOSED_SESSION_LIMIT: Final = 256
 BUFFERED_SESSION_LIMIT: Final = 8
 BUFFER_TIMEOUT: Final = DAY
 REPETITION_STORAGE_DIVISOR: Final = 4  # sessions that await a repetition reserve 1/n of the store
+# A checkpoint without its block opens a session while a peer's reservations fit 1/n of the store.
+LOST_BLOCK_STORAGE_DIVISOR: Final = 16
 
 
 class BufferedData(Timer):
@@ -140,6 +143,11 @@ class ImportTable(ImportOwner):
             assert tail.block is not None and tail.block.signal is not None
             hop.context.emit_event(SignalReceived(hop.peer, tail.block.signal))
             return None
+        if self._is_block_lost(batch) and not self._can_await_repair(batch.charge):
+            # The sender then queues the bundles again, which takes as long as a repair.
+            self.close_session(session)
+            self.cancellations.send_cancellation(session, REASON_USER)
+            return None
         if not has_storage:
             hop.context.emit_event(ImportRefused(hop.peer, session, batch.priority, batch.charge))
             self.close_session(session)
@@ -154,6 +162,29 @@ class ImportTable(ImportOwner):
             hop.context.payloads.close_import(hop.peer, session)
         receiver = self.sessions[session] = ImportSession(self, reservation, received)
         return receiver
+
+    def _is_block_lost(self, batch: Batch) -> bool:
+        """Return whether the first `batch` of a session is a checkpoint whose data was lost.
+
+        Return False if its sender expects no answer, because repetitions may then follow.
+        """
+        hop, tail, ranges = self.hop, batch.tail, batch.ranges
+        if tail is None or not ranges[0] or ranges[-1] - ranges[0] > hop.parameters.segment_size:
+            return False
+        if not batch.charge or tail.type == GREEN_END_OF_BLOCK or batch.session in self.buffered:
+            return False
+        if tail.reorder_time > round_up(hop.parameters.reorder_time, MILLISECOND):
+            return False  # the checkpoint has overtaken the data
+        round_trip = hop.round_trip
+        reply_time = round_trip.inbound.find_arrival(tail.departure - 1) + round_trip.turnaround
+        return round_trip.outbound.find_arrival(reply_time) < NEVER
+
+    def _can_await_repair(self, charge: int) -> bool:
+        """Return whether `charge` more bytes may stay reserved, and unused, for a round trip."""
+        context = self.hop.context
+        capacity: int = context.plan.nodes[context.node].bundle_capacity
+        reserved_size = sum([receiver.reservation.size for receiver in self.sessions.values()])
+        return reserved_size + charge <= capacity // LOST_BLOCK_STORAGE_DIVISOR
 
     def _can_repeat(self) -> bool:
         """Return whether a repeated checkpoint may follow a session with no open report."""
