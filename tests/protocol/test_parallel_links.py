@@ -118,12 +118,12 @@ def test_fragments_wait_for_the_link_that_can_complete_their_submission():
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) == 10
 
 
-EXCHANGES_SESSIONS = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-estimate.md")
+LOSES_DATA = pytest.mark.xfail(strict=True, reason="journal/bugs/parallel-link-estimate.md")
 
 
 @pytest.mark.parametrize(
     ("return_start", "algorithm"),
-    [(1400, "cgr"), (0, "balanced"), pytest.param(0, "cgr", marks=EXCHANGES_SESSIONS)],
+    [(1400, "cgr"), (0, "balanced"), pytest.param(0, "cgr", marks=LOSES_DATA)],
 )
 def test_slow_link_does_not_start_every_expedited_block(return_start, algorithm):
     contacts = [
@@ -172,3 +172,22 @@ def test_early_fixed_timeout_is_no_link_failure():
     flow = make_flow("a", "b", count=20, size=200_000, interval=100, lifetime=720)
     run = replay_audited(contacts, [flow], settings=["timers.policy=fixed"])
     assert run.sum_field(schema.DELIVER) == 20
+
+
+@LOSES_DATA
+def test_slow_link_relieves_a_saturated_one_of_part_of_each_block():
+    contacts = [("a", "b", 0, 2000, 256_000, 120, 0, "ka"), ("a", "b", 0, 2000, 1e6, 120, 0, "x")]
+    contacts.append(("b", "a", 0, 2000, 64_000, 120, 0, "x"))
+    flow = make_flow("a", "b", count=149, size=1_000_000, interval=6.705, lifetime=150)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 110
+
+
+@LOSES_DATA
+def test_link_choice_leaves_time_for_later_hops():
+    contacts = [
+        ("a", "b", 0, 2000, 256_000, 1, 0.0001, "ka"),
+        ("a", "b", 0, 2000, 64_000, 120, 0, "x"),
+        *both_ways("b", "c", 0, 2000, 4e6, 60, 0, "x"),
+    ]
+    flow = make_flow("a", "c", count=20, size=1_000_000, interval=50, lifetime=270)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 17
