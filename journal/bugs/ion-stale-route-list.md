@@ -10,4 +10,7 @@
   range, and a change of the plan makes ION discard the cache. ION then delivers 30 of 30.
 - **Cost:** One more process per node, and a new route search after each contact. `ionrc` has no
   scheduled commands, so the plan alone cannot do it.
-- **Test:** `tests/tuner/test_ion_limits.py`, `test_ion_routes_are_refreshed_after_each_contact`.
+- **Test:** `tests/tuner/test_ion_limits.py`, `test_ion_routes_are_refreshed_after_each_contact`,
+  and `test_slow_direct_link_beside_two_relay_passes_is_accepted` in `test_ion_routes.py`. An earlier
+  test required status 3 for this plan, which is wrong now that ION delivers all of it.
+  `test_documented_ion_commands_work_under_a_symbolic_link` requires that the script ends with the plan.

@@ -1,6 +1,5 @@
 """The start script of an export, and the manual's commands, with substitutes for the programs."""
 
-import contextlib
 import fcntl
 import os
 import re
@@ -154,13 +153,15 @@ def test_hdtn_has_only_a_loopback_interface_of_its_own(write_export, tmp_path):
 
 
 def test_documented_ion_commands_work_under_a_symbolic_link(write_export, tmp_path):
-    write_export(bprecvfile='grep -qxF "$ION_NODE_WDNAME" ../ion_nodes')
+    write_export(bprecvfile='grep -qxF "$ION_NODE_WDNAME" ../ion_nodes', sleep="")
     (tmp_path / "link").symlink_to(".")
     page = (Path(__file__).parents[2] / "docs/exports.md").read_text()
     commands = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL)[:2])
-    script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}wait $!"
+    script = f"cd link; destination=ipn:3.1 destination_directory=node3\n{commands}"
+    script += "for job in $! $(jobs -p); do wait $job || exit; done"
     with subprocess.Popen(["bash", "-c", script], start_new_session=True) as process:
-        status = process.wait()
-        with contextlib.suppress(ProcessLookupError):  # the scripts run until the plan ends
-            os.killpg(process.pid, signal.SIGTERM)
-    assert status == 0
+        try:
+            assert process.wait(timeout=60) == 0
+        finally:
+            with pytest.raises(ProcessLookupError):  # no process outlives the plan
+                os.killpg(process.pid, signal.SIGKILL)

@@ -33,6 +33,17 @@ def test_ion_destination_number_has_32_bits(tune):
         tune(scenario, target="ion")
 
 
+def test_ion_relay_number_has_32_bits(tune):
+    contacts = [*both_ways("a", "r", 0, 400, 8e5, 1), *both_ways("r", "e", 0, 400, 8e5, 1)]
+    scenario = make_scenario(contacts, [make_flow("a", "e")], nodes="are")
+    nodes = scenario.plan.nodes
+    nodes[0] = structs.replace(nodes[0], number=2**32)
+    assert tune(scenario, target="ion").get_exit_status() == 0  # a source receives no bundle
+    nodes[1] = structs.replace(nodes[1], number=2**32 + 1)
+    with pytest.raises(InputError, match="'r' can be a relay, and has the number 4294967297"):
+        tune(scenario, target="ion")
+
+
 def export_scenario(contacts, flows):
     scenario = make_scenario(contacts, flows, nodes="ae")
     return export_ion(ExportModel(scenario.plan, scenario.settings)).files

@@ -47,6 +47,16 @@ def test_slow_direct_link_that_hides_a_faster_relay_fails(tune):
     assert "ION's route search at a" in list_verdicts(result)[0]
 
 
+def test_slow_direct_link_beside_two_relay_passes_is_accepted(tune):
+    """ION 4.2.0 delivers 30 of 30 with `refresh_routes.sh`, and 13 without it."""
+    contacts = both_ways("a", "e", 0, 75, 20_000)
+    for start in 0, 30:
+        contacts += both_ways("a", "relay", start, start + 20)
+        contacts += both_ways("relay", "e", start + 25, start + 45)
+    flow = make_flow("a", "e", size=50_000, count=30, start=2, interval=1.4)
+    assert tune(make_scenario(contacts, [flow]), target="ion").get_exit_status() == 0
+
+
 def test_static_routes_are_those_with_one_next_hop_on_any_simple_path():
     random, names = Random(0), "abcde"
     for _ in range(100):

@@ -57,7 +57,7 @@ MIN_RETRIES: Final = 3
 _MIN_SEGMENT_SIZE: Final = (
     600  # above the 560 B of a block that ION keeps in its heap, and a header
 )
-_MAX_DESTINATION_NUMBER: Final = 2**32 - 1
+_MAX_RECEIVER_NUMBER: Final = 2**32 - 1  # of a destination or a next hop
 _FIRST_MEMORY_KEY: Final = 1000  # below ION's default and generated keys
 _BUNDLES_PER_CONTACT: Final = 8
 _MIN_BUNDLE_SIZE: Final = 1000
@@ -241,14 +241,29 @@ def check_ion_input(scenario: Scenario) -> list[str]:
     for flow in scenario.plan.flows:
         if not flow.destination.service:
             reason = "service 0 is ION's administrative endpoint; use another destination service"
-        elif scenario.plan.nodes[flow.destination.node].number > _MAX_DESTINATION_NUMBER:
-            reason = f"ION sends nothing to a node number above {_MAX_DESTINATION_NUMBER}"
+        elif scenario.plan.nodes[flow.destination.node].number > _MAX_RECEIVER_NUMBER:
+            reason = f"ION sends nothing to a node number above {_MAX_RECEIVER_NUMBER}"
         elif flow.source.node == flow.destination.node and not flow.is_backlog:
             reason = "the export has no route within one node; remove the flow for --target ion"
         else:
             continue
         problems.append(f"{scenario.locate_flow(flow)}: {reason}")
+    problems += [
+        f"{scenario.name}: node {node.name!r} can be a relay, and has the number {node.number}; "
+        f"ION forwards nothing to a node number above {_MAX_RECEIVER_NUMBER}"
+        for index, node in enumerate(scenario.plan.nodes)
+        if node.number > _MAX_RECEIVER_NUMBER and _is_possible_relay(scenario.plan, index)
+    ]
     return problems
+
+
+def _is_possible_relay(plan: Plan, node: int) -> bool:
+    """Return whether `node` joins two other nodes, and some flow neither starts nor ends there."""
+    senders = set(plan.link_source[plan.link_destination == node].tolist())
+    receivers = set(plan.link_destination[plan.link_source == node].tolist())
+    return bool(senders and receivers and len(senders | receivers) > 1) and any(
+        node not in (flow.source.node, flow.destination.node) for flow in plan.flows
+    )
 
 
 def export_ion(model: ExportModel) -> Export:
