@@ -12,6 +12,7 @@ from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
 from lighttime.protocol.routing.interface import Decision
+from tests.support.finished_runs import create_run
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
@@ -91,6 +92,18 @@ def test_spin_loss_model_loses_the_start_of_each_revolution():
     received_starts = first_starts & {r.start for r in run.select_records(schema.RECEIVE, node="b")}
     assert sorted(start // SECOND for start in received_starts) == list(range(3, 12))
     assert run.sum_field(schema.DELIVER) == 12
+
+
+def test_lost_volume_follows_the_loss_model(tmp_path):
+    """The Poisson model would lose 4% of these segments."""
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 120, 1e5, 1, 0.25),
+        [make_flow("a", "b", count=100, size=20_000, interval=0.1)],
+        settings=["loss_model=spin", "ltp.segment_size=200"],
+    )
+    run = create_run(tmp_path / "run", run_config)
+    (link,) = run.plan.find_links(0, 1)
+    assert run.measure_loss_fractions(link) == pytest.approx([0.25], abs=0.03)
 
 
 def test_unknown_name_lists_the_installed_ones():

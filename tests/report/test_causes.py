@@ -5,6 +5,7 @@ import pytest
 
 from lighttime.analysis.explain.bundle import explain_bundle
 from lighttime.analysis.explain.causes import list_findings
+from lighttime.analysis.explain.shortfalls import compute_lost_bits
 from lighttime.analysis.plan_deviations import list_deviations, list_run_warnings
 from lighttime.analysis.report.run_page import build_run_page
 from lighttime.plan.constants import EXPEDITED
@@ -375,3 +376,52 @@ def test_overflow_is_blamed_for_what_a_larger_relay_recovers(
     last = explain_bundle(small, f"{small.plan.flows[0].name}:99").cause
     assert last.title == title
     assert ("A second cause: relay was full" in last.evidence[-1]) == (not recovered_size)
+
+
+def create_overloaded_run(directory, downlink_rate, **options):
+    """Return a replay in which 2 MB wait for one downlink pass of 200 s."""
+    contacts = [
+        *both_ways("a", "relay", 0, 1100),
+        *both_ways("relay", "b", 1200, 1400, downlink_rate),
+    ]
+    flows = [make_flow("a", "b", count=100, size=20_000, lifetime=2000)]
+    return create_run(directory, make_run_config(contacts, flows, end=3000, **options))
+
+
+@pytest.mark.parametrize("storage", [500_000, 10**9])
+@pytest.mark.parametrize("node", ["relay", "b"])
+@pytest.mark.parametrize(("time", "downtime"), [(1150, 1), (1390, 1), (1300, 80)])
+def test_downtime_is_blamed_for_no_more_than_it_removed(tmp_path, storage, node, time, downtime):
+    run = create_overloaded_run(
+        tmp_path, 8000, storage={"relay": storage}, crashes=[(node, time, downtime)]
+    )
+    # 1 kB per second of downtime, and the bundles that it interrupted
+    assert sum_sizes_by_title(run).get(f"{node} was down", 0) <= 1000 * downtime + 40_000
+    last = explain_bundle(run, f"{run.plan.flows[0].name}:99").cause
+    assert last.title == "Insufficient contact capacity from relay"
+
+
+@pytest.mark.parametrize("storage", [500_000, 10**9])
+def test_segment_loss_is_blamed_for_no_more_than_it_removed(tmp_path, storage):
+    faults = [make_fault("relay", "b", loss=0.3)]
+    run = create_overloaded_run(tmp_path, 40_000, storage={"relay": storage}, faults=faults)
+    size = sum_sizes_by_title(run).get("Capacity lost to segment loss on relay->b", 0)
+    assert size <= 0.35 * 1_000_000
+    last = explain_bundle(run, f"{run.plan.flows[0].name}:99").cause
+    assert last.title == "Insufficient contact capacity from relay"
+
+
+@pytest.mark.parametrize(
+    ("segment_size", "loss", "expected"), [(140, 0.3, 0.04), (1400, 0.3, 0.3), (5000, 0.1, 0.31)]
+)
+def test_lost_volume_follows_the_segment_size(tmp_path, segment_size, loss, expected):
+    run = create_overloaded_run(
+        tmp_path,
+        40_000,
+        faults=[make_fault("relay", "b", loss=loss)],
+        crashes=[("b", 1300, 20)],
+        settings=[f"ltp.segment_size={segment_size}"],
+    )
+    hop = run.plan.flows[0].destination.node - 1, run.plan.flows[0].destination.node
+    assert run.format_hop(*hop) == "relay->b"
+    assert compute_lost_bits(run, hop, 0, run.end_time) / 8e6 == pytest.approx(expected, rel=0.25)

@@ -10,12 +10,13 @@ import numpy as np
 import polars as pl
 
 from lighttime.analysis.formatting import format_interval, format_time
+from lighttime.analysis.loss_fractions import compute_loss_fractions
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
 from lighttime.ledger.reader import Ledger
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.errors import InputError
-from lighttime.plan.model import ContactTable, IntArray, Plan
+from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
 from lighttime.scenario.run_config_files import load_run_config
@@ -37,6 +38,7 @@ class RecordedRun:
         self.end_time = end_time
         self._records: dict[tuple[int, int], Table] = {}
         self._storage: dict[int, Table] = {}
+        self._loss_fractions: dict[int, FloatArray] = {}
 
     @cached_property
     def ledger(self) -> Ledger:
@@ -124,6 +126,20 @@ class RecordedRun:
             frame = self.collect_frame(self.ledger.scan_records(kind, [node]))
             self._records[kind, node] = convert_frame(frame)
         return self._records[kind, node]
+
+    def measure_loss_fractions(self, link: int) -> FloatArray:
+        """Return the share that segment loss took of each actual contact of `link`, cached."""
+        if link not in self._loss_fractions:
+            bursts = self.read_records(schema.TRANSMIT, int(self.plan.link_source[link]))
+            receptions = self.read_records(schema.RECEIVE, int(self.plan.link_destination[link]))
+            self._loss_fractions[link] = compute_loss_fractions(
+                self.run_config,
+                link,
+                bursts[bursts.link == link],
+                receptions[receptions.link == link],
+                self.end_time,
+            )
+        return self._loss_fractions[link]
 
     def read_storage(self, node: int) -> Table:
         """Return the storage `usage` of `node` after each change, and the change's `time`."""

@@ -20,7 +20,12 @@ from lighttime.analysis.explain.overload import (
     measure_hop_load,
 )
 from lighttime.analysis.explain.planned_routes import PlannedRoutes
-from lighttime.analysis.explain.shortfalls import find_shortfall
+from lighttime.analysis.explain.shortfalls import (
+    Shortfall,
+    compute_lost_bits,
+    compute_volumes,
+    find_shortfall,
+)
 from lighttime.analysis.explain.timers import TimerStorm, find_timer_storms
 from lighttime.analysis.explain.trace import get_source
 from lighttime.analysis.finished_run import FinishedRun
@@ -30,10 +35,12 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
+from lighttime.scenario.run_config import Crash
 
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
 _LATE_FRACTION: Final = 0.75  # of the lifetime at one node, which leaves no time for a later fault
+_BITS_PER_BYTE: Final = 8
 _BACK_PRESSURE_REASONS: Final = (schema.QUEUED_NEIGHBOR_FULL, schema.HELD_NEIGHBOR_FULL)
 
 
@@ -149,7 +156,8 @@ class FailureClassifier:
             return outdated
         if self.routes.find_arrival(bundle, node, visit.start) > end:
             visit = longest
-        if downtime := self.routes.find_stranding_downtime(bundle, visit, end):
+        downtime = self.routes.find_stranding_downtime(bundle, visit, end)
+        if downtime and not self._exceeds_downtime(bundle, visit, end):
             return downtime
         is_unconfirmed = bundle.cause == Cause.UNCONFIRMED
         bundle = replace(bundle, node=visit.node)
@@ -178,7 +186,11 @@ class FailureClassifier:
         )
         if diagnosis.waiting_node >= 0:
             return diagnosis
-        if diagnosis.failure == Failure.SHORT_CONTACT and self._exceeds_outages(bundle, diagnosis):
+        if (
+            diagnosis.failure == Failure.SHORT_CONTACT and self._exceeds_outages(bundle, diagnosis)
+        ) or (
+            diagnosis.failure == Failure.NODE_DOWN and self._exceeds_downtime(bundle, visit, end)
+        ):
             return Diagnosis(Failure.NO_CAPACITY, visit.node, visit.peer, visit.start, visit.end)
         if diagnosis.failure == Failure.SHORT_CONTACT and self._is_overloaded(bundle, diagnosis):
             diagnosis = Diagnosis(
@@ -202,40 +214,71 @@ class FailureClassifier:
         relay = overflow.node
         size = bundle.size + count_bytes_ahead(self.run, bundle, visit.start)
 
-        def has_idle_volume(node: int, start: int) -> bool:
+        def measure_idle_size(node: int, start: int) -> float:
             peers = self._find_next_hops(node, bundle.stream) or None
-            return (
-                self.routes.find_idle_hop(replace(bundle, node=node), -1, start, peers)[0] >= size
-            )
+            return self.routes.find_idle_hop(replace(bundle, node=node), -1, start, peers)[0]
 
         arrival = self.routes.find_actual_arrival(visit.node, relay, visit.start)
-        if arrival > end or not has_idle_volume(visit.node, visit.start):
+        if arrival > end or measure_idle_size(visit.node, visit.start) < size:
             return None
-        if has_idle_volume(relay, arrival):
+        if (idle_size := measure_idle_size(relay, arrival)) >= size:
             return overflow
         planned = self.routes.find_arrival(
             replace(bundle, destination=relay), visit.node, visit.start
         )
-        if planned < arrival and has_idle_volume(relay, planned):
+        if planned < arrival and measure_idle_size(relay, planned) >= size:
             return None  # an outage before the relay delayed it
-        peers = self._find_next_hops(relay, bundle.stream)
-        shortfall = find_shortfall(self.run, relay, peers, arrival, end)
-        if not shortfall and (crash := self._find_contact_crash(relay, peers, arrival, end)):
+        at_relay = replace(bundle, node=relay)
+        backlog = size - bundle.size - idle_size + count_bytes_ahead(self.run, at_relay, arrival)
+        shortfall = self._find_node_shortfall(at_relay, arrival, end, backlog)
+        if not shortfall and (crash := self._find_costly_crash(at_relay, arrival, end, backlog)):
             return replace(crash, waiting_node=visit.node, full_relay=relay)
         failure = Failure.SHORTFALL if shortfall else Failure.NO_CAPACITY
         return Diagnosis(failure, relay, -1, arrival, end, shortfall, visit.node, relay)
 
-    def _find_contact_crash(
-        self, node: int, peers: set[int], start: int, end: int
+    def _find_node_shortfall(
+        self, bundle: UndeliveredBundle, start: int, end: int, backlog: float
+    ) -> Shortfall | None:
+        """Count segment loss only if it took more than the `backlog` bytes ahead of `bundle`."""
+        run, node = self.run, bundle.node
+        peers = self._find_next_hops(node, bundle.stream)
+        lost_bits = sum(compute_lost_bits(run, (node, peer), start, end) for peer in peers)
+        return find_shortfall(run, node, peers, start, end, lost_bits > _BITS_PER_BYTE * backlog)
+
+    def _exceeds_downtime(self, bundle: UndeliveredBundle, visit: Visit, end: int) -> bool:
+        """Return whether older bundles would have filled the volume that was down or unused."""
+        bundle = replace(bundle, node=visit.node)
+        if len(self._select_records(bundle, schema.FORWARD)):
+            return False
+        peers = self._find_next_hops(visit.node, bundle.stream) or None
+        backlog: float = count_bytes_ahead(self.run, bundle, visit.start)
+        backlog -= self.routes.find_idle_hop(bundle, -1, visit.start, peers)[0]
+        return backlog > 0 and not self._find_costly_crash(bundle, visit.start, end, backlog)
+
+    def _find_costly_crash(
+        self, bundle: UndeliveredBundle, start: int, end: int, backlog: float
     ) -> Diagnosis | None:
-        """Return a downtime of `node` or a peer during one of their passes in `start:end`."""
-        passes = self.run.passes
-        for peer in sorted(peers):
-            for row in self.run.find_contacts(passes, (node, peer), start, end):
-                overlap = max(start, passes.start.item(row)), min(end, passes.end.item(row))
-                if crash := self._find_crash([node, peer], *overlap):
-                    return crash
-        return None
+        """Return the downtime that took the most volume from the next hops of `bundle.node`.
+
+        All of them together must have taken more than the `backlog` bytes ahead of `bundle`.
+        """
+        run, node = self.run, bundle.node
+        peers = self._find_next_hops(node, bundle.stream)
+
+        def compute_removed_bits(crash: Crash) -> float:
+            window = max(start, crash.time), min(end, crash.time + crash.downtime)
+            return sum(
+                compute_volumes(run, (node, peer), *window)[2]
+                for peer in peers
+                if crash.node in (node, peer) and window[0] < window[1]
+            )
+
+        crashes = run.run_config.crashes
+        bits = sum(compute_removed_bits(crash) for crash in crashes)
+        if bits <= _BITS_PER_BYTE * max(0, backlog):
+            return None
+        worst = max(crashes, key=compute_removed_bits)
+        return Diagnosis(Failure.NODE_DOWN, worst.node, start=worst.time)
 
     def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether older bundles would have filled the volume that the hop's outages took."""
@@ -276,8 +319,9 @@ class FailureClassifier:
     def _find_shortfall(self, bundle: UndeliveredBundle, visits: list[Visit]) -> Diagnosis | None:
         """Return the first shortfall of the next hops during one of `visits`."""
         for visit in dict.fromkeys(visits):
-            peers = self._find_next_hops(visit.node, bundle.stream)
-            if shortfall := find_shortfall(self.run, visit.node, peers, visit.start, visit.end):
+            at_node = replace(bundle, node=visit.node)
+            backlog = count_bytes_ahead(self.run, at_node, visit.start)
+            if shortfall := self._find_node_shortfall(at_node, visit.start, visit.end, backlog):
                 return Diagnosis(Failure.SHORTFALL, visit.node, shortfall=shortfall)
         return None
 

@@ -96,7 +96,7 @@ class PlannedRoutes:
                     durations -= (last.clip(max=restart) - first.clip(crash.time)).clip(0)
             volumes = durations.clip(0) / SECOND * actual.rate[rows] / _BITS_PER_BYTE
             is_used = (bursts.link == link) & (bursts.end > start) & (bursts.start < end)
-            loss = volumes @ actual.loss[rows] / max(1, volumes.sum())
+            loss = volumes @ run.measure_loss_fractions(link) / max(1, volumes.sum())
             candidates.append(((volumes.sum() - bursts.size[is_used].sum()) * (1 - loss), peer))
         return max(candidates)
 

@@ -55,12 +55,15 @@ def compute_volumes(
     )
 
 
-def _compute_lost_bits(run: FinishedRun, hop: tuple[int, int], start: int, end: int) -> float:
+def compute_lost_bits(run: FinishedRun, hop: tuple[int, int], start: int, end: int) -> float:
+    """Return the volume that segment loss took from the actual contacts of `hop`."""
     actual = run.run_config.actual
     rows = run.find_contacts(actual, hop, start, end)
-    return float(
-        _clip_durations(actual, rows, start, end) @ (actual.rate[rows] * actual.loss[rows])
-    )
+    fractions = [
+        run.measure_loss_fractions(link)[row - actual.offsets[link]]
+        for row, link in zip(rows, actual.link[rows].tolist(), strict=True)
+    ]
+    return float(_clip_durations(actual, rows, start, end) @ (actual.rate[rows] * fractions))
 
 
 def count_sent_bits(run: FinishedRun, node: int, peer: int, start: int, end: int) -> int:
@@ -72,7 +75,12 @@ def count_sent_bits(run: FinishedRun, node: int, peer: int, start: int, end: int
 
 
 def find_shortfall(
-    run: FinishedRun, node: int, peers: Iterable[int], start: int, end: int
+    run: FinishedRun,
+    node: int,
+    peers: Iterable[int],
+    start: int,
+    end: int,
+    includes_loss: bool = True,
 ) -> Shortfall | None:
     """Return the largest shortfall of the kind that cost `node` much of its volume to `peers`."""
     total = 0.0
@@ -89,7 +97,10 @@ def find_shortfall(
         for kind, bits in (
             (ShortfallKind.OUTAGES, planned - nominal),
             (ShortfallKind.REDUCED_RATE, nominal - actual),
-            (ShortfallKind.SEGMENT_LOSS, _compute_lost_bits(run, (node, peer), start, end)),
+            (
+                ShortfallKind.SEGMENT_LOSS,
+                compute_lost_bits(run, (node, peer), start, end) if includes_loss else 0,
+            ),
         ):
             add_loss(kind, (node, peer), bits / planned, bits)
         planned, nominal, _ = compute_volumes(run, (peer, node), start, end)
