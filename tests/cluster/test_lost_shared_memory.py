@@ -34,3 +34,27 @@ def test_processes_are_replaced_and_the_run_can_stop(testbed, supervisor_signal)
         with client.open_receiver("earth") as receiver:
             assert receiver.receive(TIMEOUT_S).payload == b"payload"
     assert run.stop()["bundles"]["lost"] == 0
+
+
+@pytest.mark.parametrize("is_same_release", [True, False])
+def test_new_supervisor_adopts_only_the_processes_of_its_release(testbed, is_same_release):
+    run = LiveRun(testbed, make_chain_scenario(), 1000, ())
+    status = wait_for_status(run.directory, "running")
+    (host,) = find_local_hosts(testbed.directory)
+    pids = list(get_node_pids(status).values())
+    coordinator_pid = host.state.coordinator_lock.get_holder()
+    with Client(run.directory) as client:
+        client.submit("rover", "earth", b"payload")
+        if not is_same_release:
+            for path in host.state.runtime_directory.glob("release-*"):
+                path.unlink()  # releases up to 0.3.0 have no such file
+        for pid in (host.state.supervisor_lock.get_holder(), coordinator_pid):
+            os.kill(pid, signal.SIGKILL)
+        wait_until(
+            lambda: host.state.coordinator_lock.get_holder() not in (None, coordinator_pid),
+            "a new coordinator runs",
+        )
+        assert set(map(is_process_alive, pids)) == {is_same_release}
+        with client.open_receiver("earth") as receiver:
+            assert receiver.receive(TIMEOUT_S).payload == b"payload"
+    assert run.stop()["bundles"]["lost"] == 0

@@ -98,9 +98,12 @@ class Supervisor:
         self._children_by_pid: dict[int, Child] = {}
         node_count = len(self._layout.node_names)
         has_table = state.has_runtime_directory() and state.table_path.exists()
-        if not (has_table and self._has_live_processes()):
+        # Another release has other shared memory and messages, so its processes are replaced.
+        release_path = state.runtime_directory / f"release-{get_checksum_seed():x}"
+        if not (has_table and release_path.exists() and self._has_live_processes()):
             state.remove_runtime_directory()
             state.create_runtime_directory(node_count + 2)  # with mirror server and coordinator
+            release_path.touch()
         self._table = StatusTable(state.table_path)
         services = HostServices(state, assignment, key)
         self._nodes = [self._describe_node(services, node) for node in self._node_indexes]
