@@ -16,6 +16,7 @@ from lighttime.store.errors import DiskFullError, FencedError, StoreError
 from lighttime.store.layout import FileRange
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.log_format import Frame
+from lighttime.store.pieces import MAX_PIECE_SIZE
 from lighttime.transport import framing
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.gateway import create_route
@@ -72,9 +73,29 @@ def test_copy_of_a_store_counts_as_progress(host, tmp_path, side):
         workload.run_steps(store, 30)
     host.wait_for_session_exit()
     shutil.rmtree(directory if side == "primary" else host.directory / "0")
-    with closing(host.create_store(directory, report_progress=report_progress)) as store:
+    with closing(host.create_store(directory, report_copy=report_progress)) as store:
         workload.verify_recovery(store)
     assert report_progress.call_count > 2
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_verification_of_a_store_counts_as_progress(host, tmp_path, is_restored):
+    directory, report_progress, part_count = tmp_path / "store", Mock(), 3
+    content = random.Random(0).randbytes(part_count * MAX_PIECE_SIZE + 1)
+    with closing(host.create_store(directory)) as store:
+        store.recover()
+        store.write_payload(store.allocate_extent(len(content)), content, mirrored=True)
+        for _ in range(part_count):  # each snapshot archives one chunk of the ledger
+            store.commit(b"", b"rows", snapshot=False, wait=True)
+            store.commit(b"", b"", snapshot=True, wait=True)
+    host.wait_for_session_exit()
+    if is_restored:
+        shutil.rmtree(directory)
+    with closing(host.create_store(directory, report_progress=report_progress)) as store:
+        store.recover()
+        assert report_progress.call_count == (4 if is_restored else 2) * part_count
+        report_progress.reset_mock()
+    assert report_progress.call_count == 2 * part_count
 
 
 @pytest.mark.parametrize("damage", [*DAMAGE_ERRORS, *PAYLOAD_DAMAGES])

@@ -59,10 +59,10 @@ class MirrorHost:
         wait_until(lambda: not list_child_pids(self.server.pid), "the sessions have exited")
 
     def create_store(
-        self, directory, epoch=0, previous_addresses=(), report_progress=lambda: None, **options
+        self, directory, epoch=0, previous_addresses=(), report_copy=lambda: None, **options
     ):
         client = MirrorClient(
-            self.address, KEY, "run", 0, epoch, previous_addresses, report_progress=report_progress
+            self.address, KEY, "run", 0, epoch, previous_addresses, report_progress=report_copy
         )
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, replicator=client, identity=identity, **options)

@@ -24,6 +24,7 @@ from lighttime.store.layout import WATERMARK_NAME, FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
+from lighttime.store.pieces import ignore_progress
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import open_replica
 from lighttime.store.replicator import Replicator
@@ -42,7 +43,8 @@ class DiskStore:
     `recover` raises StoreError if the store is corrupt, is behind the file at `watermark_path`, was
     last complete before `required_epoch`, or is empty despite `expect_existing`, unless
     `replicator` can restore it from the mirror. The store of a paced run has an `identity`, and
-    its commits count as confirmed once `is_clock_running` returns True.
+    its commits count as confirmed once `is_clock_running` returns True. `report_progress` is called
+    for each part that `recover` or `close` verifies.
     """
 
     _writer: LogWriter
@@ -58,6 +60,7 @@ class DiskStore:
         identity: ReplicaIdentity | None = None,
         required_epoch: int = NO_EPOCH,
         is_clock_running: Callable[[], bool] = _is_always_running,
+        report_progress: Callable[[], None] = ignore_progress,
     ) -> None:
         assert replicator is None or identity is not None
         self._directory = directory
@@ -68,6 +71,7 @@ class DiskStore:
         self._stored_identity: ReplicaIdentity | None = None
         self._required_epoch = required_epoch
         self._is_clock_running = is_clock_running
+        self._report_progress = report_progress
         self._resources = ExitStack()
         self._is_open = False
         self._restored_marker: Path | None = None
@@ -137,7 +141,11 @@ class DiskStore:
         required_sequence = max([int(is_expected), *sequences])
         identity_epoch = NO_EPOCH if stored is None else stored.epoch
         return RecoveryState(
-            self._directory, identity_epoch, self._required_epoch, required_sequence
+            self._directory,
+            identity_epoch,
+            self._required_epoch,
+            required_sequence,
+            self._report_progress,
         )
 
     def _store_identity(self, identity: ReplicaIdentity) -> None:
@@ -252,7 +260,7 @@ class DiskStore:
 
     def _is_damaged(self) -> bool:
         with suppress(CorruptStoreError):
-            if replica := open_replica(self._directory):
+            if replica := open_replica(self._directory, self._report_progress):
                 with closing(replica):
                     is_current = replica.version == self._writer.replica.version
                     return not is_current or bool(replica.find_damaged_pieces())

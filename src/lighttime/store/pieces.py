@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import chain
 from typing import Final
 
@@ -47,7 +47,13 @@ def _select_damaged(fd: int, pieces: list[Piece]) -> list[Piece]:
     ]
 
 
-def find_damaged_pieces(fd: int, pieces: Sequence[Piece]) -> list[Piece]:
+def ignore_progress() -> None:
+    """The default for `report_progress`, which is called for each verified part of a store."""
+
+
+def find_damaged_pieces(
+    fd: int, pieces: Sequence[Piece], report_progress: Callable[[], None] = ignore_progress
+) -> list[Piece]:
     """Return those of the ascending `pieces` that the payload file does not match."""
     damaged: list[Piece] = []
     batch: list[Piece] = []
@@ -57,6 +63,7 @@ def find_damaged_pieces(fd: int, pieces: Sequence[Piece]) -> list[Piece]:
         if batch and (position - end > _MAX_SKIPPED_SIZE or end - batch[0][0] >= MAX_PIECE_SIZE):
             damaged += _select_damaged(fd, batch)
             batch = []
+            report_progress()
         batch.append(piece)
         end = position + size
     return damaged + _select_damaged(fd, batch) if batch else damaged

@@ -3,7 +3,7 @@
 import logging
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -24,14 +24,20 @@ class RecoveryState:
     """The local replica during recovery. `ReplicaSelection` explains the parameters."""
 
     def __init__(
-        self, directory: Path, identity_epoch: int, required_epoch: int, required_sequence: int
+        self,
+        directory: Path,
+        identity_epoch: int,
+        required_epoch: int,
+        required_sequence: int,
+        report_progress: Callable[[], None],
     ) -> None:
         self._directory = directory
+        self._report_progress = report_progress
         self._replica: Replica | None = None
         self._corruption: CorruptStoreError | None = None
         self.restored_marker = directory / layout.CURRENT_NAME / RESTORED_NAME
         try:
-            self._replica = open_replica(directory)
+            self._replica = open_replica(directory, report_progress)
             self._check_payload_size()
         except CorruptStoreError as error:
             self.close()
@@ -49,7 +55,7 @@ class RecoveryState:
         staging = layout.create_staging_directory(self._directory)
         layout.stage_ranges(staging, ranges)
         layout.stage_ranges(staging, [FileRange(RESTORED_NAME)])
-        replica = install_replica(staging)
+        replica = install_replica(staging, self._report_progress)
         self.close()
         self._replica = replica
         self._corruption = None

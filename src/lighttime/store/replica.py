@@ -18,6 +18,7 @@ from lighttime.store.pieces import (
     PieceTable,
     UnmirroredPieces,
     find_damaged_pieces,
+    ignore_progress,
     match_piece,
     read_piece,
 )
@@ -41,7 +42,9 @@ EMPTY_VERSION: Final = Version(0, 0)
 class Replica:
     """Opens the files in `files_directory`, and verifies all but the payloads. Not thread-safe."""
 
-    def __init__(self, files_directory: Path) -> None:
+    def __init__(
+        self, files_directory: Path, report_progress: Callable[[], None] = ignore_progress
+    ) -> None:
         index, segment = layout.read_active_segment(files_directory)
         self.files_directory = files_directory
         self.version = EMPTY_VERSION
@@ -51,6 +54,7 @@ class Replica:
         self.pieces = PieceTable()
         self.unmirrored = UnmirroredPieces()
         self.has_reserve = False
+        self._report_progress = report_progress
         self._header = segment.header
         self._log_size = segment.size
         self._snapshot_size = self._size_since_snapshot = 0
@@ -65,7 +69,7 @@ class Replica:
         self.payload_fd = os.open(files_directory / PAYLOAD_NAME, os.O_RDWR)
         try:
             for _ in read_compressed_chunks(self._archive.fd, self._header.archive_size):
-                pass
+                report_progress()
             sync_file(self._log.fd)  # a killed writer may have left its last frame unsynced
             self.replenish_reserve()
         except BaseException:
@@ -131,7 +135,7 @@ class Replica:
         return None
 
     def find_damaged_pieces(self) -> list[Piece]:
-        return find_damaged_pieces(self.payload_fd, self.pieces.get_pieces())
+        return find_damaged_pieces(self.payload_fd, self.pieces.get_pieces(), self._report_progress)
 
     def export_piece(self, piece: Piece) -> FileRange:
         """Return the unverified bytes of `piece`."""
@@ -181,10 +185,12 @@ class Replica:
         self.payload_size = frame.payload_size
 
 
-def open_replica(directory: Path) -> Replica | None:
+def open_replica(
+    directory: Path, report_progress: Callable[[], None] = ignore_progress
+) -> Replica | None:
     """Open the replica in a store directory. Return None if the directory is empty."""
     current = layout.find_current_directory(directory)
-    return None if current is None else Replica(current)
+    return None if current is None else Replica(current, report_progress)
 
 
 def create_replica(directory: Path, history: History) -> Replica:
@@ -200,14 +206,16 @@ def create_replica(directory: Path, history: History) -> Replica:
     return Replica(layout.install_files(staging))
 
 
-def install_replica(staging: Path) -> Replica:
+def install_replica(
+    staging: Path, report_progress: Callable[[], None] = ignore_progress
+) -> Replica:
     """Verify the copy in `staging`, then make it the current replica.
 
     The pieces that are damaged in the copy are taken from the replica that it replaces.
     """
-    with closing(Replica(staging)) as copy:
+    with closing(Replica(staging, report_progress)) as copy:
         layout.stage_ranges(staging, read_stored_pieces(staging.parent, copy.find_damaged_pieces()))
-    return Replica(layout.install_files(staging))
+    return Replica(layout.install_files(staging), report_progress)
 
 
 def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[FileRange]:

@@ -152,8 +152,9 @@ class HostServices:
     def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
         directory = self._state.get_store_directory(layout.node_names[node])
+        report_progress = partial(_record_progress, status)
         if layout.speed is None:  # all its content can be recomputed
-            return DiskStore(directory)
+            return DiskStore(directory, report_progress=report_progress)
         # The clock starts only once each store and its mirror are complete in this epoch.
         has_served = self._state.read_served_epoch() == layout.epoch
         replicator = None
@@ -172,7 +173,7 @@ class HostServices:
                 epoch=layout.epoch,
                 previous_addresses=[] if has_served else previous_addresses,
                 report_error=partial(self._state.record_mirror_error, node),
-                report_progress=partial(_record_progress, status),
+                report_progress=report_progress,
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)
@@ -186,4 +187,5 @@ class HostServices:
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
             required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
+            report_progress=report_progress,
         )
