@@ -28,6 +28,8 @@
 - **Replaced test:** An expected failure required the audit to reject a ledger with a restart at plan time 0
   and a loss at the end. A correct run has that ledger if a sender without a checkpoint is killed near the
   end. Its replacement injects the defects into node processes after a real restart.
+  `tests/emulator/test_recomputation.py` relied on the sender's mark, which was the bug. It has no inbox, so it
+  marks the frames that its source sends during the replay, and no others. It audits the unchanged ledgers.
 - **Cost:** 8 more bytes per message, and 4 per frame with a payload.
 - **Test:** `test_restart_explains_no_later_loss` in `tests/cluster/test_payload_evidence.py`, and
   `test_restart_explains_no_connection_failure_after_the_receiver_listens`.

@@ -30,6 +30,7 @@ from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.transport.blocking import BlockingConnection
 from tests.client.test_send_recv import read_files
+from tests.cluster.test_replaced_directory import read_tree
 from tests.support.cluster import (
     find_local_hosts,
     read_summary,
@@ -202,6 +203,22 @@ def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     held_run.run_command("resume", "--hosts", held_run.hosts_path)
     capture_command(capsys, "recv", held_run.directory, *options)
     assert sorted(read_files(tmp_path / "out")) == sorted(CONTENTS)
+
+
+def test_audit_of_a_stop_writes_nothing_into_a_replaced_directory(held_run, tmp_path, monkeypatch):
+    directory, expected = held_run.directory, {}
+
+    def audit_after_replacement(*arguments):
+        shutil.copytree(directory.rename(tmp_path / "previous"), directory)
+        layout = msgspec.structs.replace(read_manifest(directory).layout, run_id="0" * 16)
+        update_manifest(directory, layout=layout)
+        expected.update(read_tree(directory))
+        return audit_run(*arguments)
+
+    monkeypatch.setattr(launcher, "audit_run", audit_after_replacement)
+    assert "holds run" in held_run.run_command("stop", expected_status=2)
+    assert not (directory / "summary.json").exists()
+    assert read_tree(directory) == expected
 
 
 def test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered(held_run, tmp_path):

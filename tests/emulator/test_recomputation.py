@@ -23,20 +23,32 @@ def make_chain_run_config(contact_start_s, crashes):
     return make_run_config(contacts, [flow], crashes=crashes)
 
 
+def replay_source(simulation, end_time):
+    """Like `Simulation.run_until`, but label the source's frames as an inbox does a replay's."""
+    nodes = simulation.nodes
+    while (node := min(nodes, key=lambda node: node.get_next_time())).get_next_time() <= end_time:
+        node.run_event(node.get_next_time())
+        for _, frame, _ in node.outbox if node.index == 0 else []:
+            if frame.pieces is not None:
+                frame.pieces.loss_cause = schema.LOST_IN_TRANSIT
+        simulation._flush_node(node)
+        if node.has_crashed:
+            simulation.stores[node.index].close()
+            nodes[node.index] = node.create_successor(simulation.stores[node.index])
+    for node in nodes:
+        simulation.schedule_node(node.index, node.get_next_time())
+
+
 def run_with_recomputed_source(run_config, end_time_s):
     """Check the audit of the run, and return the source's ledger rows."""
     simulation = Simulation(run_config)
     simulation.nodes[0].record_failure(-1, schema.FAILED_PROCESS)
     simulation.nodes[0].payloads.is_recomputing = True
-    simulation.run_until(end_time_s * SECOND)
+    replay_source(simulation, end_time_s * SECOND)
     simulation.nodes[0].finish_recomputing()
     simulation.run_until(run_config.plan.end)
     ledgers = simulation.close()
-    # Between processes, the next hop's inbox gives this cause to the frames of the replay.
-    rows = view_rows(ledgers[1]).copy()
-    is_replayed = (rows[:, 1] == schema.REGENERATE) & (rows[:, 0] <= end_time_s * SECOND)
-    rows[is_replayed & (rows[:, 4] == schema.LOST_UNSENT), 4] = schema.LOST_IN_TRANSIT
-    summary = audit_ledgers(run_config, [ledgers[0], rows.tobytes(), ledgers[2]])
+    summary = audit_ledgers(run_config, ledgers)
     assert (summary.violations, summary.bundles.delivered) == ([], 3)
     return view_rows(ledgers[0])
 

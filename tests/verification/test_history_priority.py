@@ -2,11 +2,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lighttime.analysis.audit.in_memory import audit_ledgers
+from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
-from lighttime.ledger.columns import convert_rows
-from lighttime.plan.constants import SECOND
+from lighttime.ledger.columns import convert_rows, view_rows
+from lighttime.plan.constants import EXPEDITED, SECOND
 from lighttime.protocol.bp.header import make_stream
-from tests.support.scenarios import both_ways, make_run_config
+from lighttime.store.memory import MemoryStore
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 from tests.verification.test_history_check import ATTEMPT, DELIVERY, RECEIPT, SINK
 from verification.history_check.checker import HistoryChecker
 from verification.history_check.priority import find_reordered_bundles
@@ -46,6 +49,24 @@ def test_restart_excuses_a_reordering_only_until_the_repair_is_due(
     ledgers = [convert_rows(np.array(sorted(items), "<i8").tobytes()) for items in rows]
     expected = {"client/a/c:7": {"client/a/c:8"}} if is_excused else {}
     assert find_reordered_bundles(run_config, ledgers.__getitem__) == expected
+
+
+def test_correct_run_reorders_a_bundle_that_was_forwarded_after_the_time_of_a_restart():
+    """Node b is killed at 10.5 s, while the bundle of 10 s is on its way."""
+    flow = make_flow("a", "b", count=4, interval=5, priority=EXPEDITED)
+    run_config = make_run_config(both_ways("a", "b", 0, 2000, 1e6, 3), [flow])
+    simulation = Simulation(run_config, [MemoryStore(), MemoryStore()])
+    simulation.run_until(10_500 * SECOND // 1000)
+    simulation.restart_node(1)
+    simulation.run_until(run_config.plan.end)
+    ledgers = simulation.close()
+    assert not audit_ledgers(run_config, ledgers).violations
+    sender, receiver = map(view_rows, ledgers)
+    (restart_time,) = receiver[receiver[:, 1] == schema.RESTART, 0]
+    forward_time = sender[(sender[:, 1] == schema.FORWARD) & (sender[:, 3] == 2), 0][0]
+    assert restart_time < forward_time < restart_time + 6 * SECOND
+    sequences = receiver[receiver[:, 1] == schema.DELIVER, 3].tolist()
+    assert sequences.index(3) < sequences.index(2)
 
 
 @pytest.mark.parametrize(("passing_id", "expected_count"), [(RECEIPT.bundle_id, 0), ("other", 1)])
