@@ -6,15 +6,19 @@
   passed 288 of 480 bundles, which all arrive without quotas.
 - **Cause:** The minimum-cost flow omits the storage of copies that await their custody signal. It therefore plans
   more than a full store can pass, and did not notice a store that only such copies fill.
-- **Fix:** The flow's copies are counted afterwards. If a store is then full, the plan gets reservations, or else the
-  linear program, which both model them. The program now also serves under 500 submissions, unless some can expire.
+- **Fix:** The flow's copies are counted afterwards. If a store is then full, the plan gets reservations if it has under 500
+  submissions and all fit, or else the
+  linear program, which both model them. The program now also serves under 500 submissions, unless some can expire
+  or nearly all could be reserved.
   If neither applies, the flow gives no quotas if its copies overfill a store, or if it fills one and drops traffic.
 - **Failed attempts:**
   - No quotas whenever the flow fills a store: the shared relay of `tests/solvers/test_quotas.py` fell from 198 bundles to 155.
   - No quotas if the copies overfill one, without trying the program: 3 of 300 random plans with small relays gained over a point, and 5 lost.
   - A second flow on the storage that the copies leave: still 288, since bytes that cross a relay within one vertex take no storage.
+  - Reservations whenever they apply: a plan of 600 bundles with two damaged passes fell from 370 to 290, and one in which
+    a submission got no reservation from 21.3 to 14.5 MB.
   - The program for few submissions that can expire: a plan with two lifetimes fell from 200 bundles to 185.
-- **Cost:** Of those 300 plans, 25 deliver more than at dd7be1a and 2 less (86% to 81%, and to 75%). Both are overloaded,
+- **Cost:** Of those 300 plans, 25 deliver more than at dd7be1a and 3 less (100% to 97%, not traced; 86% to 81%, and to 75%). The last two are overloaded,
   and the program leaves traffic at its source that late binding passes. The mean rises from 82.1% to 82.8%.
   Sixty plans of `congested_plans.py` keep their digests. Of 13 overloaded workloads, six gain (`crossing` seed 41, with
   load 2 and halved stores, from 79.9% to 94.9%), and seed 104 falls from 87.1% to 84.7%. A `solar-system` plan with an

@@ -33,7 +33,11 @@ from lighttime.solvers.expansion import (
     expand_plan,
     group_flows_by_destination,
 )
-from lighttime.solvers.schedule import build_schedule, measure_unconfirmed_copies
+from lighttime.solvers.schedule import (
+    MIN_SUBMISSION_COUNT,
+    build_schedule,
+    measure_unconfirmed_copies,
+)
 
 # Larger plans get no quotas, and further destinations none once the arcs add up to the limit.
 _MAX_WINDOW_COUNT: Final = 40_000
@@ -50,6 +54,7 @@ _MIN_CONTENTION: Final = 0.02
 _MIN_HEADROOM: Final = 2
 _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
+_DEPTH: Final = 3  # the field of "reservations" that counts the earlier hops
 
 
 def build_quota_tables(
@@ -60,7 +65,8 @@ def build_quota_tables(
 ) -> dict[str, IntArray]:
     """Return "forecast" and "quotas"; nothing without congestion.
 
-    Where storage or lifetimes bind, the result of `build_reservations` is preferred: it is exact.
+    Where storage or lifetimes bind, `build_reservations` is preferred if it reserves all of few
+    submissions.
     """
     windows = search.windows
     commodities = group_flows_by_destination(plan)
@@ -97,9 +103,13 @@ def build_quota_tables(
     overfills_store = (copies > residual).any()
     drops_expiring = any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
     if fills_store or overfills_store or drops_expiring:
-        if reservations := build_reservations():
-            return reservations
-        result = build_schedule(plan, settings, search, graph, [*chain(*commodities)])
+        count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+        tables = build_reservations() if count < MIN_SUBMISSION_COUNT else {}
+        if tables and np.count_nonzero(tables["reservations"][_DEPTH] == 0) == count:
+            return tables
+        # If nearly all of few submissions fit, the program's rounding loses more than it gains.
+        flows = [*chain(*commodities)]
+        result = None if tables else build_schedule(plan, settings, search, graph, flows)
         if result is not None:
             schedule, residual = result
             return {

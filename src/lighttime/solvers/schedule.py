@@ -37,8 +37,8 @@ from lighttime.solvers.path_flow import (
 
 _MAX_ARC_DESTINATION_COUNT: Final = 60_000
 _MAX_DEMAND_COUNT: Final = 10_000
-# A fractional flow is a poor model of fewer submissions, if they can expire.
-_MIN_SUBMISSION_COUNT: Final = 500
+# A fractional flow is a poor model of fewer submissions, above all if they can expire.
+MIN_SUBMISSION_COUNT: Final = 500
 _MIN_OPTIMALITY: Final = 0.97
 _DEADLINE_MARGIN: Final = 30 * SECOND
 _MAX_SIGNAL_MARGIN: Final = 90 * SECOND
@@ -65,7 +65,7 @@ def build_schedule(
     demands = split_demands(graph.vertices, [_shorten_lifetime(flow) for flow in flows])
     can_expire = any(flow.start + flow.lifetime < plan.end for flow in flows)
     if len(demands.flow) > _MAX_DEMAND_COUNT or (
-        can_expire and demands.count.sum() < _MIN_SUBMISSION_COUNT
+        can_expire and demands.count.sum() < MIN_SUBMISSION_COUNT
     ):
         return None
     sizes, priorities = np.array([(flow.size, flow.priority) for flow in flows]).T[:, demands.flow]
