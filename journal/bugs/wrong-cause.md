@@ -17,7 +17,7 @@
   411 to 584 disagreements on the first 80 networks, against 354, and 795 before. None reached 0.
 - **Two causes:** A full relay was still blamed if its downlink lost every segment, or if either end
   of that was down. Loss and downtime now reduce the unused volume, and are named first. The evidence
-  names the full relay as a second cause. The random networks were not measured again.
+  names the full relay as a second cause. [Random networks](cause-exceeds-its-volume.md) measure that.
 - **Cost:** More route searches per diagnosis. A cause remains a diagnosis: a larger relay changes
   which bundles arrive, so only the replays under "What to change" prove an effect.
 - **Test:** `test_short_contact_is_blamed_for_no_more_than_its_outage_removed`,

@@ -1,0 +1,34 @@
+# A short downtime or segment loss was blamed for a whole overload
+
+- **Found by:** an independent tester of the fixes after dd7be1a, answers part
+  (`answers5-short-crash-blamed-for-overload`, `answers5-segment-loss-share-ignores-segment-size`).
+  Both are regressions of c2d3221.
+- **Symptom:** A downtime of 1 s that removed 1 kB was blamed for 1.54 MB. "Segment loss removed
+  30.0%" was stated for segments of 140 B, which lose about 4%.
+- **Cause:** Any overlap of a downtime with a pass counted, also at the custodian itself, as it did in
+  dd7be1a. The lost volume used `loss`, which is per 1,400 B, whatever the segment size and `loss_model`.
+- **Fix:** Downtime, and capacity lost to segment loss, explain an unsent bundle only if they removed
+  more than the older undelivered bytes. The lost share of a contact is measured from its records.
+  With under 100 segments it is the Poisson model's probability for the segment size.
+- **Measurement:** 160 random networks had two sources, one relay of 1.5 to 4.5 MB, outages on 15% of
+  passes, loss of up to 40%, and in 60% of them a downtime of 1 to 500 s. Each was replayed with a 1 GB
+  relay, without the downtime, and without loss. The generator is new, so the counts do not compare
+  with those in [wrong-cause.md](wrong-cause.md). The rules were chosen on the first 80. For the 3,547
+  undelivered bundles of the other 80, a cell is "named, but still lost + not named, but now delivered":
+
+  | Code | Overflow | Downtime | Segment loss | Total | Total of the first 80 |
+  |---|---|---|---|---|---|
+  | dd7be1a | 363 + 231 | 276 + 119 | 60 + 586 | 1,635 | 1,655 |
+  | c2d3221 | 325 + 235 | 359 + 119 | 277 + 512 | 1,827 | 1,842 |
+  | Now | 325 + 235 | 176 + 126 | 141 + 567 | 1,570 | 1,576 |
+
+  c2d3221 alone was worse than dd7be1a. The result is 4% better in total, but worse for segment loss:
+  removing the loss delivers only 26 of the 108 bundles under "Capacity lost to segment loss".
+- **Failed attempt:** Counting the loss of one more lifetime before the submission, as for outages,
+  gave 1,645 on the first 80.
+- **Cost:** The diagnosis also reads the next hop's RECEIVE records. Outages and a reduced rate keep
+  their threshold of 25%.
+- **Test:** `tests/report/test_causes.py`, `test_downtime_is_blamed_for_no_more_than_it_removed`,
+  `test_segment_loss_is_blamed_for_no_more_than_it_removed` and
+  `test_lost_volume_follows_the_segment_size`; `tests/protocol/test_plugins.py`,
+  `test_lost_volume_follows_the_loss_model`.
