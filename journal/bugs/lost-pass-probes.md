@@ -8,6 +8,6 @@
 - **Fix:** If the answer to a probe is due after the end of its pass, all overdue requests are resent with it.
   The repair takes two round trips, which is four passes here.
 - **Cost:** During an outage on such a link, one segment per open block and round trip is wasted, and each
-  block uses up its retries.
+  block uses up its retries. It also caused [resent-checkpoints-fill-store.md](resent-checkpoints-fill-store.md).
 - **Test:** `test_lost_pass_that_is_shorter_than_the_round_trip_takes_two_round_trips` in
   `tests/protocol/test_stalls.py`.

@@ -9,17 +9,18 @@
 - **Fix:** The receiver cancels such a block, with reason 0, if the sender's reservations would exceed 1/16 of the store.
   The sender queues the bundles again, when it would have queued the repair. The sender's probes are unchanged.
   Limits of 0 and 1/4 delivered the same within 0.1%. 1/16 leaves ample stores as they were, and space for several senders.
-- **Comparison:** 400 random plans with one or two faulty passes, stores of 0.15 to 3 passes, and 1 s to 20 min of delay.
+- **Comparison:** 900 random plans with one or two faulty passes, stores of 0.15 to 3 passes, and 1 s to 20 min of delay.
   A plan counts if its delivery differs by over 5% of its bundles.
 
   | Against | Mean share delivered | Better | Worse |
   |---|---|---|---|
-  | 0.3.0 | 87.4% to 90.4% | 53 | 3 |
-  | dd7be1a | 87.0% to 90.4% | 47 | 2 |
+  | 0.3.0 | 87.4% to 90.5% | 115 | 6 |
+  | dd7be1a | 87.0% to 90.5% | 108 | 10 |
 
-  - One plan is worse through this fix: 84 of 153 against 118, with 1% loss and a store of half a pass. The requeued bundles
-    precede the repairs of later blocks, whose reservations then get them refused. That order is unchanged.
-  - One is worse without this fix too: 290 of 600 against 370, since 57dd1a2.
-  - One is worse than 0.3.0 only, in dd7be1a too: 769 of 960 against 837, with 1% loss and 20 min of delay.
+  - Against the preceding code, 109 plans are better and 8 worse. Six of those have 1% loss. In the three of them that were
+    traced, new blocks are refused while others await repair: see [repairs-behind-refused-blocks.md](repairs-behind-refused-blocks.md).
+    In a traced lossless plan (1,374 of 2,400 against 1,715), a relay takes one store per two passes, and a lost return pass
+    now delays its credit.
+  - One plan is worse without this fix too: 290 of 600 against 370, since 57dd1a2.
 - **Cost:** The checkpoint's segment is sent again, and the block's airtime counts as a custody retransmission, not a repair.
 - **Test:** `tests/protocol/test_lost_passes.py`.

@@ -38,3 +38,20 @@ def test_ample_store_has_a_lost_block_repaired_in_its_session():
     assert run.select_records(schema.CANCEL) == []
     assert run.select_records(schema.TRANSMIT, use=schema.USE_REPAIR)
     assert run.sum_field(schema.DELIVER) == 600
+
+
+@pytest.mark.xfail(strict=True, reason="refused blocks precede the repairs that would free storage")
+def test_repairs_do_not_wait_behind_blocks_that_their_reservations_exclude():
+    contacts = []
+    for start in range(0, 10 * 7200, 7200):
+        contacts.append(("a", "b", start, start + 300, 256_000, 60, 0.01))
+        contacts.append(("b", "a", start + 1500, start + 1800, 8000, 60, 0.01))
+    run_config = make_run_config(
+        contacts,
+        [make_flow("a", "b", count=750, size=64_000, interval=0.01, priority=EXPEDITED)],
+        faults=[make_fault("a", "b", start, start + 300) for start in (0, 21_600)],
+        storage={"b": 2_880_000},
+        payload_mode="virtual",
+        seed=496,
+    )
+    assert RecordedRun(run_config).sum_field(schema.DELIVER) >= 450  # 0.3.0 delivers 514
