@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -99,16 +100,21 @@ def test_size_is_kept_if_the_short_passes_cannot_carry_the_excess_of_the_stored_
     assert sizer.limit_fragment_size(header, 1_000_000, 0, 300_000_000) == 1_000_000
 
 
-@pytest.mark.parametrize(
-    "pass_count",
-    [15, pytest.param(16, marks=pytest.mark.xfail(strict=True, reason="16 count as sufficient"))],
-)
+@pytest.mark.parametrize("pass_count", [15, 16, 100])
 def test_size_is_reduced_if_many_final_wide_passes_are_full(pass_count):
     run_config = build_run_config(make_relay_scenario(10_000, 10_005, pass_count))
     lifetime = (8100 + 2000 * pass_count) * SECOND  # no short pass follows the last wide one
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, lifetime, SIZE, 0, SIZE, 0)
     sizer = FragmentSizer(run_config, 0)
     assert sizer.limit_fragment_size(header, 1_000_000, 0, (pass_count + 1) * SIZE) < 1_000_000
+
+
+def test_size_that_fits_in_every_pass_takes_one_route_search(monkeypatch):
+    sizer = FragmentSizer(build_run_config(make_scenario(SHORT_PASSES, end=PLAN_END)), 0)
+    monkeypatch.setattr(sizer, "_find_route", Mock(wraps=sizer._find_route))
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, PLAN_END * SECOND, 2000, 0, 2000, 0)
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, 200_000_000) == 1_000_000
+    assert sizer._find_route.call_count == 1
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,11 @@ from collections.abc import Iterator
 from itertools import accumulate, islice
 from typing import Final
 
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
+import numpy as np
+
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER, UNLIMITED
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
+from lighttime.plan.model import Plan
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.routing.graph import BYTE_TIME, END, LINK, RATE, START, TAIL, WINDOW_OFFSET
 from lighttime.protocol.routing.old_tables import upgrade_tables
@@ -18,9 +21,7 @@ _OVERHEAD_DIVISOR: Final = 8
 # Fragments get 1/n of a size that has a route, so that a pass carries several.
 _SIZE_DIVISOR: Final = 4
 _MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
-# Each pass costs a route search. This many passes for the planned size count as sufficient.
-_MAX_LARGE_PASS_COUNT: Final = 16
-_MAX_SMALL_PASS_COUNT: Final = 256
+_MAX_SMALL_PASS_COUNT: Final = 256  # each costs a route search for every size that is tried
 
 
 def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, int, int]:
@@ -33,6 +34,15 @@ def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, in
     return volume, search.get_link_key(link), windows.item(END, last)
 
 
+def _find_unrestricted_size(plan: Plan, search: RouteSearch) -> int:
+    """Return the largest fragment size that fits in every pass and in every store."""
+    windows = search.windows
+    volumes = (windows[END] - windows[START]) / BYTE_TIME * windows[RATE] + windows[TAIL]
+    volume = int(volumes[np.roll(windows[TAIL], 1) == 0].min(initial=UNLIMITED))
+    capacity = min(node.bundle_capacity for node in plan.nodes) - BUNDLE_STORAGE_OVERHEAD
+    return min(capacity, volume * _OVERHEAD_DIVISOR // (_OVERHEAD_DIVISOR + 1))
+
+
 class FragmentSizer:
     """The plan's own rule knows neither the time, the lifetime nor the link policies."""
 
@@ -40,6 +50,7 @@ class FragmentSizer:
         self._run_config = run_config
         self._revisions = run_config.list_revisions(node)
         self._routing: tuple[PlanRevision, RouteSearch, PolicyRestrictions] | None = None
+        self._unrestricted_size = 0  # with `_routing`; smaller fragments gain no pass
 
     def limit_fragment_size(
         self, header: Header, planned_size: int, now: int, stored_size: int = 0
@@ -54,9 +65,9 @@ class FragmentSizer:
             return planned_size
         ready_times: dict[int, int] = {}
         shortfall = header.total_length + stored_size
-        for count, volume in enumerate(self._take_passes(header, size, now, ready_times), 1):
+        for volume in self._take_passes(header, size, now, ready_times):
             shortfall -= volume
-            if shortfall <= 0 or count == _MAX_LARGE_PASS_COUNT:
+            if shortfall <= 0 or size <= self._unrestricted_size:
                 return planned_size
         if ready_times:
             size = self._find_reserve_size(header, size, now, ready_times, shortfall)
@@ -128,6 +139,7 @@ class FragmentSizer:
             delay = self._run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
             self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)
+            self._unrestricted_size = _find_unrestricted_size(self._run_config.plan, search)
         _, search, policies = self._routing
         arrival, windows = search.find_route(
             header.source,
