@@ -12,6 +12,10 @@
   stays in custody, and can expire with a report.
 - **Failed attempts:** Letting other sessions read that mailbox was examined, not built: reading hands a
   bundle over, so those of the absent peer would no longer expire.
+  A session can instead scan the mailbox each second, read the destination from each first fragment, and take only
+  its own bundles. A prototype passed the test, and was not adopted: it adds about 110 lines in five modules,
+  and nothing marks a bundle as an earlier release's, so new runs with two listeners scan too. With 20,000 bundles for the
+  absent peer, the node's longest reply took 78 ms instead of 13 ms (uncompiled, one run).
 - **Cost:** Such a node decodes each outbound bundle.
 - **Test:** `test_two_listeners_of_a_node_have_separate_mailboxes`,
   `test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer`.

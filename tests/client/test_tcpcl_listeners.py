@@ -80,11 +80,14 @@ def test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer(
     with Client(live_run.directory) as client:
         for number in (201, 200):
             client.submit("earth", f"ipn:{number}.1", b"new")
-    bundles = []
-    for number in (201, 200, 201):
+    with Peer(ports[201], "ipn:201.0") as peer:
+        first_bundle = peer.receive_bundle()
+        if b"old" in first_bundle:
+            assert b"new" in peer.receive_bundle()
+    for number in (200,) if b"old" in first_bundle else (200, 201):  # empties the mailboxes
         with Peer(ports[number], f"ipn:{number}.0") as peer:
-            bundles.append(peer.receive_bundle())
-    assert b"old" in bundles[0]
+            peer.receive_bundle()
+    assert b"old" in first_bundle
 
 
 def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):
