@@ -102,6 +102,33 @@ def test_backlog_at_its_destination_is_not_sent_through_ion(write_export, tmp_pa
     assert pl.read_parquet("out/submissions.parquet")["measured_s"].count() == 1
 
 
+def test_ion_gets_the_remaining_lifetime_of_each_row(write_export, tmp_path):
+    """With the flow's longest lifetime, ION takes a route that is too slow for the other rows."""
+    write_export(bpsendfile='echo "$5" > "../received-$2/$(stat -c %s "$3")-${3##*/}"')
+    (tmp_path / "scenario/held.csv").write_text(
+        "node,age,destination,size,lifetime,flow\na,30 s,e,10 B,100 s,held\n"
+    )
+    (tmp_path / "scenario/rows.csv").write_text(
+        "time,source,destination,size,lifetime,flow\n"
+        "0,a,e,20 B,20 s,rows\n0.1,a,e,30 B,115 s,rows\n"
+    )
+    path = tmp_path / "scenario/scenario.toml"
+    keys = '[files]\nbacklog = "held.csv"\nsubmissions = "rows.csv"'
+    path.write_text(path.read_text().replace("[files]", keys))
+    assert run_main("tune", "scenario", "--target", "ion", "--plan-only", "--out", "tuned") == 0
+
+    def read_lifetimes():
+        paths = tmp_path.glob("out/nodes/received-*/[123]0-*")
+        return {int(path.name[:2]): int(text) for path in paths if (text := path.read_text())}
+
+    with subprocess.Popen([*LINKS_COMMAND, "--out", "out"]) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or len(read_lifetimes()) == 3)
+        finally:
+            process.terminate()
+    assert read_lifetimes() == {10: 70, 20: 20, 30: 115}
+
+
 def test_bundles_that_cannot_be_told_apart_are_refused(write_export, capsys):
     write_export(count=129)
     status, output = capture_command(capsys, *LINKS_COMMAND[3:], "--out", "out", "--end", 1)

@@ -44,6 +44,36 @@ def test_ion_relay_number_has_32_bits(tune):
         tune(scenario, target="ion")
 
 
+@pytest.mark.parametrize("size", [20_000, 250_000])
+def test_ion_passes_a_pass_with_rate_steps(tune, tmp_path, size):
+    contacts = []
+    for step in range(8):
+        contacts += both_ways("a", "e", 15 * step, 15 * step + 15, 100_000 + 1000 * step)
+    flow = make_flow("a", "e", size=size, count=2, start=2, interval=30)
+    result = tune(make_scenario(contacts, [flow]), target="ion")
+    assert result.get_exit_status() == 0
+    check_closures(tmp_path, min(size, result.settings.max_bundle_size), 7)
+
+
+def test_ion_passes_separate_passes_with_bundles_of_several_seconds(tune, tmp_path):
+    """ION 4.2.0 delivers 9 of 9, and 2 without the closures."""
+    contacts = []
+    for start in range(0, 120, 20):
+        contacts += both_ways("a", "e", start, start + 15, 100_000)
+    flow = make_flow("a", "e", size=60_000, count=9, start=2, interval=9)
+    result = tune(make_scenario(contacts, [flow]), target="ion")
+    assert result.get_exit_status() == 0
+    check_closures(tmp_path, min(60_000, result.settings.max_bundle_size), 5)
+
+
+def check_closures(directory, bundle_size, expected_count):
+    """Each contact but the last is closed for at least the airtime of `bundle_size` bytes."""
+    lines = (directory / "ion/node1/closures.txt").read_text().splitlines()
+    assert len(lines) == expected_count
+    for time, end, *_, byte_rate in (map(int, line.split()) for line in lines):
+        assert (end - time) * byte_rate >= bundle_size
+
+
 def export_scenario(contacts, flows):
     scenario = make_scenario(contacts, flows, nodes="ae")
     return export_ion(ExportModel(scenario.plan, scenario.settings)).files

@@ -5,7 +5,9 @@ from random import Random
 
 import pytest
 
+from lighttime.plan.constants import EXPEDITED
 from lighttime.tuner.export.next_hops import find_static_routes
+from lighttime.tuner.export.start_script import parse_flow_rows
 from lighttime.tuner.output.text import list_verdicts
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -71,3 +73,53 @@ def test_static_routes_are_those_with_one_next_hop_on_any_simple_path():
         assert find_static_routes(plan) == {
             (node, 4): peers.pop() for node, peers in next_hops.items() if len(peers) == 1
         }
+
+
+@pytest.mark.parametrize("has_short_pass", [True, False])
+def test_flow_with_static_routes_fails_behind_a_routed_flow(tune, has_short_pass):
+    """With the short pass, `science` fills m->e at 84 s, and ION loses all of `status`."""
+    rows = [("a", "r", 0, 20, 4e5), ("r", "m", 30, 60, 4e5), ("m", "e", 0, 120, 1e5)]
+    rows += [("a", "q", 70, 90, 4e5), ("q", "m", 70, 95, 4e5)]
+    rows += [("r", "m", 22, 26, 1e5)] * has_short_pass
+    flows = [
+        make_flow("a", "e", name="science", size=10_000, count=40, start=2, interval=0.05),
+        make_flow("m", "e", name="status", size=1000, count=3, start=84, interval=2, lifetime=10),
+    ]
+    contacts = [contact for row in rows for contact in both_ways(*row, 1)]
+    result = tune(make_scenario(contacts, flows), target="ion")
+    assert result.get_exit_status() == 3 * has_short_pass
+    assert ("loses or delays 3 bundles of status" in list_verdicts(result)[0]) == has_short_pass
+
+
+@pytest.mark.parametrize(("last_rate", "count", "status"), [(20, 20, 3), (20, 17, 3), (200, 20, 0)])
+def test_queue_that_ends_with_the_next_hops_last_pass_fails(tune, last_rate, count, status):
+    """ION fills r->q up to the end of q->e. At 20 kbit/s, it loses 1 or 2 in some runs."""
+    rows = [
+        ("a", "r", 19, 25, 20, 1), ("a", "r", 25, 65, 200, 1), ("a", "r", 90, 115, 400, 1),
+        ("r", "q", 14, 29, 400, 0), ("r", "q", 32, 57, 20, 0), ("r", "q", 82, 122, last_rate, 0),
+        ("q", "e", 14, 54, 100, 1), ("q", "e", 54, 79, 400, 1), ("q", "e", 79, 119, 200, 1),
+        ("r", "e", 6, 46, 100, 3), ("r", "e", 49, 74, 20, 3), ("r", "e", 84, 90, 200, 3),
+        ("r", "e", 90, 105, 400, 3), ("r", "e", 105, 111, 200, 3),
+    ]  # fmt: skip
+    contacts = [item for *row, rate, delay in rows for item in both_ways(*row, 1000 * rate, delay)]
+    flows = [
+        make_flow("a", "e", name="f0", size=8000, count=count, start=12, interval=0.4),
+        make_flow(
+            "a", "e", name="f1", size=40_000, count=5, start=15, interval=0.4, priority=EXPEDITED
+        ),
+    ]
+    scenario = make_scenario(contacts, flows, settings=["max_bundle_size=8 kB"])
+    result = tune(scenario, target="ion", fixed_keys=["max_bundle_size"])
+    assert (result.get_exit_status(), result.validation.has_passed) == (status, True)
+    assert ("the plan has no margin" in list_verdicts(result)[0]) == bool(status)
+
+
+def test_row_lifetimes_that_exclude_a_slow_route_are_exported(tune, tmp_path):
+    """With 115 s for all, ION takes the direct link, and the first rows take 32 to 98 s."""
+    contacts = [*both_ways("a", "e", 0, 120, 8000, 1), *both_ways("a", "r", 0, 120, 8e5, 1)]
+    contacts += both_ways("r", "e", 0, 120, 8e5, 1)
+    rows = [(2, 30_000, 20), (3, 30_000, 20), (4, 30_000, 19.5), (5, 1000, 115)]
+    result = tune(make_scenario(contacts, [make_flow("a", "e", submissions=rows)]), target="ion")
+    assert result.get_exit_status() == 0
+    [flow] = parse_flow_rows((tmp_path / "ion/flows.csv").read_text())
+    assert (tmp_path / "ion" / flow["lifetimes_file"]).read_text() == "20\n20\n20\n115\n"

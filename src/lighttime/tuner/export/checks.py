@@ -1,6 +1,7 @@
 """What a program can do worse than its trials, checked after the search."""
 
 import time
+from collections import Counter
 from dataclasses import replace
 from typing import Final
 
@@ -19,6 +20,7 @@ from lighttime.tuner.export.hdtn_pipeline import HdtnPipelineModel
 from lighttime.tuner.export.ion import find_max_ion_bundle_size
 from lighttime.tuner.export.ion_routes import IonRoutingModel
 from lighttime.tuner.export.model import ExportModel
+from lighttime.tuner.export.queue_model import TIMINGS
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
@@ -73,16 +75,27 @@ def _check_arrival_order(
 
 def _check_routing(plan: Plan, target: Target, result: TuningResult, deadline: float) -> None:
     model = ExportModel(plan, result.settings)
-    queues = (
-        IonRoutingModel(model.plan, model.bundles) if target == "ion" else HdtnPipelineModel(model)
-    )
-    try:
-        misses = queues.count_misses(max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS))
-    except TimeoutError:
-        result.is_incomplete = True
-        result.notes.append("NOT checked: the routing model timed out. Use a larger --budget.")
-        return
+    misses: Counter[tuple[int, int]] = Counter()
+    for timing in TIMINGS:
+        queues = (
+            IonRoutingModel(model.plan, model.bundles, timing)
+            if target == "ion"
+            else HdtnPipelineModel(model, timing)
+        )
+        try:
+            misses = queues.count_misses(max(deadline, time.monotonic() + MIN_CONFIRMATION_SECONDS))
+        except TimeoutError:
+            result.is_incomplete = True
+            result.notes.append("NOT checked: the routing model timed out. Use a larger --budget.")
+            return
+        if misses:
+            break
     subject, reason = _ROUTING_FAILURES[target]
+    if timing != TIMINGS[0]:
+        reason = (
+            "That depends on waits which vary between runs, so the plan has no margin. Reduce the "
+            "traffic, or lengthen the last passes of its routes."
+        )
     result.refusals += [
         f"NOT met: {subject} at {plan.nodes[node].name} loses or delays "
         f"{format_count(count, 'bundle')} of {plan.flows[flow_index].name}. {reason}"

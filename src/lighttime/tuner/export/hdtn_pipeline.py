@@ -6,16 +6,20 @@ The trials route them again at once. HDTN does so only when their LTP sessions a
 from functools import partial
 from itertools import pairwise
 
+import numpy as np
+
 from lighttime.plan.constants import NEVER
+from lighttime.plan.model import Flow, IntArray
 from lighttime.tuner.export.hdtn import compute_pipeline_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes
 from lighttime.tuner.export.model import ExportModel
-from lighttime.tuner.export.queue_model import Batch, HopContact, QueueModel
+from lighttime.tuner.export.queue_model import Batch, HopContact, QueueModel, Timing
 
 
 class HdtnPipelineModel(QueueModel):
-    def __init__(self, model: ExportModel) -> None:
-        super().__init__(plan := model.plan, model.bundles)
+    def __init__(self, model: ExportModel, timing: Timing) -> None:
+        self._lifetime = max(flow.lifetime for flow in model.plan.flows)
+        super().__init__(plan := model.plan, model.bundles, timing)
         self._model = model
         self._spans = {
             (node.index, span.peer_index): span for node in model.nodes for span in node.spans
@@ -34,6 +38,9 @@ class HdtnPipelineModel(QueueModel):
                 for successor, contact in pairwise(reversed(hop.contacts)):
                     if contact.end == successor.start:
                         contact.completion_time = successor.completion_time
+
+    def _get_exported_lifetimes(self, flow: Flow, sequence_numbers: IntArray) -> IntArray:
+        return np.full_like(sequence_numbers, self._lifetime)
 
     def _forward_or_hold(self, node: int, batch: Batch) -> None:
         """Queue `batch` for the earliest route. Without one, it stays undelivered."""

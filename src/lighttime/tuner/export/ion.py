@@ -20,6 +20,7 @@ from lighttime.tuner.export.ion_contacts import (
     list_ion_contacts,
     merge_adjacent_contacts,
 )
+from lighttime.tuner.export.ion_lifetimes import format_lifetimes
 from lighttime.tuner.export.model import (
     COMMON_LOSSES,
     FLOWS_NAME,
@@ -276,14 +277,22 @@ def export_ion(model: ExportModel) -> Export:
     text, format_losses = format_ion(contacts, plan.nodes)
     plan_losses = list(dict.fromkeys(plan_losses + format_losses))
 
+    files: dict[str, str] = {}
+    lifetime_paths = {}  # by the identity of a flow
+    for index, flow in enumerate(plan.flows):
+        if lifetimes := format_lifetimes(flow):
+            lifetime_paths[id(flow)] = path = f"lifetimes/{index}.txt"
+            files[path] = lifetimes
+
     def get_flow_columns(flow: Flow) -> dict[str, object]:
         return {
             "source_directory": f"node{plan.nodes[flow.source.node].number}",
             "destination_directory": f"node{plan.nodes[flow.destination.node].number}",
             "class_of_service": f"0.{flow.priority}",  # no custody
+            "lifetimes_file": lifetime_paths.get(id(flow), ""),
         }
 
-    files = {
+    files |= {
         "contacts.ionrc": text if plan.has_epoch else f"@ +0\n{text}",
         "refresh_routes.ionrc": _REFRESH_COMMANDS,
         "refresh_routes.sh": _REFRESH_SCRIPT,

@@ -13,10 +13,11 @@ from functools import partial
 from typing import Final
 
 from lighttime.plan.constants import NEVER, SECOND
-from lighttime.plan.model import Plan
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.tuner.export.bundles import BundleMix
 from lighttime.tuner.export.ion_contacts import list_closures
-from lighttime.tuner.export.queue_model import Batch, Hop, HopContact, QueueModel, Route
+from lighttime.tuner.export.ion_lifetimes import compute_lifetime_seconds
+from lighttime.tuner.export.queue_model import Batch, Hop, HopContact, QueueModel, Route, Timing
 
 _MAX_BOOKING_COUNT: Final = 20  # per bundle and node
 _RETRY_DELAY: Final = 5 * SECOND  # after a contact: the route refresh, and the release from limbo
@@ -25,18 +26,22 @@ _RETRY_DELAY: Final = 5 * SECOND  # after a contact: the route refresh, and the 
 class IonRoutingModel(QueueModel):
     """ION's route lists, bookings and limbo."""
 
-    def __init__(self, plan: Plan, bundles: BundleMix) -> None:
-        super().__init__(plan, bundles)
+    def __init__(self, plan: Plan, bundles: BundleMix, timing: Timing) -> None:
+        super().__init__(plan, bundles, timing)
         self._bookings: dict[tuple[int, HopContact, int], float] = defaultdict(float)
         self._route_lists: dict[tuple[int, int], tuple[list[Route], Iterator[Route]]] = {}
         self._limbo: dict[tuple[int, int], deque[Batch]] = defaultdict(deque)  # by node and flow
         for closure in list_closures(plan, bundles):
             hop = self._hops[closure.node][closure.peer]
             hop.contacts[hop.find_index(closure.contact.start)].closure_time = closure.time
+            self._schedule_event(max(0, closure.time), self._route_lists.clear)
         hops = [hop for peers in self._hops.values() for hop in peers.values()]
         for end in {contact.end for hop in hops for contact in hop.contacts}:
             self._schedule_event(end + SECOND, self._route_lists.clear)
             self._schedule_event(end + _RETRY_DELAY, self._release_limbo)
+
+    def _get_exported_lifetimes(self, flow: Flow, sequence_numbers: IntArray) -> IntArray:
+        return compute_lifetime_seconds(flow, sequence_numbers) * SECOND
 
     def _list_routes(self, node: int, hop: Hop, destination: int, now: int) -> Iterator[Route]:
         for contact in hop.contacts[hop.find_index(now) :]:
@@ -46,8 +51,11 @@ class IonRoutingModel(QueueModel):
             yield Route(rest.arrival, (contact, *rest.contacts))
 
     def _project_arrival(self, node: int, route: Route, batch: Batch) -> float:
-        """Return the arrival as in ION's `computePBAT`, or NEVER if `route` is unusable."""
-        first, now = route.contacts[0], self._now
+        """Return the arrival as in ION's `computePBAT`, or NEVER if `route` is unusable.
+
+        ION rounds each time down to a second, and ignores all waits and other nodes' closures.
+        """
+        first, now = route.contacts[0], self._now // SECOND * SECOND
         if first.peer == batch.previous_hop or now >= first.closure_time:
             return NEVER
         hop = self._hops[node][first.peer]
@@ -56,14 +64,18 @@ class IonRoutingModel(QueueModel):
         if current is not first:
             claims -= first.earlier_volume - current.earlier_volume
             claims += max(0, now - current.start) / current.byte_time
-        time = max(now, first.start) + max(0, claims) * first.byte_time
+        time: float = now
         for index, contact in enumerate(route.contacts):
-            time = max(time, contact.start) + batch.size * contact.byte_time
+            time = max(time, contact.start)
+            if not index:
+                time += max(0, claims) * contact.byte_time
+            airtime = batch.size * contact.byte_time
             volume = (contact.end - contact.start) / contact.byte_time
             is_booked = self._bookings.get((node, contact, batch.priority), 0) + batch.size > volume
-            if is_booked or time > min(item.end for item in route.contacts[index:]):
+            end = min(item.end for item in route.contacts[index:])
+            if is_booked or time // SECOND * SECOND + airtime > end:
                 return NEVER
-            time += contact.delay
+            time = (time + airtime) // SECOND * SECOND + contact.delay
         return time if time <= batch.expiry else NEVER
 
     def _book_route(self, node: int, batch: Batch) -> HopContact | None:

@@ -18,15 +18,27 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import PRIORITY_NAMES, SECOND
-from lighttime.plan.model import Plan
+from lighttime.plan.model import Flow, IntArray, Plan
 from lighttime.tuner.export.bundles import BundleMix
 from lighttime.tuner.export.ion_contacts import list_ion_contacts
 from lighttime.tuner.export.next_hops import find_static_routes
 
-PACING_DELAY: Final = SECOND  # at the start of a pass, and for each block
 _HEADER_SIZE: Final = 80
 _OVERHEAD_FACTOR: Final = 1.0625
 _MAX_BATCH_COUNT: Final = 20_000
+
+
+class Timing(NamedTuple):
+    opening_delay: int  # at the start of a pass
+    block_delay: int  # for each block
+
+
+# The programs' waits vary between runs, and a shorter one can also lead to a worse route.
+# ION starts a pass 2 to 3 s late, and a block about 1 s.
+TIMINGS: Final = [
+    Timing(opening * SECOND, block * SECOND)
+    for opening, block in [(1, 1), (0, 0), (1, 2), (2, 1), (3, 2)]
+]
 
 
 @dataclass(eq=False)
@@ -56,7 +68,14 @@ class Batch:
     previous_hop: int = -1
     booking_count: int = 0
     booked_contact: HopContact | None = None
+    last_hop: "Hop | None" = None
     deciding_node: int = -1  # the last one whose routing the trials do not model
+
+    def get_deciding_node(self) -> int:
+        """Return the node that routed this batch or another on its last hop, or -1."""
+        if self.deciding_node < 0 and self.last_hop:
+            return self.last_hop.deciding_node
+        return self.deciding_node
 
 
 @dataclass
@@ -65,6 +84,7 @@ class Hop:
     queues: list[deque[Batch]] = field(default_factory=lambda: [deque() for _ in PRIORITY_NAMES])
     queued_sizes: list[float] = field(default_factory=lambda: [0.0] * len(PRIORITY_NAMES))
     is_active: bool = False  # a transmission is scheduled
+    deciding_node: int = -1  # of the last queued batch that had one
 
     def find_index(self, time: float) -> int:
         """Return the index of the first contact that ends after `time`."""
@@ -77,7 +97,8 @@ class Route(NamedTuple):
 
 
 class QueueModel(ABC):
-    def __init__(self, plan: Plan, bundles: BundleMix) -> None:
+    def __init__(self, plan: Plan, bundles: BundleMix, timing: Timing) -> None:
+        self._block_delay = timing.block_delay
         self._plan, self._static_routes = plan, find_static_routes(plan)
         self._hops: dict[int, dict[int, Hop]] = defaultdict(lambda: defaultdict(Hop))
         self._events: list[tuple[int, int, Callable[[], None]]] = []
@@ -98,7 +119,7 @@ class QueueModel(ABC):
                 byte_time,
                 item.delay,
                 volumes[node, peer],
-                opening_time=item.start + PACING_DELAY * (not is_continuation),
+                opening_time=item.start + timing.opening_delay * (not is_continuation),
                 closure_time=item.end,
                 completion_time=item.end,
             )
@@ -107,6 +128,9 @@ class QueueModel(ABC):
             self._schedule_event(item.end, partial(self._end_contact, node, contact))
         for index, max_size in enumerate(bundles.max_sizes):
             self._submit_flow(index, max_size)
+
+    @abstractmethod
+    def _get_exported_lifetimes(self, flow: Flow, sequence_numbers: IntArray) -> IntArray: ...
 
     @abstractmethod
     def _forward_or_hold(self, node: int, batch: Batch) -> None: ...
@@ -125,8 +149,8 @@ class QueueModel(ABC):
         sample_count = min(submission_count, max_count)
         numbers = np.arange(sample_count) * submission_count // max(1, sample_count)
         columns = flow.get_times, flow.get_sizes, flow.get_lifetimes, flow.get_deadlines
-        for created, size, lifetime, deadline in np.array(
-            [get(numbers) for get in columns]
+        for created, size, lifetime, deadline, exported_lifetime in np.array(
+            [*(get(numbers) for get in columns), self._get_exported_lifetimes(flow, numbers)]
         ).T.tolist():
             full_count, last_size = divmod(size - 1, max_size)
             batch_count = min(full_count, max_count // sample_count)
@@ -138,10 +162,11 @@ class QueueModel(ABC):
                     flow.priority,
                     (part_size + _HEADER_SIZE) * _OVERHEAD_FACTOR,
                     part_count * submission_count / sample_count,
-                    created + lifetime,
+                    max(0, created) + exported_lifetime,
                     created + min(lifetime, deadline),
                 )
-                self._pending.add(batch)
+                if batch.deadline >= 0:  # no route is in time for the other backlog rows
+                    self._pending.add(batch)
                 action = partial(self._receive_batch, flow.source.node, batch, -1)
                 self._schedule_event(max(0, created), action)
 
@@ -170,6 +195,9 @@ class QueueModel(ABC):
 
     def _queue_batch(self, node: int, peer: int, batch: Batch) -> None:
         hop = self._hops[node][peer]
+        batch.deciding_node, batch.last_hop = batch.get_deciding_node(), hop
+        if batch.deciding_node >= 0:
+            hop.deciding_node = batch.deciding_node
         hop.queues[batch.priority].append(batch)
         hop.queued_sizes[batch.priority] += batch.size * batch.count
         if not hop.is_active:
@@ -202,11 +230,13 @@ class QueueModel(ABC):
             hop.queued_sizes[batch.priority] -= batch.size * batch.count
             time = self._now + batch.size * batch.count * contact.byte_time
             action = partial(self._receive_batch, contact.peer, batch, node)
-            self._schedule_event(time + PACING_DELAY + contact.delay, action)
+            self._schedule_event(time + self._block_delay + contact.delay, action)
         self._schedule_event(time, partial(self._transmit_batch, node, hop))
 
     def count_misses(self, deadline: float) -> Counter[tuple[int, int]]:
-        """Return the late or lost bundles that have a `deciding_node`, by flow index and that node.
+        """Return the late or lost bundles that have a deciding node, by flow index and that node.
+
+        The others share no hop with such a bundle, so the trials are valid for them.
 
         Raises:
             TimeoutError: `time.monotonic()` passed `deadline`.
@@ -218,6 +248,6 @@ class QueueModel(ABC):
             action()
         misses: Counter[tuple[int, int]] = Counter()
         for batch in self._pending:
-            if batch.deciding_node >= 0:
-                misses[batch.flow_index, batch.deciding_node] += round(batch.count)
+            if (node := batch.get_deciding_node()) >= 0:
+                misses[batch.flow_index, node] += round(batch.count)
         return misses
