@@ -13,7 +13,9 @@ A launcher that was paused inside a download, an export or the audit still wrote
 evidence. It now opens the directory once, checks the run through that descriptor, and writes below `/proc/self/fd/N`, as do its
 audit workers, every update of `run.json`, and the downloads of `recv` and `extract`. Messages name the user's path.
 
-Deployment and the requests to a local supervisor still use the path, directly after a check of the run.
+The creation of a run and its deployment had the same fault: they overwrote the new run's `run.json`, input or endpoints, or started a
+supervisor there. They and the requests to a local host now use the descriptor too. A supervisor and its nodes get the directory's
+resolved path.
 
 **Cost.** One `open` per poll.
 

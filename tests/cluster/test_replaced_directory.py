@@ -6,9 +6,10 @@ import msgspec
 import pytest
 
 from lighttime.analysis.audit import run_directory as run_audit
-from lighttime.cluster.launch import in_process_run, launcher
+from lighttime.cluster.launch import in_process_run, launcher, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.local import results
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
@@ -30,6 +31,9 @@ def read_tree(directory):
 @pytest.mark.parametrize(
     ("owner", "name"),
     [
+        (LocalHost, "install_assignment"),
+        (provisioning, "_write_endpoints"),
+        (LocalHost, "start_nodes"),
         (messages, "receive_files"),
         (results, "export_results"),
         (in_process_run, "export_ledgers"),
@@ -65,6 +69,25 @@ def test_launcher_writes_nothing_into_a_replaced_directory(
         assert "holds run" in str(error.value)
         Launcher(previous_directory, on_warning=print).resume_run()
         assert not read_summary(previous_directory)["violations"]
+
+
+@pytest.mark.parametrize("name", ["save_run_config", "write_record"])
+def test_creation_of_a_run_writes_nothing_into_a_replaced_directory(tmp_path, monkeypatch, name):
+    directory, operation, expected = tmp_path / "run", getattr(provisioning, name), {}
+    run_config = build_run_config(SCENARIO, payload_mode="virtual")
+
+    def run_after_replacement(*arguments):
+        monkeypatch.setattr(provisioning, name, operation)
+        directory.rename(tmp_path / "previous")
+        Launcher(directory).start_run(run_config, in_process=True)
+        expected.update(read_tree(directory))
+        return operation(*arguments)
+
+    monkeypatch.setattr(provisioning, name, run_after_replacement)
+    other_config = build_run_config(SCENARIO, payload_mode="real")
+    with pytest.raises(InputError, match="holds run"):
+        Launcher(directory).start_run(other_config, in_process=True)
+    assert read_tree(directory) == expected
 
 
 def test_worker_processes_read_a_pinned_directory(tmp_path, monkeypatch):

@@ -38,7 +38,8 @@ def list_entries(root, path):
 
 
 def test_new_ancestors_of_a_run_directory_are_synced(tmp_path, synced_entries):
-    claim_run_directory(tmp_path / "runs/week/first")
+    with ExitStack() as resources:
+        claim_run_directory(resources, tmp_path / "runs/week/first")
     assert list_entries(tmp_path, tmp_path / "runs/week/first") <= synced_entries
 
 

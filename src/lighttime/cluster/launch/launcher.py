@@ -109,7 +109,7 @@ class Launcher:
             self._create_run_directory(resources, run_config, manifest)
             del run_config, model  # hundreds of megabytes, which the run reads from its directory
             release_free_memory()
-            self._complete_run(resources, lambda manifest: manifest)
+            self._complete_run(resources, lambda _, manifest: manifest)
 
     def resume_run(self, hosts_file: HostsFile | None = None, run_id: str | None = None) -> None:
         """Restart what has died. Nodes of hosts that `hosts_file` omits move to the others.
@@ -141,9 +141,9 @@ class Launcher:
         self, resources: contextlib.ExitStack, run_config: RunConfig, manifest: Manifest
     ) -> None:
         self._run_id = manifest.layout.run_id
-        provisioning.claim_run_directory(self.run_directory)
-        self._announce_launcher(resources)
-        provisioning.write_run_files(self.run_directory, run_config, manifest)
+        directory = provisioning.claim_run_directory(resources, self.run_directory)
+        self._announce_launcher(resources, directory)
+        provisioning.write_run_files(directory, run_config, manifest)
 
     def _recover_run_directory(
         self, resources: contextlib.ExitStack, hosts_file: HostsFile | None, run_id: str | None
@@ -174,14 +174,14 @@ class Launcher:
         self.start_time = time.monotonic() - max(0, time.time() - manifest.origin.start_time)
         with contextlib.ExitStack() as resources:
 
-            def renew_manifest(manifest: Manifest) -> Manifest:
+            def renew_manifest(directory: Path, manifest: Manifest) -> Manifest:
                 if manifest.layout.hosts:
                     hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
                     key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
                     provisioning.hold_daemons(resources, hosts, key)
-                return provisioning.renew_epoch(self.run_directory, manifest, hosts_file)
+                return provisioning.renew_epoch(directory, manifest, hosts_file)
 
-            self._announce_launcher(resources)
+            self._announce_launcher(resources, self.run_directory)
             self._complete_run(resources, renew_manifest)
 
     @property
@@ -193,12 +193,12 @@ class Launcher:
         """From any thread, make a running `start_run` end the run at its current plan time."""
         self._stop_requested.set()
 
-    def _announce_launcher(self, resources: contextlib.ExitStack) -> None:
-        path = get_lock_path(self.run_directory, "launcher")
+    def _announce_launcher(self, resources: contextlib.ExitStack, directory: Path) -> None:
+        path = get_lock_path(directory, "launcher")
         resources.enter_context(hold_file_lock(path, shared=True))
 
     def _complete_run(
-        self, resources: contextlib.ExitStack, renew_manifest: Callable[[Manifest], Manifest]
+        self, resources: contextlib.ExitStack, renew_manifest: Callable[[Path, Manifest], Manifest]
     ) -> None:
         monitor = None
         directory, manifest = resources.enter_context(open_run(self.run_directory, self._run_id))
@@ -208,7 +208,7 @@ class Launcher:
             elif not manifest.is_audited:
                 deployment = self._deploy_run(directory, renew_manifest)
                 monitor = Monitor(
-                    self.run_directory, deployment, self._stop_requested, self.on_status
+                    self.run_directory, deployment, self._stop_requested, self.on_status, directory
                 )
                 resources.callback(lambda: monitor.deployment.close())
                 monitor.watch_run()
@@ -222,29 +222,29 @@ class Launcher:
             monitor.deployment.remove_run()
 
     def _deploy_run(
-        self, directory: Path, renew_manifest: Callable[[Manifest], Manifest]
+        self, directory: Path, renew_manifest: Callable[[Path, Manifest], Manifest]
     ) -> Deployment:
-        with hold_file_lock(get_lock_path(self.run_directory, "deployment")):
+        with hold_file_lock(get_lock_path(directory, "deployment")):
             manifest = self._read_manifest()
             damage = ""
             if manifest.closed_nodes:
                 damage = describe_result_damage(self.run_directory, manifest.layout)
             is_deployable = bool(damage) or not manifest.closed_nodes
             try:
-                manifest = renew_manifest(manifest) if is_deployable else manifest
+                manifest = renew_manifest(directory, manifest) if is_deployable else manifest
             except InputError:
                 if not self._stop_requested.is_set():
                     raise
                 is_deployable = False  # a stop still reaches the hosts that answer
             if damage and is_deployable:
                 self.on_warning(f"{damage}; collecting the results again")
-                with hold_file_lock(get_lock_path(self.run_directory, "audit")):
+                with hold_file_lock(get_lock_path(directory, "audit")):
                     manifest = update_manifest(
                         self.run_directory, run_id=self._run_id, closed_nodes=[], is_audited=False
                     )
-            deployment = Deployment.open(self.run_directory, manifest, self.spare_supervisor)
+            deployment = Deployment.open(directory, manifest, self.spare_supervisor)
             if is_deployable:
-                provisioning.deploy_run(self.run_directory, manifest, deployment)
+                provisioning.deploy_run(self.run_directory, directory, manifest, deployment)
                 if isinstance(host := deployment.hosts[0], LocalHost) and not manifest.layout.speed:
                     host.follow_stores(directory)
             return deployment

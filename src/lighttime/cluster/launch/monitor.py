@@ -59,9 +59,11 @@ class Monitor:
         deployment: Deployment,
         stop_requested: Event,
         on_status: StatusCallback,
+        pinned_directory: Path | None = None,
     ) -> None:
         self.deployment = deployment
         self._run_directory = run_directory
+        self._host_directory = pinned_directory or run_directory
         self._run_id = deployment.layout.run_id
         self._stop_requested = stop_requested
         self._on_status = on_status
@@ -103,7 +105,7 @@ class Monitor:
         layout = manifest.layout
         if layout.epoch != self.deployment.layout.epoch:
             self.deployment.close()
-            self.deployment = Deployment.open(self._run_directory, manifest)
+            self.deployment = Deployment.open(self._host_directory, manifest)
         if manifest.closed_nodes:
             return True
         is_inspected = self._is_stalled()

@@ -35,6 +35,7 @@ from lighttime.cluster.placement.nodes import place_nodes
 from lighttime.cluster.remote.bootstrap import reach_daemons
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
+from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
@@ -142,13 +143,15 @@ def check_run_directory(run_directory: Path) -> None:
         raise InputError(f"{run_directory}: exists and is not an empty directory")
 
 
-def claim_run_directory(run_directory: Path) -> None:
-    """Create `run_directory`. Of several concurrent calls, one succeeds."""
+def claim_run_directory(resources: contextlib.ExitStack, run_directory: Path) -> Path:
+    """Create and pin `run_directory`. Of several concurrent calls, one succeeds."""
     try:
         create_directory(run_directory)
-        (run_directory / CONTROL_DIRECTORY_NAME).mkdir()
+        directory = resources.enter_context(pin_directory(run_directory))
+        (directory / CONTROL_DIRECTORY_NAME).mkdir()
     except OSError as error:
         raise InputError(f"{run_directory}: cannot create a run here: {error.strerror}") from error
+    return directory
 
 
 def write_run_files(run_directory: Path, run_config: RunConfig, manifest: Manifest) -> None:
@@ -246,8 +249,13 @@ def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deploy
     return plan_epoch(layout, hosts, inventories, record)
 
 
-def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) -> None:
-    """Start whatever part of the manifest's epoch does not run."""
+def deploy_run(
+    run_directory: Path, directory: Path, manifest: Manifest, deployment: Deployment
+) -> None:
+    """Start whatever part of the manifest's epoch does not run.
+
+    `directory` is the result of `open_run(run_directory)`.
+    """
     hosts = [HostEntry(*host.get_identity()) for host in manifest.layout.hosts]
     layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
 
@@ -255,7 +263,7 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
         if isinstance(host, RemoteHost) and (
             host.get_status().epoch < 0 or _has_damaged_input(host)
         ):
-            host.upload_input(run_directory / "input")
+            host.upload_input(directory / "input")
         host.install_assignment(Assignment(layout, index, manifest.origin))
         if manifest.is_stopping:
             host.stop_nodes(has_finished=manifest.has_finished)
@@ -264,7 +272,7 @@ def deploy_run(run_directory: Path, manifest: Manifest, deployment: Deployment) 
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
         deployment.map_hosts(install_assignment)
         update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
-        _write_endpoints(run_directory, manifest)
+        _write_endpoints(directory, manifest)
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error

@@ -135,7 +135,7 @@ class LocalHost:
             for directory in (state.control_directory, state.log_directory):
                 directory.mkdir(exist_ok=True)
             sync_tree(state.input_directory)
-            sync_path(state.directory.parent)
+            sync_path(state.directory / "..")
             write_record(state.assignment_path, assignment)
 
     def start_nodes(self) -> None:
@@ -162,7 +162,8 @@ class LocalHost:
             ):
                 self._supervisor = self._spare_supervisor or spawn_supervisor()
                 self._spare_supervisor = None
-                request = SupervisorRequest(os.fsencode(state.directory), state.run_id, self._key)
+                directory = os.fsencode(state.directory.resolve())  # it may be below /proc/self
+                request = SupervisorRequest(directory, state.run_id, self._key)
                 assert self._supervisor.stdin is not None
                 with contextlib.suppress(BrokenPipeError), self._supervisor.stdin as pipe:
                     pipe.write(msgspec.msgpack.encode(request))
@@ -177,11 +178,13 @@ class LocalHost:
         with self.lock, hold_file_lock(state.startup_lock_path):
             assignment = state.read_assignment()
             if not (assignment and assignment.layout.epoch == epoch and state.active_path.exists()):
-                raise RunError(f"{state.directory} is not active in epoch {epoch}")
+                raise RunError(f"{state.directory.resolve()} is not active in epoch {epoch}")
             if state.read_served_epoch() == epoch:
                 return
             if any(node.phase < min_phase for node in state.read_statuses(assignment.get_nodes())):
-                raise RunError(f"a node in {state.directory} has restarted in epoch {epoch}")
+                raise RunError(
+                    f"a node in {state.directory.resolve()} has restarted in epoch {epoch}"
+                )
             write_record(state.served_path, epoch)
 
     def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
