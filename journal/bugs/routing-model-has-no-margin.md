@@ -18,4 +18,7 @@
   the plan passed with three fewer submissions, and ION lost one in one of two runs.
 - **Cost:** Status 3 for some plans within seconds of their capacity that ION would deliver. The
   models take five times as long.
+- **Limit:** The timings are a sample, not a bound. Of 14 random plans at the limit of status 0, ION
+  delivered everything on 12 at speed 5. On two it lost data while its machine lagged by 3 and 7 s
+  of plan time; those plans delivered everything in two more runs each.
 - **Test:** `test_queue_that_ends_with_the_next_hops_last_pass_fails`.
