@@ -80,7 +80,7 @@ def test_clock_without_colons_beside_a_date_is_refused(tmp_path, interval):
         load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
 
 
-@pytest.mark.parametrize("days", [(30, 31, 1), (20, 27, 3, 10), (1, 16, 31, 1)])
+@pytest.mark.parametrize("days", [(30, 31, 1), (20, 27, 3, 10), (30, 1, 30, 1), (1, 16, 31, 1)])
 def test_days_of_two_months_are_refused(tmp_path, days):
     with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
         load_plan_text(tmp_path, format_day_plan("day", days))
@@ -90,9 +90,12 @@ def format_link_plan(rows):
     return "\n".join([f"day,{PLAN_TITLES}", *(f"{row},10:00,11:00,8,1" for row in rows)])
 
 
-def test_days_of_two_months_on_separate_links_are_refused(tmp_path):
+@pytest.mark.parametrize(
+    "rows", [["30,a,b", "31,b,c", "1,c,a"], ["10,a,b", "25,b,a", "9,a,b", "24,b,a"]]
+)
+def test_days_of_two_months_on_separate_links_are_refused(tmp_path, rows):
     with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
-        load_plan_text(tmp_path, format_link_plan(["30,a,b", "31,b,c", "1,c,a"]))
+        load_plan_text(tmp_path, format_link_plan(rows))
 
 
 def test_each_link_may_start_at_an_earlier_day(tmp_path):
@@ -170,6 +173,7 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
                 "Times are Pacific",
                 "Schedule in PST",
                 "Pass times for HST",
+                "Times in JST (UTC)+9",
                 "Pass times for PST (add 8 h for UTC)",
                 "Pass times for DSS-14 PST (UTC-8)",
                 "Pass schedule (UTC+9)",
@@ -199,6 +203,7 @@ def test_other_time_zone_is_refused(tmp_path, text):
                 "All times in ISO 8601",
                 "Pass times for DSS-14 (DRAFT)",
                 "Pass times for HST (UTC)",
+                "Pass times for HST in UTC",
                 "Pass times for JWST, all UTC",
                 "Contact times: JWST (UTC)",
                 "Light times in seconds",

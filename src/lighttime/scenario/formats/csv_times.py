@@ -50,15 +50,17 @@ def _infer_day_first(table: CsvTable) -> bool | None:
 def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
     """Return whether the numbers `days`, in row order, may continue in the next year or month.
 
-    Rows with other `labels`, such as those of the next link, may return to an earlier day.
+    The first row with new `labels`, such as that of the next link, may return to an earlier day.
     """
     if days.max() > 31:
         return bool(np.diff(np.unique(days)).max(initial=0) > 183)
     day = pl.col("day_number")
     follows_all_rows = day.cum_max(reverse=True) < day.cum_min().shift()
     has_fallen = day.diff() < -15
-    has_group_fallen = has_fallen.over(labels) if labels else has_fallen
-    is_restart = has_group_fallen | (has_fallen & follows_all_rows)
+    is_restart = has_fallen
+    if labels:
+        is_next_group = pl.struct(labels).is_first_distinct() & ~follows_all_rows
+        is_restart = has_fallen.over(labels) | (has_fallen & ~is_next_group)
     return bool(rows.with_columns(day_number=days).select(is_restart.any()).item())
 
 

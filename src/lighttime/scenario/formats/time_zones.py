@@ -12,7 +12,7 @@ ZONE_NAME: Final = (
 )
 _UTC: Final = rf"(?:{UTC_FORMATS}|z|(?:coordinated )?universal|greenwich|0+)\b(?!{_OFFSET})"
 # A name before this is that of a spacecraft, as in "HST (UTC)".
-_UTC_SUFFIX: Final = r" \(UTC\)|, (?:all |in )?UTC\W*$"
+_UTC_SUFFIX: Final = rf"(?i: \(UTC\)(?!{_OFFSET})|(?:,|, all|,? in) UTC\W*$)"
 _UNIT: Final = rf"(?:{'|'.join(TIME_UNITS)}|h+:mm|yyyy|unix)\b"
 MONTH: Final = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\b"
 # These state the zone of the times: a name, or anything but UTC where one is expected.
