@@ -1,11 +1,16 @@
 """A parallel link that is slow, distant, lossy or failed does not cost what another delivers."""
 
+from dataclasses import replace
+
 import pytest
 
+from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
+from lighttime.plan.model import Policy
 from tests.protocol.test_stalls import DAY_S, get_last_delivery_time, replay_audited
-from tests.support.scenarios import both_ways, make_flow
+from tests.support.records import RecordedRun
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 
 def test_normal_data_uses_the_link_beside_an_expedited_block():
@@ -191,3 +196,43 @@ def test_link_choice_leaves_time_for_later_hops():
     ]
     flow = make_flow("a", "c", count=20, size=1_000_000, interval=50, lifetime=270)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 17
+
+
+def replay_with_link_policy(contacts, flows, link_type):
+    """Return the audited run in which the first flow may use only `link_type`."""
+    run_config = make_run_config(contacts, flows, payload_mode="virtual")
+    plan, flow = run_config.plan, run_config.plan.flows[0]
+    link_mask = 1 << plan.link_types.index(link_type)
+    policy = Policy(flow.source.node, flow.source, flow.destination, link_mask)
+    run = RecordedRun(replace(run_config, plan=replace(plan, policies=[policy])))
+    assert audit_ledgers(run.run_config, run.ledgers).violations == []
+    return run
+
+
+@LOSES_DATA
+@pytest.mark.parametrize(("loss", "slow_rate"), [(0.001, 2000), (0.0002, 8000)])
+def test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link(loss, slow_rate):
+    contacts = [
+        ("a", "b", 0, 1800, 256_000, 600, loss, "ka"),
+        ("a", "b", 0, 1800, slow_rate, 600, 0, "x"),
+        ("b", "a", 0, 3600, 2000, 600, 0, "x"),
+    ]
+    timing = {"count": 29, "interval": 60, "lifetime": 1500}
+    flows = [
+        make_flow("a", "b", count=100, size=250_000, interval=12.5, priority=BULK),
+        make_flow("a", "b", size=13_500 * slow_rate // 2000, priority=EXPEDITED, **timing),
+    ]
+    run = replay_with_link_policy(contacts, flows, "ka")
+    assert run.sum_field(schema.DELIVER, stream=0) >= 90
+
+
+@LOSES_DATA
+def test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link():
+    contacts = both_ways("a", "b", 0, 1500, 2000, 60, 0, "ka")
+    contacts.append(("a", "b", 0, 1500, 2000, 60, 0.01, "x"))
+    timing = {"count": 120, "interval": 10}
+    flows = [
+        make_flow("a", "b", size=1328, lifetime=320, **timing),
+        make_flow("a", "b", size=2656, lifetime=120, priority=EXPEDITED, **timing),
+    ]
+    assert replay_with_link_policy(contacts, flows, "ka").sum_field(schema.DELIVER) >= 220
