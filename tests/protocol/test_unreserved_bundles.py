@@ -7,8 +7,6 @@ from lighttime.plan.constants import BULK, EXPEDITED, NORMAL
 from tests.support.records import RecordedRun
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
-pytestmark = pytest.mark.xfail(strict=True, reason="journal/bugs/reserved-storage-blocks-relay.md")
-
 PRIORITY_PAIRS = [(EXPEDITED, BULK), (NORMAL, NORMAL), (BULK, NORMAL)]
 DIRECT_CONTACTS = both_ways("rover", "earth", 5500, 5600, 2_000_000, 1)
 DIRECT_OUTAGE = [

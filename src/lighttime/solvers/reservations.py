@@ -45,8 +45,7 @@ def build_reservation_table(
     """Return "reservations" if the cheapest routes conflict and other paths fit the submissions.
 
     Its fields are node, stream, sequence number, earlier hops, next hop, release time, start of
-    the airtime, end of the contact, and arrival at the destination. "reserved_storage" comes with
-    it, and has the same first four fields, then the start, end and charge of a node's copy.
+    the airtime, end of the contact, and arrival at the destination.
     """
     if search.windows.shape[1] > _MAX_WINDOW_COUNT or plan.policies:
         return {}
@@ -87,7 +86,7 @@ def build_reservation_table(
     if not best or not best[1]:
         return {}
     _reserve_spanning_paths(*best, submissions)
-    return {"reservations": _tabulate_paths(*best), "reserved_storage": _tabulate_storage(best[1])}
+    return {"reservations": _tabulate_paths(*best)}
 
 
 def _reserve_spanning_paths(
@@ -192,15 +191,4 @@ def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:
             key = transfer.sender, item.stream, item.sequence, depth
             times = time, transfer.start, transfer.contact_end, path[-1].arrival
             rows.append((*key, transfer.receiver, *times))
-    return np.array(sorted(rows), dtype=np.int64).T.copy()
-
-
-def _tabulate_storage(paths: _Paths) -> IntArray:
-    rows = []
-    for item, path in paths.items():
-        nodes = [item.source, *(transfer.receiver for transfer in path)]
-        starts = [item.time, *(transfer.first_departure for transfer in path)]
-        ends = [*(transfer.signal_time for transfer in path), path[-1].arrival]
-        for depth, (node, start, end) in enumerate(zip(nodes, starts, ends, strict=True)):
-            rows.append((node, item.stream, item.sequence, depth, start, end, item.charge))
     return np.array(sorted(rows), dtype=np.int64).T.copy()

@@ -12,9 +12,8 @@ from lighttime.protocol.custody.classes import (
     get_storage_class,
     is_expedited_class,
 )
-from lighttime.protocol.custody.forecast import MIN_PERIOD, TrafficForecast, measure_longest_gap
+from lighttime.protocol.custody.forecast import MIN_PERIOD, TrafficForecast
 from lighttime.protocol.custody.requests import RequestTable
-from lighttime.protocol.custody.reserved_storage import ReservedStorage
 from lighttime.protocol.custody.storage_status import CreditRequest
 from lighttime.protocol.timers import CallbackTimer
 
@@ -92,11 +91,9 @@ class StorageDivision:
         self._firm_needs: dict[int, int] = {}  # of the traffic that cannot wait elsewhere
         self._forecast_time = 0  # when those two are next due
         self.forecast = self._load_forecast(tables)
-        self.reserved = self._load_reserved_storage(tables)
 
     def apply_plan_update(self, tables: dict[str, IntArray]) -> None:
         self.forecast = self._load_forecast(tables)
-        self.reserved = self._load_reserved_storage(tables)
         self._division_time = self._forecast_time = 0
 
     def is_scarce(self, added_size: int = 0) -> bool:
@@ -209,14 +206,6 @@ class StorageDivision:
         )
         apply_forecast(budget, forecast)
         return forecast
-
-    def _load_reserved_storage(self, tables: dict[str, IntArray]) -> ReservedStorage | None:
-        plan, node = self._context.plan, self._context.node
-        table = tables.get("reserved_storage")
-        if table is None or self._budget.capacity >= UNLIMITED or node not in table[0]:
-            return None
-        gaps = [measure_longest_gap(plan, (link,)) for link in plan.get_outbound_links(node)]
-        return ReservedStorage(table, node, max([MIN_PERIOD, *gaps]))
 
     def _estimate_needs(self) -> None:
         now = self._context.now

@@ -99,7 +99,7 @@ class TrafficForecast:
                 for links, peers in ((inbound, load.previous_hops), (outbound, load.next_hops)):
                     key = tuple([link for peer in sorted(peers) for link in links[peer]])
                     if key not in gaps:
-                        gaps[key] = measure_longest_gap(self._plan, key)
+                        gaps[key] = _measure_longest_gap(self._plan, key)
                     load.period = max(load.period, gaps[key])
                 self._period = max(self._period, load.period)
         return self._period
@@ -140,7 +140,7 @@ class TrafficForecast:
                 self.peer_classes.setdefault(previous_hop, set()).add(key)
 
 
-def measure_longest_gap(plan: Plan, links: tuple[int, ...]) -> int:
+def _measure_longest_gap(plan: Plan, links: tuple[int, ...]) -> int:
     """Return the longest time in which none of `links` has a contact, plus a round trip."""
     contacts = plan.contacts
     ranges = [np.arange(contacts.offsets[link], contacts.offsets[link + 1]) for link in links]

@@ -175,17 +175,8 @@ class BlockReception:
             return 0
         if self._sender.may_use_headroom(holding, first):
             return min(end - first, services.custodian.budget.get_free_size() // holding.charge)
-        count, reserved, context = end - first, services.division.reserved, services.context
-        if reserved is not None and holding.destination != context.node:
-            kept_size = reserved.measure_kept_size(holding.stream, first, end, context.now)
-            if kept_size:
-                budget = services.custodian.budget
-                space = budget.shared_limit - budget.get_stored_size() - kept_size
-                # A class that holds nothing keeps its floor, which prevents deadlocks.
-                min_count = 0 if budget.class_usage.get(holding.storage_class, 0) else 1
-                count = min(count, max(min_count, space // holding.charge))
         return services.division.count_admissible(
-            self._peer, holding.traffic_class, holding.charge, count
+            self._peer, holding.traffic_class, holding.charge, end - first
         )
 
     def _store_admissible(self, part: BlockPart, first: int, end: int) -> None:
@@ -204,8 +195,6 @@ class BlockReception:
             services.custodian.store_range(bundle_range, part.custody_offset + first)
             self._signals.add_disposition(part.custody_offset + first, count, True)
             services.division.record_arrival(peer, holding.traffic_class, bundle_range.get_charge())
-            if (reserved := services.division.reserved) is not None:
-                reserved.record_arrival(holding.stream, first, first + count, holding.charge)
             self._sender.has_declined_fragment = False
             if self._sender.is_evicting():
                 # The route of an evicted bundle usually leads back through its previous hop.
