@@ -10,8 +10,6 @@ from lighttime.plan.constants import EXPEDITED
 from lighttime.scenario.run_config_files import load_run_config, save_run_config
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
-pytestmark = pytest.mark.xfail(strict=True, reason="journal/bugs/fragment-overhead.md")
-
 LONG_PASS = both_ways("a", "b", 1000, 2000)
 SHORT_PASSES = [
     contact for start in range(100, 2000, 100) for contact in both_ways("a", "b", start, start + 1)

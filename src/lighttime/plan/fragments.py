@@ -141,7 +141,8 @@ def choose_fragment_size(
     )
     route_limit = min(route_limit, revised_limit)
     source_capacity = plan.nodes[source].bundle_capacity
-    if source != destination and size < source_capacity < 2 * size:
+    is_over_half = source != destination and size < source_capacity < 2 * size
+    if is_over_half and source in plan.overhead_sources and _has_limited_neighbor(plan, source):
         bundle_size = min(size, _choose_storable_size(plan, max_bundle_size, size, source_capacity))
         if not _fits_extra_fragment(size, bundle_size, source_capacity):
             # Only a neighbor can have space for an exchange. This size takes the least in all.
@@ -152,6 +153,8 @@ def choose_fragment_size(
         return _choose_storable_size(plan, max_bundle_size, size, capacity)
     if _fits_extra_fragment(size, route_limit, capacity):
         return _choose_storable_size(plan, route_limit, size, capacity)
+    if source not in plan.overhead_sources:
+        return _choose_storable_size(plan, max_bundle_size, size, capacity)
     # The endpoints lack space for the route's fragments. Come as close to them as they allow.
     max_size = min(size, _choose_storable_size(plan, max_bundle_size, size, capacity))
     has_extra_space = _fits_extra_fragment(size, max_size, capacity)
@@ -164,6 +167,11 @@ def choose_fragment_size(
     sizes = range(route_limit, max_size)
     fragment_size = min(max_size, route_limit + bisect_left(sizes, True, key=is_storable))
     return fragment_size if fragment_size < size else max_bundle_size
+
+
+def _has_limited_neighbor(plan: Plan, source: int) -> bool:
+    peers = plan.link_destination[plan.link_offsets[source] : plan.link_offsets[source + 1]]
+    return any(plan.nodes[peer].storage_bytes < UNLIMITED for peer in peers.tolist())
 
 
 def _choose_storable_size(plan: Plan, max_bundle_size: int, size: int, capacity: int) -> int:

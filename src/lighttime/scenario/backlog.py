@@ -148,6 +148,17 @@ def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
     return best_plan
 
 
+def choose_backlog_fragments(scenario: Scenario, plan: Plan, settings: Settings) -> Plan:
+    """Return `plan` with the backlog's fragments, and less overhead if a check would refuse it."""
+    candidate = fragment_blocked_backlogs(plan, settings)
+    checks = (check_backlog_storage, check_backlog_deadlock)
+    if not any(check(scenario, candidate, settings) for check in checks):
+        return candidate
+    backlog_sources = {flow.bundle_source.node for flow in plan.flows if flow.is_backlog}
+    sources = tuple(node for node in plan.overhead_sources if node not in backlog_sources)
+    return fragment_blocked_backlogs(replace(plan, overhead_sources=sources), settings)
+
+
 def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
     """Return a problem for each node of a group in which no bundle could ever move or expire."""
     storage = _BacklogStorage(plan, settings)

@@ -19,7 +19,7 @@ from lighttime.scenario.antenna_conflicts import remove_antenna_conflicts
 from lighttime.scenario.backlog import (
     check_backlog_deadlock,
     check_backlog_storage,
-    fragment_blocked_backlogs,
+    choose_backlog_fragments,
 )
 from lighttime.scenario.damage import (
     apply_fault,
@@ -61,7 +61,8 @@ def resolve_plan(
         if lifetime := get_flow_settings(settings, flow).lifetime:
             flow = flow.replace_lifetime(lifetime)
         flows.append(flow.select_period(0, traffic_end))
-    return scale_traffic(replace(plan, nodes=nodes, flows=flows), load)
+    plan = replace(plan, nodes=nodes, flows=flows, overhead_sources=tuple(range(len(nodes))))
+    return scale_traffic(plan, load)
 
 
 def resolve_contacts(scenario: Scenario, seed: int) -> tuple[ContactTable, ContactTable]:
@@ -152,7 +153,7 @@ def build_run_config(
     first_plan = replace(plan, contacts=revisions[0].contacts) if revisions else plan
     first_tables = revisions[0].routing_tables if revisions else routing_tables
     plan = replace(plan, flows=limit_fragment_sizes(first_plan, settings, first_tables))
-    plan = fragment_blocked_backlogs(plan, settings)
+    plan = choose_backlog_fragments(scenario, plan, settings)
     raise_problems(check_traffic_limit(scenario, plan, settings))  # with the routes' fragment sizes
     for revision in revisions[1:]:
         revised_plan = replace(plan, contacts=revision.contacts)
