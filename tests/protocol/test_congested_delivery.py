@@ -4,6 +4,7 @@ import pytest
 
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.emulator.in_process import run_in_process
+from lighttime.plan.constants import BULK
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
@@ -133,3 +134,27 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
         contacts, flows, storage={"relay": storage}, payload_mode="virtual"
     )
     assert run_and_audit(run_config).delivered >= expected
+
+
+@pytest.mark.xfail(strict=True, reason="39 arrive: the reserved last pass has stale credit")
+def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay():
+    """The relay cannot advertise storage between its second downlink and the last pass."""
+    contacts = []
+    for start in range(0, 12_000, 2400):
+        contacts.append(("lander", "orbiter", start, start + 600, 64_000, 240))
+        contacts.append(("orbiter", "lander", start + 700, start + 1300, 300, 240))
+    for start in (3900, 8700, 11_100):
+        contacts.append(("orbiter", "earth", start, start + 600, 256_000, 60))
+        contacts.append(("earth", "orbiter", start, start + 800, 8000, 60))
+    flows = [
+        make_flow("lander", "earth", count=200, size=10_000, interval=0.01, priority=BULK),
+        make_flow("lander", "earth", count=8, size=300_000, interval=0.01),
+    ]
+    run_config = make_run_config(
+        contacts,
+        flows,
+        storage={"orbiter": 2_880_000},
+        faults=[make_fault("lander", "orbiter", 0, 200)],
+        payload_mode="virtual",
+    )
+    assert run_and_audit(run_config).delivered == 208
