@@ -19,6 +19,6 @@
   - Refusing a submission that leaves its source no space for one fragment, in `count_submittable`. That passes the
     test, but a source cannot know how full its neighbor will be. It therefore also refuses, on an empty
     store and for good, submissions that arrive today, such as 186 kB at a 200 kB source.
-- **Cost:** More fragments for such submissions, which leave their source almost no storage.
+- **Cost:** More fragments for such submissions, which leave their source almost no storage. See fragment-overhead.md.
 - **Test:** `test_submission_that_nearly_fills_its_source_passes_a_backlog_for_that_source`.
   `test_neighbors_exchange_submissions_that_nearly_fill_both` is an expected failure.

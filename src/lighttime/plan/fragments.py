@@ -141,20 +141,21 @@ def choose_fragment_size(
     )
     route_limit = min(route_limit, revised_limit)
     source_capacity = plan.nodes[source].bundle_capacity
+    min_size = (
+        -(-size // plan.fragment_count_limits[source]) if plan.fragment_count_limits else size
+    )
     is_over_half = source != destination and size < source_capacity < 2 * size
-    if is_over_half and source in plan.overhead_sources and _has_limited_neighbor(plan, source):
+    if is_over_half and _has_limited_neighbor(plan, source):
         bundle_size = min(size, _choose_storable_size(plan, max_bundle_size, size, source_capacity))
         if not _fits_extra_fragment(size, bundle_size, source_capacity):
             # Only a neighbor can have space for an exchange. This size takes the least in all.
             optimal_size = max(MIN_FRAGMENT_SIZE, isqrt(BUNDLE_STORAGE_OVERHEAD * size))
-            route_limit = min(route_limit, optimal_size)
+            route_limit = min(route_limit, max(optimal_size, min_size))
     capacity = get_endpoint_capacity(plan, source, destination)
     if route_limit >= min(size, max_bundle_size):
         return _choose_storable_size(plan, max_bundle_size, size, capacity)
     if _fits_extra_fragment(size, route_limit, capacity):
         return _choose_storable_size(plan, route_limit, size, capacity)
-    if source not in plan.overhead_sources:
-        return _choose_storable_size(plan, max_bundle_size, size, capacity)
     # The endpoints lack space for the route's fragments. Come as close to them as they allow.
     max_size = min(size, _choose_storable_size(plan, max_bundle_size, size, capacity))
     has_extra_space = _fits_extra_fragment(size, max_size, capacity)
@@ -164,8 +165,8 @@ def choose_fragment_size(
             return _fits_extra_fragment(size, fragment_size, capacity)
         return compute_charge(size, fragment_size) <= capacity
 
-    sizes = range(route_limit, max_size)
-    fragment_size = min(max_size, route_limit + bisect_left(sizes, True, key=is_storable))
+    sizes = range(max(route_limit, min_size), max_size)
+    fragment_size = min(max_size, sizes.start + bisect_left(sizes, True, key=is_storable))
     return fragment_size if fragment_size < size else max_bundle_size
 
 

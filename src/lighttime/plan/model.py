@@ -295,9 +295,9 @@ class Plan:
     epoch_ms: int = 946_771_200_000  # DTN time of plan time 0; the default is 2030-01-01 UTC
     has_epoch: bool = False  # whether the scenario or its plan file states `epoch_ms`
     schedule: Schedule | None = None  # if set, `contacts` is its usable time
-    # The sources whose fragments' overhead may take an endpoint's last free storage. It is saved
-    # with a run, whose backlog was checked with these fragments, and is empty up to release 0.3.0.
-    overhead_sources: tuple[int, ...] = ()
+    # By source, the most fragments of a submission whose overhead may take an endpoint's last free
+    # storage. A run saves them with the backlog that was checked. Empty up to release 0.3.0: all 1.
+    fragment_count_limits: tuple[int, ...] = ()
 
     def get_scheduled_plan(self) -> "Plan":
         """Return this plan with its contacts as scheduled."""

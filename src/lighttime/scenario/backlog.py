@@ -114,7 +114,7 @@ def _count_leading_rows(flows: list[Flow], size: int) -> Counter[str]:
     return counts
 
 
-def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
+def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings) -> Plan:
     """Return `plan` with small fragments for the first rows of backlogs that block each other.
 
     The delivery of those rows frees space for a whole bundle at each node. Until then, one of two
@@ -138,9 +138,9 @@ def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
             for flow in plan.flows
         ]
         candidate = replace(plan, flows=flows)
-        storage = _BacklogStorage(candidate, settings)
-        if min(storage.free_sizes.values()) < 0:
+        if check_backlog_storage(scenario, candidate, settings):
             break
+        storage = _BacklogStorage(candidate, settings)
         ratio = storage.measure_exchange_space(blocked) / (size + BUNDLE_STORAGE_OVERHEAD)
         if ratio > best_ratio:
             best_plan, best_ratio = candidate, ratio
@@ -150,13 +150,26 @@ def fragment_blocked_backlogs(plan: Plan, settings: Settings) -> Plan:
 
 def choose_backlog_fragments(scenario: Scenario, plan: Plan, settings: Settings) -> Plan:
     """Return `plan` with the backlog's fragments, and less overhead if a check would refuse it."""
-    candidate = fragment_blocked_backlogs(plan, settings)
-    checks = (check_backlog_storage, check_backlog_deadlock)
-    if not any(check(scenario, candidate, settings) for check in checks):
-        return candidate
-    backlog_sources = {flow.bundle_source.node for flow in plan.flows if flow.is_backlog}
-    sources = tuple(node for node in plan.overhead_sources if node not in backlog_sources)
-    return fragment_blocked_backlogs(replace(plan, overhead_sources=sources), settings)
+    backlog_flows = [flow for flow in plan.flows if flow.is_backlog]
+    sources = {flow.bundle_source.node for flow in backlog_flows}
+
+    def build_candidate(count: int) -> Plan:
+        limits = tuple(count if node in sources else UNLIMITED for node in range(len(plan.nodes)))
+        return fragment_blocked_backlogs(
+            scenario, replace(plan, fragment_count_limits=limits), settings
+        )
+
+    def is_refused(candidate: Plan) -> bool:
+        checks = (check_backlog_storage, check_backlog_deadlock)
+        return any(check(scenario, candidate, settings) for check in checks)
+
+    candidate = build_candidate(UNLIMITED)
+    if is_refused(candidate):
+        candidate, count = build_candidate(1), 2
+        max_count = max(flow.max_size for flow in backlog_flows) // MIN_FRAGMENT_SIZE
+        while count <= max_count and not is_refused(next_candidate := build_candidate(count)):
+            candidate, count = next_candidate, 2 * count
+    return candidate
 
 
 def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:

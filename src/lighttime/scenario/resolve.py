@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
+from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.fragments import FRAGMENT_LIMITS_TABLE
@@ -61,7 +62,7 @@ def resolve_plan(
         if lifetime := get_flow_settings(settings, flow).lifetime:
             flow = flow.replace_lifetime(lifetime)
         flows.append(flow.select_period(0, traffic_end))
-    plan = replace(plan, nodes=nodes, flows=flows, overhead_sources=tuple(range(len(nodes))))
+    plan = replace(plan, nodes=nodes, flows=flows, fragment_count_limits=(UNLIMITED,) * len(nodes))
     return scale_traffic(plan, load)
 
 

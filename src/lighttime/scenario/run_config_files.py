@@ -54,7 +54,7 @@ class _PlanFields(msgspec.Struct):
     epoch_ms: int
     has_epoch: bool = False
     schedule: Schedule | None = None
-    overhead_sources: tuple[int, ...] = ()
+    fragment_count_limits: tuple[int, ...] = ()
 
     def __post_init__(self) -> None:
         self.has_epoch |= self.epoch_ms != Plan.epoch_ms  # version 1 lacks the field
