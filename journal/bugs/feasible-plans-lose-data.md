@@ -22,5 +22,6 @@
   are expected failures. Small seed 70114, and wide seeds 70101, 70223, 70239, 70311 and 70332,
   lost data at 8896c97 too, and do under `cgr` and `sabr`. The test has two of them as expected failures. In 70114 a block of one segment is
   lost, and its checkpoint timer of about 30 s ends after the contact, although later blocks were reported. The others were not traced.
+  Seed 70223 loses two submissions since ef0a76b, and lost one before.
 - **Cost:** Up to three more searches per plan.
 - **Test:** `tests/verification/test_spanning_reservations.py`, with five expected failures.

@@ -7,7 +7,7 @@
 - **Cause:** A node books at most half of a relay's storage. Only a queue's head could exceed that,
   if it had no other route, and here the head was waiting for a direct pass.
 - **Fix:** Bundles that are left without a route get the idle airtime of the first route that lacked
-  only relay storage.
+  only relay storage, unless [other sources use the relay](relay-share-excess.md).
 - **Failed attempts:** Offering them the earliest unloaded route chose the direct link again.
 - **Cost:** Four of 1,015 random plans deliver less than with dd7be1a. In two, the relay's onward
   passes were then lost without notice. In one, normal data that could not complete took the storage

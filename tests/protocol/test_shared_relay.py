@@ -1,14 +1,11 @@
 """Two sources share a small relay, and one has more data than its share of the storage."""
 
-import pytest
-
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_flow
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/relay-share-excess.md")
 def test_bundles_beyond_one_share_leave_storage_for_another_source():
     contacts = both_ways("large_relay", "earth", 970, 1070, 4800, 600)
     for offset in (0, 10_000):

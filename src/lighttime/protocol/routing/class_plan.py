@@ -334,9 +334,12 @@ class ClassPlan:
         """Let the bundles that have no other route exceed this node's share of a relay's storage.
 
         `_allocate_late` permits that only for the head, which may be waiting for a slower route.
+        The share remains the limit if other nodes' forecast traffic uses a relay of the route.
         """
         route = self.finder.full_relay_route
         if route is None or route.next_hop in self.full_hops:
+            return
+        if any(self._router.is_shared_relay(hop.receiver) for hop in route.hops[:-1]):
             return
         bundle, expiry = self._find_bundle(self._offset)
         route.project_bundle(self._now, bundle.encoded_size, {}, None, 0, 0)
