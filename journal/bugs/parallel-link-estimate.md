@@ -24,9 +24,37 @@
   | This fix against dd7be1a | 119 | 14 | 51% |
 
 - **Open:** Of the 14 below 0.3.0, seven flip with the seed or the link names, and one has bulk that waits for
-  expedited blocks. Two, with a congested next hop, were not traced. Three causes have expected failures:
+  expedited blocks. Two, with a congested next hop, were not traced. Five causes have expected failures:
   - Near saturation, with lifetimes of a few blocks' airtime, a link that waits no longer shortens the queue, and the
     other link then sends bundles that are already too late. No link skips such a bundle.
   - The estimate ends at the neighbor. A loss-free link with a longer delay can make a bundle late on a later hop.
   - An urgent acknowledgement preempts all links, which can then exchange their sessions, so that both are late.
+  - The estimate does not count the bulk that waits for an expedited block. A risk of expiry well above 2% still selects a
+    far slower link: with 6%, 155 bundles arrive, and 186 without that link.
+  - For the same reason, the expected wait for a repair can select it: 20 of 120 bulk bundles arrive, and at least 90 with dd7be1a.
 - **Test:** `tests/protocol/test_parallel_links.py`, `test_lossless_link_is_preferred_and_repeats_nothing`.
+
+## A small risk of expiry selected a far slower link
+
+- **Found by:** an independent tester of aeef7ff, links part: `links6-slow-expedited-link-starves-bulk`.
+- **Symptom:** With an additional loss-free link of 2 kbit/s, 470 of 1,118 bundles arrived. dd7be1a and 0.3.0 delivered all.
+- **Cause:** The estimate above, from 66b5a8e, compared probabilities without a threshold. 1% against 0% gave each expedited
+  block to a link that was 128 times slower, and bulk waited on all links for that airtime.
+- **Fix:** A probability of expiry below 2% counts as 0, so the mean arrival decides.
+- **Failed attempts:** On 769 plans, a threshold of 5%, one that grows with the ratio of the rates, and one that applies only
+  while bulk waits gained less. Two rules for the wait for a repair, while bulk waits, were tried on 570 plans with both priorities.
+  Weighting the airtime eightfold made one better and one worse. Ignoring the wait made four better and one worse, but would
+  let expedited blocks take a lossy link for any saving of airtime. Neither was kept.
+- **Cost:** Up to 2% of the blocks that cannot be repaired in time expire, although a slower link would deliver them.
+  On 2,341 plans with parallel links, which include those that chose the threshold, delivery changed as follows. No audit failed.
+
+  | Comparison | Better by over 5% | Worse by over 5% | Better by over 1% | Worse by over 1% |
+  |---|---|---|---|---|
+  | With against without the threshold | 6 | 3 | 22 | 11 |
+  | Against dd7be1a, without and with it | 110, 110 | 34, 33 | 215, 220 | 94, 85 |
+  | Against 0.3.0, without and with it | 218, 217 | 41, 36 | 406, 408 | 101, 93 |
+
+  Two of the three lose one submission of 10 and four of a flow of 40. The third has a full receiver and three faults, and delivers more normal
+  and less bulk data: 7% of its bytes over six seeds, against 18% before and 10% with 0.3.0. They were not traced further.
+- **Test:** `test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link` and
+  `test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link`.

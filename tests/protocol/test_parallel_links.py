@@ -187,14 +187,17 @@ def test_slow_link_relieves_a_saturated_one_of_part_of_each_block():
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 110
 
 
-@LOSES_DATA
-def test_link_choice_leaves_time_for_later_hops():
+@pytest.mark.parametrize(
+    ("loss", "size", "lifetime"),
+    [(0.0001, 1_000_000, 270), pytest.param(0.001, 50_000, 170, marks=LOSES_DATA)],
+)
+def test_link_choice_leaves_time_for_later_hops(loss, size, lifetime):
     contacts = [
-        ("a", "b", 0, 2000, 256_000, 1, 0.0001, "ka"),
+        ("a", "b", 0, 2000, 256_000, 1, loss, "ka"),
         ("a", "b", 0, 2000, 64_000, 120, 0, "x"),
         *both_ways("b", "c", 0, 2000, 4e6, 60, 0, "x"),
     ]
-    flow = make_flow("a", "c", count=20, size=1_000_000, interval=50, lifetime=270)
+    flow = make_flow("a", "c", count=20, size=size, interval=50, lifetime=lifetime)
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 17
 
 
@@ -209,24 +212,26 @@ def replay_with_link_policy(contacts, flows, link_type):
     return run
 
 
-@LOSES_DATA
-@pytest.mark.parametrize(("loss", "slow_rate"), [(0.001, 2000), (0.0002, 8000)])
+@pytest.mark.parametrize(
+    ("loss", "slow_rate"),
+    [(0.001, 2000), (0.0002, 8000), pytest.param(0.006, 2000, marks=LOSES_DATA)],
+)
 def test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link(loss, slow_rate):
     contacts = [
         ("a", "b", 0, 1800, 256_000, 600, loss, "ka"),
-        ("a", "b", 0, 1800, slow_rate, 600, 0, "x"),
         ("b", "a", 0, 3600, 2000, 600, 0, "x"),
     ]
+    slow_contact = ("a", "b", 0, 1800, slow_rate, 600, 0, "x")
     timing = {"count": 29, "interval": 60, "lifetime": 1500}
     flows = [
-        make_flow("a", "b", count=100, size=250_000, interval=12.5, priority=BULK),
+        make_flow("a", "b", count=250, size=100_000, interval=5, priority=BULK),
         make_flow("a", "b", size=13_500 * slow_rate // 2000, priority=EXPEDITED, **timing),
     ]
-    run = replay_with_link_policy(contacts, flows, "ka")
-    assert run.sum_field(schema.DELIVER, stream=0) >= 90
+    expected_count = replay_with_link_policy(contacts, flows, "ka").sum_field(schema.DELIVER)
+    run = replay_with_link_policy([*contacts, slow_contact], flows, "ka")
+    assert run.sum_field(schema.DELIVER) >= 0.95 * expected_count > 0  # the losses are random
 
 
-@LOSES_DATA
 def test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link():
     contacts = both_ways("a", "b", 0, 1500, 2000, 60, 0, "ka")
     contacts.append(("a", "b", 0, 1500, 2000, 60, 0.01, "x"))
@@ -236,3 +241,15 @@ def test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link():
         make_flow("a", "b", size=2656, lifetime=120, priority=EXPEDITED, **timing),
     ]
     assert replay_with_link_policy(contacts, flows, "ka").sum_field(schema.DELIVER) >= 220
+
+
+@LOSES_DATA
+def test_expected_repair_delay_does_not_make_bulk_wait_for_slow_links():
+    contacts = both_ways("a", "b", 0, 5000, 2000, 600, 0, "x")
+    contacts += [("a", "b", 0, 5000, 2000, 600, 0, "s"), ("a", "b", 0, 5000, 8000, 600, 0.01, "ka")]
+    options = {"count": 120, "size": 14_583, "interval": 33.333}
+    flows = [
+        make_flow("a", "b", lifetime=1400, priority=BULK, **options),
+        make_flow("a", "b", lifetime=3000, priority=EXPEDITED, **options),
+    ]
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER, stream=0) >= 90

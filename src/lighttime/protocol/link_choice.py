@@ -15,6 +15,8 @@ from lighttime.protocol.ltp.transmitter import Transmitter
 
 # A wait of over one segment's airtime must lower the probability of expiry by more than this.
 MIN_WAIT_GAIN: Final = 0.5
+# A lower probability of expiry counts as 0: a slower link's airtime costs other blocks more.
+MIN_EXPIRY_PROBABILITY: Final = 0.02
 MAX_ESTIMATED_ATTEMPTS: Final = 9  # a block's first transmission, and its repairs
 
 
@@ -138,7 +140,7 @@ class LinkChoice:
             if probability <= MAX_RESIDUAL_LOSS:
                 return (0.0 if arrival <= expiry else expiry_probability), mean_arrival
             if arrival <= expiry:
-                expiry_probability = probability
+                expiry_probability = probability if probability >= MIN_EXPIRY_PROBABILITY else 0.0
             repair_time, _ = round_trip.outbound.find_window(
                 round_trip.inbound.find_arrival(arrival)
             )
