@@ -1,9 +1,10 @@
 import pytest
 
-from lighttime.emulator.loss import REFERENCE_SEGMENT_SIZE, PoissonLoss
+from lighttime.emulator.loss import PoissonLoss
 from lighttime.plan.cursor import ContactCursor
 from lighttime.protocol.ltp.layout import Burst, DataFormat, DataTransmission
 from lighttime.protocol.ltp.messages import GREEN_END_OF_BLOCK, Segment
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.ranges import find_present, measure_ranges
 from tests.support.scenarios import make_fault, make_run_config
 

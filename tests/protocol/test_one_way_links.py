@@ -123,3 +123,11 @@ def test_repetitions_do_not_count_against_the_session_limit(max_sessions):
     options = {"settings": [f"ltp.max_sessions={max_sessions}"], "payload_mode": "virtual"}
     run = RecordedRun(make_run_config([("a", "b", 0, 1050, 64_000, 5, 0.001)], flows, **options))
     assert run.sum_field(schema.FORWARD) == 200
+
+
+@pytest.mark.parametrize("segment_size", [32_000, 50_000])
+def test_repetitions_cover_the_higher_loss_of_large_segments(segment_size):
+    flow = make_flow("probe", "earth", count=40, size=256_000, interval=100)
+    settings = [f"ltp.segment_size={segment_size}"]
+    run = replay_one_way([flow], 0.01, settings=settings, payload_mode="virtual")
+    assert run.sum_field(schema.DELIVER) == 40

@@ -5,8 +5,8 @@ from typing import Final
 import numpy as np
 
 from lighttime.analysis.tables import Table
-from lighttime.emulator.loss import REFERENCE_SEGMENT_SIZE
 from lighttime.plan.model import FloatArray
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.scenario.run_config import RunConfig
 
 _MIN_SAMPLE_SIZE: Final = 100  # segments

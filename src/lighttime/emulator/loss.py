@@ -11,9 +11,9 @@ from lighttime.plan.constants import DAY
 from lighttime.plan.cursor import ContactCursor, compute_airtime
 from lighttime.plan.plugins import LOSS_MODELS
 from lighttime.protocol.ltp.layout import Burst
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.ranges import add_range
 
-REFERENCE_SEGMENT_SIZE: Final = 1400
 MAX_CELL_LENGTH: Final = DAY
 _MAX_EVENT_LENGTH: Final = 3650 * DAY  # no plan is longer
 _DRAW_MASK: Final = (1 << 52) - 1

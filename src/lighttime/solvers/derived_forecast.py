@@ -16,7 +16,11 @@ from lighttime.plan.constants import ALL_LINK_TYPES, NEVER, PRIORITY_NAMES, SECO
 from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import FloatArray, IntArray, Plan
 from lighttime.plan.settings import Settings
-from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME, MAX_BLOCK_SIZE
+from lighttime.protocol.ltp.parameters import (
+    MAX_BLOCK_AIRTIME,
+    MAX_BLOCK_SIZE,
+    REFERENCE_SEGMENT_SIZE,
+)
 from lighttime.protocol.numba_kernels import compile_kernel
 
 MAX_BATCHES_PER_FLOW: Final = 2000
@@ -187,13 +191,14 @@ def forecast_traffic(plan: Plan, settings: Settings) -> Forecast:
     gaps = (table.start[1:] - table.end[:-1]) * (table.link[1:] == table.link[:-1])
     np.maximum.at(link_gaps, table.link[1:], gaps)
     block_size = np.minimum(MAX_BLOCK_SIZE, MAX_BLOCK_AIRTIME / _AIRTIME_PER_BYTE * table.rate)
+    unit_size = min(settings.ltp.segment_size, REFERENCE_SEGMENT_SIZE)
     bin_length = plan.end // _TIME_BIN_COUNT + 1
     latency, latency_created, contact_gap, unrouted, changes = _route_batches(
         tuple(column.astype(np.int64) for column in columns),
         np.array(flows, dtype=np.int64).reshape(-1, 3),
         link_masks,
         link_gaps,
-        1 - (1 - table.loss) ** np.ceil(block_size / settings.ltp.segment_size),
+        1 - (1 - table.loss) ** np.ceil(block_size / unit_size),
         _build_batches(plan, settings.max_bundle_size),
         settings.custody_signal_delay,
         bin_length,

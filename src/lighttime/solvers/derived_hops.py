@@ -56,15 +56,17 @@ def derive_hop_values(
     )
     block_airtime = compute_airtime(max(block_size, mean_bundle_size), hop.max_rate)
     segment_count = math.ceil(max(block_size, mean_bundle_size) / ltp.segment_size)
+    parameters = HopParameters(plan, settings, hop.source, hop.destination)
+    loss = parameters.compute_segment_loss(max(block_size, mean_bundle_size), hop.loss)
 
     round_trip = hop.delay + hop.return_delay + 2 * settings.processing_delay
     for rate in (hop.min_rate, hop.return_rate or hop.min_rate):
         round_trip += compute_airtime(2 * ltp.segment_size, rate)
-    round_count = count_attempts(hop.loss, MAX_UNREPAIRED_PROBABILITY / segment_count)
+    round_count = count_attempts(loss, MAX_UNREPAIRED_PROBABILITY / segment_count)
     custody_timeout = max(hop.return_gap, hop.outbound_gap) + settings.custody_signal_delay
     custody_timeout += block_airtime + round_count * (round_trip + 2 * settings.timers.margin)
 
-    exchange_loss = 1 - (1 - hop.loss) * (1 - hop.return_loss)
+    exchange_loss = 1 - (1 - loss) * (1 - hop.return_loss)
     loss_retries = max(MIN_RETRIES, count_attempts(exchange_loss, MAX_CANCEL_PROBABILITY))
     open_airtime = hop.unanswered_airtime + round_count * round_trip
     block_interval = min(block_airtime, max(ltp.aggregation_time, SECOND))

@@ -40,6 +40,7 @@ from lighttime.protocol.ltp.messages import (
     REASON_RETRY_LIMIT,
     Segment,
 )
+from lighttime.protocol.ltp.parameters import MAX_REPETITIONS
 from lighttime.protocol.ltp.retry import Request
 from lighttime.protocol.ltp.send_queue import DataSender
 from lighttime.protocol.ranges import add_range, covers_prefix, find_missing, measure_ranges
@@ -51,9 +52,8 @@ REPETITION_TIMEOUT: Final = 20 * MINUTE
 MAX_REPEATING_SESSIONS: Final = 128
 # Repairs precede new blocks of their priority, which the storage that they reserve could exclude.
 _REPAIR_KEY: Final = -1
-REPETITION_KEY: Final = (
-    4 * NEVER - 2
-)  # after every other block, and before the key of an empty queue
+# After every other block, and before the key of an empty queue. Each repetition adds 1.
+REPETITION_KEY: Final = 4 * NEVER - 2 - MAX_REPETITIONS
 
 
 def choose_first_serial(session: int) -> int:
@@ -229,6 +229,8 @@ class ExportSession(DataSender):
         is_finished = False
         if transmission.sent_count == transmission.count:
             self.pending.pop(0)
+            if self in self._table.repeating:
+                self.key += 1  # the block with the fewest repetitions is next
             for checkpoint in self._checkpoints:
                 if checkpoint.transmission is transmission:
                     checkpoint.answer_delay = transmission.tail.reorder_time

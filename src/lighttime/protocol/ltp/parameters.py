@@ -1,5 +1,6 @@
 """The settings in force on one hop."""
 
+import math
 from typing import Final, TypeVar
 
 from lighttime.plan.constants import SECOND, UNLIMITED
@@ -8,6 +9,7 @@ from lighttime.plan.model import Plan
 from lighttime.plan.overrides import get_hop_settings
 from lighttime.plan.settings import Settings
 
+REFERENCE_SEGMENT_SIZE: Final = 1400  # a contact's loss rate is that of a segment of this size
 MAX_BLOCK_SIZE: Final = 4_000_000
 MAX_BLOCK_AIRTIME: Final = 16 * SECOND
 BLOCKS_PER_STORE: Final = 10
@@ -59,8 +61,16 @@ class HopParameters:
         """Return whether the peer's input buffer keeps a block of `size` bytes."""
         return size <= min(self._max_buffered_size, compute_volume(MAX_BUFFERED_AIRTIME, rate))
 
+    def compute_segment_loss(self, size: int, loss: float) -> float:
+        """Return the loss rate of the segments of `size` bytes, at least the contact's `loss`."""
+        segment_size = min(size, self.segment_size)
+        if segment_size <= REFERENCE_SEGMENT_SIZE:
+            return loss
+        return 1.0 - math.pow(1.0 - loss, segment_size / REFERENCE_SEGMENT_SIZE)
+
     def count_repetitions(self, size: int, loss: float) -> int:
-        """Return how often `size` bytes are sent again without a report, at segment `loss`."""
+        """Return how often `size` bytes are sent again without a report, at a contact's `loss`."""
+        loss = self.compute_segment_loss(size, loss)
         count, missing_count = 0, -(-size // self.segment_size) * loss
         while missing_count > MAX_RESIDUAL_LOSS and count < MAX_REPETITIONS:
             count += 1
@@ -74,7 +84,7 @@ class HopParameters:
         size = min(self._max_block_size, compute_volume(MAX_BLOCK_AIRTIME, rate))
         if can_repair or self.has_partial_custody:
             return size
-        segment_count = MAX_UNREPAIRED_SEGMENTS
         if loss > 0.0:
-            segment_count = min(segment_count, int(MAX_UNREPAIRED_BLOCK_LOSS / loss))
-        return min(size, segment_count * self.segment_size)
+            unit_size = min(self.segment_size, REFERENCE_SEGMENT_SIZE)
+            size = min(size, int(MAX_UNREPAIRED_BLOCK_LOSS / loss) * unit_size)
+        return min(size, MAX_UNREPAIRED_SEGMENTS * self.segment_size)

@@ -6,6 +6,7 @@ from typing import Final
 
 from lighttime.plan.constants import EXPEDITED, HOUR, MAX_SHORT_DELAY, NEVER, SECOND
 from lighttime.protocol.custody.holdings import BundleRange
+from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.graph import END, LINK, MIN_HOP_COST, START, WINDOW_OFFSET
 from lighttime.protocol.routing.holds import DAMPING_DEPTH
@@ -393,7 +394,8 @@ class RouteFinder:
         """
         router = self.router
         windows, index = router.search.windows, hop.window + 1
-        loss_count = router.losses.item(hop.first_row) * size / router.segment_size
+        unit_size = min(router.segment_size, REFERENCE_SEGMENT_SIZE)
+        loss_count = router.losses.item(hop.first_row) * size / unit_size
         if hop.latency <= MAX_SHORT_DELAY or loss_count < _MIN_LOSS_COUNT:
             return hop.end
         if index == router.search.links.item(WINDOW_OFFSET, windows.item(LINK, hop.window) + 1):

@@ -76,9 +76,10 @@ def compute_window_size(plan: Plan, settings: Settings, hop: HopProfile, bundles
     """Return the unacknowledged bytes that keep `hop` busy, with one bundle per LTP session."""
     max_size = int(bundles.sizes.max())
     segment_count = math.ceil(max_size / settings.ltp.segment_size)
-    round_count = count_attempts(hop.loss, 0.5 / segment_count)
-    timeout = HopParameters(plan, settings, hop.source, hop.destination).fixed_timeout
-    airtime = hop.unanswered_airtime + round_count * timeout
+    parameters = HopParameters(plan, settings, hop.source, hop.destination)
+    loss = parameters.compute_segment_loss(max_size, hop.loss)
+    round_count = count_attempts(loss, 0.5 / segment_count)
+    airtime = hop.unanswered_airtime + round_count * parameters.fixed_timeout
     return compute_volume(airtime, hop.max_rate) + 2 * max_size
 
 

@@ -1,0 +1,74 @@
+"""A contact's loss rate is per 1,400 B, so estimates must scale it for larger segments."""
+
+import pytest
+
+from lighttime.ledger import schema
+from lighttime.plan.settings import CustodySettings, LtpSettings, Settings
+from lighttime.protocol.ltp.parameters import HopParameters
+from lighttime.solvers.derived_forecast import forecast_traffic
+from lighttime.solvers.derived_hops import derive_hop_values
+from lighttime.solvers.derived_profiles import build_hop_profiles
+from lighttime.tuner.export.bundles import build_bundle_mix
+from lighttime.tuner.export.model import compute_window_size
+from tests.protocol.test_stalls import replay_audited
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+LARGE_SEGMENTS = Settings(ltp=LtpSettings(50_000))
+SEGMENT_LOSS = 1 - 0.99 ** (50_000 / 1400)  # of `LARGE_SEGMENTS`, at a contact's loss rate of 1%
+
+
+@pytest.mark.parametrize("segment_size", [4000, 50_000])
+def test_unrepairable_block_has_a_planned_loss_of_at_most_five_percent(segment_size):
+    plan = make_scenario([("a", "b", 0, 100, 1e6, 1, 0.01)]).plan
+    custody = CustodySettings(partial_blocks=False)
+    parameters = HopParameters(plan, Settings(ltp=LtpSettings(segment_size), custody=custody), 0, 1)
+    block_size = parameters.get_block_size(10**6, 0.01, can_repair=False)
+    assert 0.04 < 1 - 0.99 ** (block_size / 1400) <= 0.05
+
+
+def test_blocks_share_scarce_airtime_for_their_repetitions():
+    flows = [make_flow("a", "b", count=25, size=64_000, interval=0.01)]
+    contacts = [("a", "b", 0, 2000, 32_000, 1, 0.05)]
+    run = replay_audited(contacts, flows, settings=["ltp.segment_size=8000"])
+    assert run.sum_field(schema.DELIVER) >= 20
+
+
+def test_lossy_hop_without_a_timely_repair_is_avoided():
+    hops = [
+        ("a", "b", 0, 600, 2e6, 0.01),
+        ("b", "c", 900, 1520, 2e6, 300, 0.01),
+        ("b", "c", 6000, 7000, 2e6, 300, 0.001),
+        ("c", "d", 900, 2200, 256_000, 0.01),
+        ("c", "d", 9000, 11_000, 32_000, 0.01),
+        ("a", "d", 4000, 5000, 2e6, 0.01),
+    ]
+    contacts = [contact for hop in hops for contact in both_ways(*hop)]
+    flows = [make_flow("a", "d", count=3, size=1_000_000, lifetime=16_000)]
+    run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"])
+    assert run.select_records(schema.FORWARD, node="b") == []
+    assert run.sum_field(schema.DELIVER) == 3
+
+
+def test_derived_retries_outlast_the_loss_of_a_checkpoint():
+    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01)).plan
+    values = derive_hop_values(plan, LARGE_SEGMENTS, build_hop_profiles(plan)[0], 100_000)
+    assert SEGMENT_LOSS ** values["max_retries"] < 1e-6
+    round_count = values["custody_timeout"] // values["round_trip"]
+    assert values["block_size"] / 50_000 * SEGMENT_LOSS**round_count < 0.01
+
+
+def test_exported_window_covers_the_repair_rounds():
+    flows = [make_flow("a", "b", size=1_000_000)]
+    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
+    hop, bundles = build_hop_profiles(plan)[0], build_bundle_mix(plan, LARGE_SEGMENTS)
+    round_size = HopParameters(plan, LARGE_SEGMENTS, 0, 1).fixed_timeout // 8000
+    round_count = compute_window_size(plan, LARGE_SEGMENTS, hop, bundles) // round_size
+    assert 20 * SEGMENT_LOSS**round_count <= 0.5
+
+
+def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
+    contacts = both_ways("a", "b", 100, 200, 1e6, 60, 0.001)
+    contacts += both_ways("a", "b", 1000, 3000, 1e6, 60, 0.001)
+    plan = make_scenario(contacts, [make_flow("a", "b", count=50, size=100_000)]).plan
+    expected_size = forecast_traffic(plan, Settings()).peak_storage[1]
+    assert forecast_traffic(plan, LARGE_SEGMENTS).peak_storage[1] == pytest.approx(expected_size)
