@@ -23,4 +23,6 @@
     now delays its credit.
   - One plan is worse without this fix too: 290 of 600 against 370, since 57dd1a2.
 - **Cost:** The checkpoint's segment is sent again, and the block's airtime counts as a custody retransmission, not a repair.
+  It caused [lossy-block-cancelled.md](lossy-block-cancelled.md) and
+  [cancelled-blocks-wait-for-full-relay.md](cancelled-blocks-wait-for-full-relay.md).
 - **Test:** `tests/protocol/test_lost_passes.py`.

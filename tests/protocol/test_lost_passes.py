@@ -5,6 +5,7 @@ import pytest
 from lighttime.analysis.audit.in_memory import audit_ledgers
 from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
+from tests.protocol.test_stalls import replay_audited
 from tests.support.records import RecordedRun
 from tests.support.scenarios import make_fault, make_flow, make_run_config
 
@@ -54,3 +55,36 @@ def test_repairs_do_not_wait_behind_blocks_that_their_reservations_exclude():
         seed=496,
     )
     assert RecordedRun(run_config).sum_field(schema.DELIVER) >= 450  # 0.3.0 delivers 514
+
+
+@pytest.mark.parametrize(
+    ("loss", "size", "setting"),
+    [(0.2, 2000, "ltp.segment_size=8000"), (0.1, 20_000, "ltp.checkpoint_interval=1")],
+)
+def test_block_is_repaired_if_the_planned_loss_explains_its_gap(loss, size, setting):
+    contacts = [("a", "b", 0, 4000, 8000, 240, loss), ("b", "a", 0, 4000, 64_000, 240)]
+    flow = make_flow("a", "b", count=1_600_000 // size, size=size, interval=0.01, priority=BULK)
+    runs = [
+        replay_audited(contacts, [flow], storage={"b": storage_size}, settings=[setting])
+        for storage_size in (1_000_000, 10**9)
+    ]
+    assert runs[0].sum_field(schema.DELIVER) >= 0.95 * runs[1].sum_field(schema.DELIVER) > 0
+    assert len(runs[0].select_records(schema.CANCEL)) == len(runs[1].select_records(schema.CANCEL))
+
+
+@pytest.mark.xfail(strict=True, reason="the bundles of cancelled blocks wait for a full relay")
+def test_cancelled_blocks_are_not_routed_to_a_full_relay():
+    contacts = [("b", "e", 15_900, 16_500, 64_000, 60), ("e", "b", 15_900, 16_700, 8000, 60)]
+    contacts += [("c", "e", 19_500, 20_100, 64_000, 60), ("e", "c", 19_500, 20_300, 8000, 60)]
+    for start in (0, 7200, 14_400):
+        contacts.append(("a", "b", start, start + 600, 16_000, 240, 0.001))
+        contacts.append(("b", "a", start + 700, start + 1300, 8000, 240))
+        contacts.append(("a", "c", start + 3600, start + 4200, 16_000, 20, 0.001))
+        contacts.append(("c", "a", start + 3600, start + 4200, 8000, 20))
+    flows = [
+        make_flow("a", "e", count=28, size=64_000, interval=0.01, priority=BULK),
+        make_flow("a", "e", count=11, size=64_000, interval=0.01),
+    ]
+    options = {"nodes": ["a", "e", "b", "c"], "storage": {"b": 1_200_000, "c": 1_200_000}}
+    run = replay_audited(contacts, flows, faults=[make_fault("a", "b", 0, 600)], **options)
+    assert run.sum_field(schema.DELIVER, stream=1) >= 9

@@ -20,6 +20,7 @@ from lighttime.protocol.ltp.messages import (
     REASON_USER,
     Batch,
 )
+from lighttime.protocol.ltp.parameters import MAX_RESIDUAL_LOSS
 from lighttime.protocol.ranges import measure_ranges
 from lighttime.protocol.timers import Timer, round_up
 
@@ -166,7 +167,8 @@ class ImportTable(ImportOwner):
     def _is_block_lost(self, batch: Batch) -> bool:
         """Return whether the first `batch` of a session is a checkpoint whose data was lost.
 
-        Return False if its sender expects no answer, because repetitions may then follow.
+        Return False if the planned loss explains that, or if its sender expects no answer,
+        because repetitions may then follow.
         """
         hop, tail, ranges = self.hop, batch.tail, batch.ranges
         if tail is None or not ranges[0] or ranges[-1] - ranges[0] > hop.parameters.segment_size:
@@ -175,7 +177,11 @@ class ImportTable(ImportOwner):
             return False
         if tail.reorder_time > round_up(hop.parameters.reorder_time, MILLISECOND):
             return False  # the checkpoint has overtaken the data
-        round_trip = hop.round_trip
+        round_trip, parameters = hop.round_trip, hop.parameters
+        loss = round_trip.inbound.find_max_loss(tail.departure - 1)
+        lost_count = -(-ranges[0] // parameters.segment_size)
+        if parameters.compute_segment_loss(ranges[0], loss) ** lost_count > MAX_RESIDUAL_LOSS:
+            return False
         reply_time = round_trip.inbound.find_arrival(tail.departure - 1) + round_trip.turnaround
         return round_trip.outbound.find_arrival(reply_time) < NEVER
 
