@@ -6,7 +6,7 @@
   passed 288 of 480 bundles, which all arrive without quotas.
 - **Cause:** The minimum-cost flow omits the storage of copies that await their custody signal. It therefore plans
   more than a full store can pass, and did not notice a store that only such copies fill.
-- **Fix:** The flow's copies are counted afterwards. If a store is then full, the plan gets reservations if it has under 500
+- **Fix:** The flow's copies are counted afterwards. If they overfill a store, the plan gets reservations if it has under 500
   submissions and all fit, or else the
   linear program, which both model them. The program now also serves under 500 submissions, unless some can expire
   or nearly all could be reserved.
@@ -17,6 +17,8 @@
   - A second flow on the storage that the copies leave: still 288, since bytes that cross a relay within one vertex take no storage.
   - Reservations whenever they apply: a plan of 600 bundles with two damaged passes fell from 370 to 290, and one in which
     a submission got no reservation from 21.3 to 14.5 MB.
+  - Replacing the quotas of few submissions also if no store is overfilled: see [the regression](reservations-replace-feasible-quotas.md).
+    The costs below were measured with that rule.
   - The program for few submissions that can expire: a plan with two lifetimes fell from 200 bundles to 185.
 - **Cost:** Of those 300 plans, 25 deliver more than at dd7be1a and 3 less (100% to 97%, not traced; 86% to 81%, and to 75%). The last two are overloaded,
   and the program leaves traffic at its source that late binding passes. The mean rises from 82.1% to 82.8%.

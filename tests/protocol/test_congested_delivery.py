@@ -136,8 +136,16 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
     assert run_and_audit(run_config).delivered >= expected
 
 
-@pytest.mark.xfail(strict=True, reason="39 arrive: the reserved last pass has stale credit")
-def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay():
+@pytest.mark.parametrize(
+    "bulk_count",
+    [
+        200,
+        pytest.param(
+            10, marks=pytest.mark.xfail(strict=True, reason="9 of 18 arrive: the credit is stale")
+        ),
+    ],
+)
+def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay(bulk_count):
     """The relay cannot advertise storage between its second downlink and the last pass."""
     contacts = []
     for start in range(0, 12_000, 2400):
@@ -146,8 +154,9 @@ def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay():
     for start in (3900, 8700, 11_100):
         contacts.append(("orbiter", "earth", start, start + 600, 256_000, 60))
         contacts.append(("earth", "orbiter", start, start + 800, 8000, 60))
+    size = 2_000_000 // bulk_count
     flows = [
-        make_flow("lander", "earth", count=200, size=10_000, interval=0.01, priority=BULK),
+        make_flow("lander", "earth", count=bulk_count, size=size, interval=0.01, priority=BULK),
         make_flow("lander", "earth", count=8, size=300_000, interval=0.01),
     ]
     run_config = make_run_config(
@@ -157,4 +166,4 @@ def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay():
         faults=[make_fault("lander", "orbiter", 0, 200)],
         payload_mode="virtual",
     )
-    assert run_and_audit(run_config).delivered == 208
+    assert run_and_audit(run_config).delivered == bulk_count + 8

@@ -65,8 +65,8 @@ def build_quota_tables(
 ) -> dict[str, IntArray]:
     """Return "forecast" and "quotas"; nothing without congestion.
 
-    Where storage or lifetimes bind, `build_reservations` is preferred if it reserves all of few
-    submissions.
+    If the flow's unconfirmed copies overfill a store, `build_reservations` is preferred if it
+    reserves all of few submissions.
     """
     windows = search.windows
     commodities = group_flows_by_destination(plan)
@@ -102,8 +102,9 @@ def build_quota_tables(
     copies = measure_unconfirmed_copies(plan, settings, search, graph, residual)
     overfills_store = (copies > residual).any()
     drops_expiring = any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
-    if fills_store or overfills_store or drops_expiring:
-        count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
+    # For few submissions, a feasible flow leaves more slack for faults than its replacements do.
+    if overfills_store or (count >= MIN_SUBMISSION_COUNT and (fills_store or drops_expiring)):
         tables = build_reservations() if count < MIN_SUBMISSION_COUNT else {}
         if tables and np.count_nonzero(tables["reservations"][_DEPTH] == 0) == count:
             return tables
