@@ -40,7 +40,8 @@
 - **Symptom:** With an additional loss-free link of 2 kbit/s, 470 of 1,118 bundles arrived. dd7be1a and 0.3.0 delivered all.
 - **Cause:** The estimate above, from 66b5a8e, compared probabilities without a threshold. 1% against 0% gave each expedited
   block to a link that was 128 times slower, and bulk waited on all links for that airtime.
-- **Fix:** A probability of expiry below 2% counts as 0, so the mean arrival decides.
+- **Fix:** A probability of expiry below 2% counts as 0, so the mean arrival decides. The estimate also scales the loss rate
+  for segments over 1,400 B, whose risk the threshold would otherwise hide. The comparison below has no such segments.
 - **Failed attempts:** On 769 plans, a threshold of 5%, one that grows with the ratio of the rates, and one that applies only
   while bulk waits gained less. Two rules for the wait for a repair, while bulk waits, were tried on 570 plans with both priorities.
   Weighting the airtime eightfold made one better and one worse. Ignoring the wait made four better and one worse, but would

@@ -134,9 +134,10 @@ class LinkChoice:
         schedule.seek(start)
         arrival = mean_arrival = min(NEVER, max(start, schedule.start) + airtime + schedule.delay)
         segment_count = -(-size // self._span.parameters.segment_size)
+        loss = self._span.parameters.compute_segment_loss(size, schedule.loss)
         expiry_probability = 1.0
         for attempt in range(1, MAX_ESTIMATED_ATTEMPTS + 1):
-            probability: float = 1.0 - (1.0 - schedule.loss**attempt) ** segment_count
+            probability: float = 1.0 - (1.0 - loss**attempt) ** segment_count
             if probability <= MAX_RESIDUAL_LOSS:
                 return (0.0 if arrival <= expiry else expiry_probability), mean_arrival
             if arrival <= expiry:
