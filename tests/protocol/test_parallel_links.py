@@ -256,11 +256,9 @@ def test_expected_repair_delay_does_not_make_bulk_wait_for_slow_links():
 
 
 def test_risk_of_expiry_counts_the_higher_loss_of_large_segments():
-    contacts = [
-        ("a", "b", 0, 4000, 256_000, 240, 0, "x"),
-        ("a", "b", 0, 4000, 2e6, 240, 0.002, "ka"),
-        ("b", "a", 3200, 4000, 256_000, 240, 0, "x"),  # no acknowledgement preempts a block
-    ]
-    flow = make_flow("a", "b", count=30, size=250_000, interval=100, lifetime=300)
+    contacts = both_ways("a", "b", 0, 20_000, 256_000, 240, 0, "x")
+    contacts.append(("a", "b", 0, 20_000, 2e6, 240, 0.002, "ka"))
+    # The interval exceeds the round trip, so that no acknowledgement preempts a block.
+    flow = make_flow("a", "b", count=30, size=250_000, interval=600, lifetime=300)
     run = replay_audited(contacts, [flow], settings=["ltp.segment_size=50000"])
     assert run.sum_field(schema.DELIVER) == 30
