@@ -8,8 +8,10 @@
 - **Fix:** The directory cannot tell the two apart, so `recv` refuses, as in
   repeated-file-without-rename-flag.md. It does so only when such a bundle is received again.
 - **Failed attempts:** The first version also refused for an incomplete staged file, and called it a copy
-  (`changes5-recv-offers-hidden-partial-copy`, by an independent tester). Such a file is now discarded.
-- **Cost:** The user must delete or move the copies, also after a hard-link backup.
+  (`changes5-recv-offers-hidden-partial-copy`, by an independent tester). The second discarded a file of another
+  size than its bundle. But the staged name is a link to the saved file, so an edit of that file caused a duplicate
+  (`hosts6-recv-repeats-edited-file`, by an independent tester). A saved file that is truncated and deleted looks like
+  an incomplete one after `chmod`, so no size is safe. `recv` refuses again, and says that the file may be incomplete.
+- **Cost:** The user must delete or move the copies, also after a hard-link backup or `chmod -R`.
 - **Test:** `test_moved_file_of_an_earlier_release_is_not_repeated`,
-  `test_incomplete_file_of_an_earlier_release_needs_no_decision`,
   `test_acknowledged_file_of_an_earlier_release_needs_no_decision`.

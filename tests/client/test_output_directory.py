@@ -85,8 +85,9 @@ def keep_files(directory, tmp_path):
 
 def resolve_uncertain_files(directory, received_names):
     """Do what the error message asks of the user."""
+    names_by_number = {str(bundle.number): bundle.name for bundle in BUNDLES}
     for path in directory.glob(".lighttime-*-uncertain/*"):
-        if path.read_text() in received_names:
+        if names_by_number[path.name.split("-")[2]] in received_names:
             path.unlink()
         else:
             path.rename(directory / path.name)
@@ -179,7 +180,15 @@ def upgraded_directory(tmp_path):
 
 
 @pytest.mark.parametrize("received_names", [["aaaa"], []])
-def test_moved_file_of_an_earlier_release_is_not_repeated(upgraded_directory, received_names):
+@pytest.mark.parametrize(("size", "is_deleted"), [(4, False), (9, False), (2, False), (0, True)])
+def test_moved_file_of_an_earlier_release_is_not_repeated(
+    upgraded_directory, received_names, size, is_deleted
+):
+    moved_path = upgraded_directory.parent / "moved"
+    os.truncate(moved_path, size)
+    if is_deleted:
+        os.utime(moved_path, (1, 1))  # the deletion follows in a later tick of the clock
+        moved_path.unlink()
     for _ in range(2):
         with (
             OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output,
@@ -190,15 +199,8 @@ def test_moved_file_of_an_earlier_release_is_not_repeated(upgraded_directory, re
     with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
         assert received_names + save_bundles(output) == list(CONTENTS)
         output.forget_bundles(BUNDLES)
+    assert read_files(upgraded_directory).items() <= CONTENTS.items()
     assert not list(upgraded_directory.glob(".*"))
-
-
-def test_incomplete_file_of_an_earlier_release_needs_no_decision(upgraded_directory):
-    os.truncate(upgraded_directory.parent / "moved", 2)
-    for expected_names in (list(CONTENTS), []):
-        with OutputDirectory(upgraded_directory, "mailbox", "/run/ipn:1.1") as output:
-            assert save_bundles(output) == expected_names
-    assert (upgraded_directory / "aaaa").read_bytes() == b"aaaa"
 
 
 def test_acknowledged_file_of_an_earlier_release_needs_no_decision(upgraded_directory):

@@ -146,8 +146,7 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self, bundles: list[Bundle], read_chunks: ChunkReader
     ) -> Future[list[SaveResult]]:
         """Start to save durably. `read_chunks` is called before the return, for absent payloads."""
-        if self._uncertain_directory.exists():  # only the linker writes the list
-            self._linker.submit(self._check_uncertain_files, bundles).result()
+        self._check_uncertain_files(bundles)
         stage_bundles = partial(self._stage_bundles, bundles, read_chunks)
         if all(len(bundle.payload) == bundle.size for bundle in bundles):
             get_results = self._stager.submit(stage_bundles).result
@@ -159,22 +158,19 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self._saved_names.difference_update(list(map(self._get_staging_name, bundles)))
 
     def _check_uncertain_files(self, bundles: list[Bundle]) -> None:
-        """Refuse a bundle that may have been saved. An incomplete staged file never was."""
+        """Refuse a bundle that may have been saved, at any size: an edit changes every link."""
+        if not self._uncertain_directory.exists():
+            return
         for bundle in bundles:
             path = self._uncertain_directory / self._get_staging_name(bundle)
-            if path.name not in self._saved_names or not path.exists():
-                continue
-            if path.stat().st_size == bundle.size:
+            if path.name in self._saved_names and path.exists():
                 raise InputError(
                     f"a killed process may have saved {choose_file_name(bundle)} before it left "
                     f"{self.path}. If you have that file, delete {path}. If not, move that hidden "
-                    f"file to {self.path} under the same name, to receive the bundle again. Do the "
-                    "same for the other hidden files beside it, and repeat the command"
+                    f"file, which may be incomplete, to {self.path} under the same hidden name, to "
+                    "receive the bundle again. Do the same for the other hidden files beside it, "
+                    "and repeat the command"
                 )
-            self._saved_names.remove(path.name)
-            self._write_list(self._saved_names)
-            path.unlink()
-            sync_path(self._uncertain_directory)
 
     def _resolve_linked_files(self, paths: list[Path]) -> None:
         """List those staged `paths` that may have been linked, and delete or set aside each."""
