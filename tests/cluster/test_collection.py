@@ -256,6 +256,24 @@ def test_failed_run_gives_its_bundles_from_a_mirror(held_run, tmp_path):
     assert not (held_run.directory / "held").exists()
 
 
+@pytest.mark.parametrize("mirror_damage", [None, "first", "second"])
+def test_failed_run_gives_each_payload_from_an_intact_replica(held_run, tmp_path, mirror_damage):
+    for host in held_run.hosts:
+        host.kill_nodes(0)
+    update_manifest(held_run.directory, failure="the nodes cannot close")
+    damage_payload(held_run.store, CONTENTS["first"][1000:1100])
+    expected = dict(CONTENTS)
+    if mirror_damage:
+        node = read_manifest(held_run.directory).layout.node_names.index("rover")
+        (mirror,) = held_run.directory.parent.glob(f"*/runs/*/mirrors/{node}")
+        damage_payload(mirror, CONTENTS[mirror_damage][1000:1100])
+    if mirror_damage == "first":
+        del expected["first"]
+    output = held_run.run_command("extract", "--out", tmp_path / "out", expected_status=1)
+    assert ("was damaged on a disk" in output) == (mirror_damage == "first")
+    assert read_files(tmp_path / "out") == expected
+
+
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_failed_run_gives_its_bundles_from_the_newest_replica(held_run, tmp_path, has_moved):
     layout = read_manifest(held_run.directory).layout

@@ -178,12 +178,17 @@ def export_held_bundles(
             )
     with replace_file(index_path.with_suffix(RANGES_SUFFIX), temporary_path=partial_path):
         partial_path.write_bytes(msgspec.msgpack.encode(exported))
-    index = replace(held.index, copies=copies, checksum=CHECKSUM_PLACEHOLDER)
-    with replace_file(index_path, temporary_path=partial_path):
+    _write_index(index_path, replace(held.index, copies=copies))
+    return damaged_copies
+
+
+def _write_index(path: Path, index: HeldIndex) -> None:
+    partial_path = path.with_suffix(".partial")
+    index = replace(index, checksum=CHECKSUM_PLACEHOLDER)
+    with replace_file(path, temporary_path=partial_path):
         partial_path.write_bytes(msgspec.msgpack.encode(index, enc_hook=list_header_fields))
         write_checksum(partial_path)
-    sync_path(index_path.parent)
-    return damaged_copies
+    sync_path(path.parent)
 
 
 def _decode_header(_: type, fields: list[Any]) -> Header:
@@ -216,6 +221,34 @@ def describe_export_damage(run_directory: Path, node: int) -> str:
     except (DamagedExportError, OSError) as error:
         return str(error)
     return ""
+
+
+def lacks_payloads(run_directory: Path, node: int) -> bool:
+    """Return whether the export of `node` is readable, and lists a payload as damaged."""
+    try:
+        return any(copy.position < 0 for copy in _read_export(run_directory, node).index.copies)
+    except (DamagedExportError, OSError):
+        return False
+
+
+def _encode_copy_key(copy: HeldCopy) -> bytes:
+    fields = copy.header, copy.sequence, copy.gaps
+    return msgspec.msgpack.encode(fields, enc_hook=list_header_fields)
+
+
+def restore_payloads(run_directory: Path, source_directory: Path, node: int) -> None:
+    """Add to the export of `node` the payloads that only its export in `source_directory` has."""
+    held, source = _read_export(run_directory, node), _read_export(source_directory, node)
+    source_copies = {_encode_copy_key(copy): copy for copy in source.index.copies}
+    with held.payload_path.open("ab") as file:
+        for copy in held.index.copies:
+            source_copy = source_copies.get(_encode_copy_key(copy)) if copy.position < 0 else None
+            if source_copy and (payload := source.read_payload(source_copy)) is not None:
+                copy.position = file.tell()
+                if copy.header.green_length:
+                    copy.pieces = compute_pieces(copy.position, payload)
+                file.write(payload)
+    _write_index(get_index_path(run_directory, node), held.index)
 
 
 def load_held_bundles(

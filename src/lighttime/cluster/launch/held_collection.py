@@ -1,12 +1,13 @@
 """Fetches the client bundles of an ended or failed run from its hosts."""
 
 import contextlib
+import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from lighttime.client.held_bundles import describe_export_damage
+from lighttime.client.held_bundles import describe_export_damage, lacks_payloads, restore_payloads
 from lighttime.cluster.launch.provisioning import hold_daemons
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -82,16 +83,28 @@ def _fetch_from_hosts(
     if not manifest.layout.hosts:
         return problems
     sources, has_ended = _list_sources(manifest, problems), bool(manifest.closed_nodes)
-    while nodes := [n for n in nodes if sources[n] and describe_export_damage(target, n)]:
+
+    def fetch_next_replicas(selected_nodes: list[int], directory: Path) -> None:
         nodes_by_source = defaultdict(list)
-        for node in nodes:
+        for node in selected_nodes:
             nodes_by_source[sources[node].pop(0)].append(node)
         for source, source_nodes in nodes_by_source.items():
             try:
                 with hold_file_lock(lock_path), _connect_host(manifest, source.host) as remote:
                     remote.collect_held_bundles(
-                        target, source_nodes, has_ended=has_ended, reads_mirrors=source.is_mirror
+                        directory, source_nodes, has_ended=has_ended, reads_mirrors=source.is_mirror
                     )
             except _HOST_ERRORS as error:
                 problems.append(str(error))
+
+    pending = nodes = list(nodes)
+    while pending := [n for n in pending if sources[n] and describe_export_damage(target, n)]:
+        fetch_next_replicas(pending, target)
+    # The nodes of an ended run have repaired their stores. An older replica supplies only payloads.
+    for node in [] if has_ended else nodes:
+        while sources[node] and lacks_payloads(target, node):
+            with tempfile.TemporaryDirectory(dir=target) as name:
+                fetch_next_replicas([node], Path(name))
+                if not describe_export_damage(Path(name), node):
+                    restore_payloads(target, Path(name), node)
     return problems
