@@ -8,7 +8,9 @@
   mailbox that has entries, and names `extract`, which saves them. Releases up to 0.3.0 left no
   such record, but they did leave the exported ledgers on the hosts. A directory that is rebuilt after
   an export therefore counts as a later one. A host with only mirrors has no export, so its stop
-  marker counts (`changes5-mirror-only-host-repeats-bundles`, by an independent tester).
+  marker counts (`changes5-mirror-only-host-repeats-bundles`, by an independent tester). It counts only
+  in an epoch of those releases, and if a host with nodes is missing. At first it always did, which refused a run
+  that nobody had collected (`hosts6-mirror-only-host-blocks-first-recv`, by an independent tester).
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
 - **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,
@@ -16,4 +18,6 @@
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
   `test_directory_that_collects_again_or_first_serves_receivers`,
-  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`.
+  `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_daemon_requests.py`:
+  `test_stopped_host_without_nodes_cannot_rule_out_an_export`,
+  `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`.

@@ -9,7 +9,7 @@ import msgspec
 
 from lighttime.cluster.launch.provisioning import create_manifest, create_origin
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
-from lighttime.cluster.placement.layout import HostEntry, Origin
+from lighttime.cluster.placement.layout import HostEntry, Layout, Origin
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
 from lighttime.cluster.remote.remote_host import DaemonClient
@@ -70,6 +70,12 @@ def _download_input(
     raise InputError("\n".join([f"no host has an intact input of run {run_id}", *problems]))
 
 
+def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
+    """`runs` is by host name. Hosts without nodes count only if a host with nodes is missing."""
+    names = set(map(layout.get_host_name, layout.node_hosts))
+    return any(runs[name].is_exported for name in (names if names <= runs.keys() else runs))
+
+
 def fetch_run(
     resources: contextlib.ExitStack, run_directory: Path, hosts_file: HostsFile, run_id: str | None
 ) -> tuple[RunConfig, Manifest]:
@@ -94,12 +100,12 @@ def fetch_run(
         for host in layout.hosts
     ]
     layout = msgspec.structs.replace(layout, hosts=hosts)
-    runs = [run for run, _ in holdings if run.layout.run_id == layout.run_id]
+    runs = {c.entry.name: run for run, c in holdings if run.layout.run_id == layout.run_id}
     return run_config, msgspec.structs.replace(
         create_manifest(run_config, layout, selected.origin, hosts_file),
         # Only the hosts can now show that the epoch has not served.
         has_started=True,
         is_deployed=True,
-        is_stopping=any(run.is_stopping for run in runs),
-        collector_id=LATE_COLLECTOR_ID if any(run.is_exported for run in runs) else "",
+        is_stopping=any(run.is_stopping for run in runs.values()),
+        collector_id=LATE_COLLECTOR_ID if may_be_collected(layout, runs) else "",
     )

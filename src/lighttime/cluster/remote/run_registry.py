@@ -98,8 +98,9 @@ class RunRegistry:
                 # A new launcher decides again that the run has finished.
                 is_stopping = state.stop_path.exists() and not state.finished_path.exists()
                 is_exported = any(state.ledger_directory.glob("*.parquet"))
-                # A host with only mirrors exports nothing, so it cannot rule an export out.
-                is_exported |= state.stop_path.exists() and not assignment.get_nodes()
+                # A host with only mirrors exports nothing, and up to 0.3.0 recorded no collector.
+                if not (assignment.get_nodes() or assignment.layout.has_identities):
+                    is_exported |= state.stop_path.exists()
                 flags = is_stopping, state.removed_path.exists(), is_exported
                 runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
         return runs
