@@ -5,7 +5,6 @@ import contextlib
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
 import traceback
@@ -22,9 +21,7 @@ from lighttime.emulator.context import PHASE_CLOSED, PHASE_CONNECTING, PHASE_FIN
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.cluster import (
-    TIMEOUT_S,
     Testbed,
-    describe_timeout,
     find_local_hosts,
     read_summary,
     wait_for_phase,
@@ -71,7 +68,7 @@ class FaultyRun:
         options = ("--out", "run", *options, *self.list_host_options())
         self.launcher = testbed.start_command("run", scenario_directory, *options)
         self.plan_time = 0
-        self.has_lost_all_replicas = False  # of a fast-forward, which then must fail
+        self.has_lost_all_replicas = False  # of an uncollected fast-forward, which must fail
 
     def list_host_options(self):
         return ["--hosts", self.testbed.write_hosts_file(self.daemons)] if self.daemons else []
@@ -335,7 +332,8 @@ class FaultyRun:
         self.launcher.kill()
         self.daemons[index].cut_power()
         self.testbed.scan_logs()
-        if self._has_fast_forward and len(self.daemons) == 1:
+        is_collected = bool(read_manifest(self.directory).closed_nodes)
+        if self._has_fast_forward and len(self.daemons) == 1 and not is_collected:
             self.has_lost_all_replicas = True
             self.testbed.expected_exception = MISSING_REPLICA_ERROR
         shutil.rmtree(self.daemons[index].directory)
@@ -373,17 +371,15 @@ def check_result(run, expected):
 
 
 def check_stopped_result(run, expected):
-    """Wait for the end of `run`, whose audit must pass. If it has finished, compare its summary."""
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        run.launcher.process.wait(TIMEOUT_S)
-    assert run.launcher.process.returncode is not None, describe_timeout("the stopped run ends")
+    """Wait for the end of `run`, and check its exit status, audit and, if finished, summary."""
+    output = run.launcher.wait_for_exit(expected_status=int(run.has_lost_all_replicas))
     manifest = read_manifest(run.directory)
-    if run.has_lost_all_replicas and not manifest.is_audited:
+    assert manifest.is_audited != run.has_lost_all_replicas, output
+    if run.has_lost_all_replicas:
         # No disk shows that the clock has not started, so an empty store might hide lost bundles.
-        assert MISSING_REPLICA_ERROR in manifest.failure, run.launcher.read_output()
+        assert MISSING_REPLICA_ERROR in manifest.failure, output
         return
-    assert manifest.is_audited, run.launcher.read_output()
-    assert not read_summary(run.directory)["violations"], run.launcher.read_output()
+    assert not read_summary(run.directory)["violations"], output
     if manifest.plan_time >= manifest.plan_end and manifest.layout.speed is None:
         check_result(run, expected)
 

@@ -11,4 +11,6 @@
 - **Rejected:** Letting only a launcher start the clock, since nodes must outlive their launcher.
 - **Cost:** The operator must start such a run again.
 - **Test:** `tests/cluster/test_epochs.py`,
-  `test_nodes_without_mirrors_stay_if_the_clock_may_have_started`.
+  `test_nodes_without_mirrors_stay_if_the_clock_may_have_started`. `verification.exact_recovery` requires this
+  failure and exit status 1, unless the results were collected before the loss
+  (`test_fast_forward_needs_its_last_disk_until_the_collection`).

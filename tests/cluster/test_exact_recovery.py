@@ -243,6 +243,27 @@ def test_stopped_fast_forward_is_recomputed_beside_closed_nodes(testbed, ring, e
     check_stopped_result(run, expected)
 
 
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_fast_forward_needs_its_last_disk_until_the_collection(
+    testbed, ring, expected, is_collected
+):
+    options = ("--speed", 1, "--fast-forward", f"{END_S - 1} s", "--payload", "virtual")
+    run = FaultyRun(testbed, ring, 2, Random(1), *options)
+    run.inject_faults(["lose_host"])
+    wait_until(run.has_advanced, "the nodes run")
+    if is_collected:
+        run.launcher.process.terminate()
+        run.launcher.wait_for_exit()
+    else:
+        run.close_hosts(1, has_finished=False)
+    run.replace_disk()
+    assert run.has_lost_all_replicas != is_collected
+    check_stopped_result(run, expected)
+    run.has_lost_all_replicas = is_collected
+    with pytest.raises(AssertionError):
+        check_stopped_result(run, expected)
+
+
 def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     options = ("--speed", 100, "--fast-forward", "30000 s")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)
