@@ -200,6 +200,31 @@ def test_stop_waits_for_a_node_that_is_being_recomputed(tmp_path, hosts, monkeyp
     assert on_status.call_count == 26
 
 
+@pytest.mark.parametrize("column", [context.STATUS_STEP_COUNT, context.STATUS_PLAN_TIME])
+def test_stop_ends_although_a_node_restarts_repeatedly(tmp_path, hosts, monkeypatch, column):
+    monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 50)
+    monkeypatch.setattr(monitor, "time", Mock(monotonic=lambda: 10.0 * on_status.call_count))
+    write_record(tmp_path / MANIFEST_NAME, MANIFEST)
+    row = get_row(hosts[0])
+    row[column] = 0
+
+    def advance_node(_):
+        """Each incarnation is killed after 10 polls."""
+        assert on_status.call_count < 40, "still waiting"
+        row[column] = on_status.call_count % 10
+        row[context.STATUS_PHASE] = context.PHASE_RUNNING if row[column] else context.PHASE_STARTING
+        row[context.STATUS_PROGRESS_TIME] = time.monotonic_ns()
+
+    on_status, stop_requested = Mock(side_effect=advance_node), threading.Event()
+    stop_requested.set()
+    with (
+        closing(Deployment(LAYOUT, hosts)) as deployment,
+        pytest.raises(RunError, match="no node has advanced"),
+    ):
+        monitor.Monitor(tmp_path, deployment, stop_requested, on_status).watch_run()
+    assert on_status.call_count == 16
+
+
 def test_stop_ends_although_a_node_never_closes(tmp_path, hosts, monkeypatch):
     monkeypatch.setattr(monitor, "CLOSE_TIMEOUT_S", 0)
     write_record(tmp_path / MANIFEST_NAME, MANIFEST)

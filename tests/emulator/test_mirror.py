@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from lighttime.emulator.mirror import protocol
+from lighttime.emulator.mirror import client, protocol
 from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import DiskFullError, FencedError, StoreError
@@ -20,6 +20,7 @@ from lighttime.store.pieces import MAX_PIECE_SIZE
 from lighttime.transport import framing
 from lighttime.transport.blocking import open_connection
 from lighttime.transport.gateway import create_route
+from tests.support.cluster import wait_until
 from tests.support.mirror_host import HOST_NAME, KEY, MirrorHost
 from tests.support.stores import (
     DAMAGE_ERRORS,
@@ -78,8 +79,64 @@ def test_copy_of_a_store_counts_as_progress(host, tmp_path, side):
     assert report_progress.call_count > 2
 
 
+def create_large_store(host, directory, part_count):
+    with closing(host.create_store(directory)) as store:
+        store.recover()
+        content = bytes([1]) * (part_count * MAX_PIECE_SIZE + 1)
+        store.write_payload(store.allocate_extent(len(content)), content, mirrored=True)
+        store.commit(b"", b"", snapshot=True, wait=True)
+    host.wait_for_session_exit()
+
+
+@pytest.mark.parametrize("side", ["primary", "mirror"])
+def test_repeated_copy_does_not_count_as_progress(host, tmp_path, monkeypatch, side):
+    directory, report_progress, counts = tmp_path / "store", Mock(), []
+    create_large_store(host, directory, 2)
+    shutil.rmtree(directory if side == "primary" else host.directory / "0")
+    track_copy = client._track_copy
+
+    def reset_first_copies(*arguments):
+        yield from track_copy(*arguments)
+        counts.append(report_progress.call_count)
+        if len(counts) < 3:
+            raise ConnectionResetError
+
+    monkeypatch.setattr(client, "_track_copy", reset_first_copies)
+    with closing(host.create_store(directory, report_copy=report_progress)) as store:
+        store.recover()
+        store.commit(b"", b"", snapshot=False, wait=True)
+    assert counts[0] > 2 and counts == [counts[0]] * 3
+
+
+@pytest.mark.parametrize("is_stopping", [False, True])
+def test_verification_by_the_mirror_counts_as_progress_once_per_stop(
+    host, tmp_path, monkeypatch, is_stopping
+):
+    directory, report_progress, part_count = tmp_path / "store", Mock(), 3
+    create_large_store(host, directory, part_count)
+    update_mirror, counts, stop_flag = client._update_mirror, [], Mock(return_value=False)
+
+    def record_session(*arguments):
+        counts.append(report_progress.call_count)
+        update_mirror(*arguments)
+        report_progress.reset_mock()
+
+    monkeypatch.setattr(client, "_update_mirror", record_session)
+    store = host.create_store(directory, report_copy=report_progress, is_stopping=stop_flag)
+    with closing(store):
+        store.recover()
+        for _ in range(2):
+            store.commit(b"", b"", snapshot=False, wait=True)
+            stop_flag.return_value = is_stopping
+            session_count = len(counts)
+            host.kill_server()
+            host.start_server()
+            wait_until(lambda count=session_count: len(counts) > count, "the node reconnects")
+    assert counts == [2 * part_count, part_count, 0 if is_stopping else part_count]
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_verification_of_a_store_counts_as_progress(host, tmp_path, is_restored):
+def test_verification_of_a_store_counts_as_progress(host, tmp_path, monkeypatch, is_restored):
     directory, report_progress, part_count = tmp_path / "store", Mock(), 3
     content = random.Random(0).randbytes(part_count * MAX_PIECE_SIZE + 1)
     with closing(host.create_store(directory)) as store:
@@ -91,9 +148,15 @@ def test_verification_of_a_store_counts_as_progress(host, tmp_path, is_restored)
     host.wait_for_session_exit()
     if is_restored:
         shutil.rmtree(directory)
-    with closing(host.create_store(directory, report_progress=report_progress)) as store:
+    update_mirror = client._update_mirror  # the next two lines exclude copied ranges and frames
+    monkeypatch.setattr(client, "_track_copy", lambda ranges, _: ranges)
+    monkeypatch.setattr(client, "_update_mirror", lambda *items: update_mirror(*items[:-1], Mock()))
+    options = {"report_progress": report_progress, "report_copy": report_progress}
+    with closing(host.create_store(directory, **options)) as store:
         store.recover()
-        assert report_progress.call_count == (4 if is_restored else 2) * part_count
+        store.commit(b"", b"", snapshot=False, wait=True)
+        mirror_count = 4 * part_count  # it verifies its copy in each of two sessions
+        assert report_progress.call_count - mirror_count == (4 if is_restored else 2) * part_count
         report_progress.reset_mock()
     assert report_progress.call_count == 2 * part_count
 
@@ -274,7 +337,9 @@ def test_invalid_request_closes_connection_and_changes_nothing(host, tmp_path, m
     route = create_route(KEY, "run", protocol.MIRROR_SERVICE)
     with open_connection(host.gateway.address, KEY, route=route) as connection:
         protocol.send_message(connection, protocol.Open("run", 0, HOST_NAME, 0, 99, 0))
-        assert isinstance(protocol.receive_message(connection), protocol.Opened)
+        while isinstance(reply := protocol.receive_message(connection), protocol.Verifying):
+            pass
+        assert isinstance(reply, protocol.Opened)
         connection.send(msgspec.msgpack.encode(message))
         assert protocol.receive_message(connection).reason.startswith("ProtocolError: ")
         with pytest.raises(ConnectionError):

@@ -59,10 +59,23 @@ class MirrorHost:
         wait_until(lambda: not list_child_pids(self.server.pid), "the sessions have exited")
 
     def create_store(
-        self, directory, epoch=0, previous_addresses=(), report_copy=lambda: None, **options
+        self,
+        directory,
+        epoch=0,
+        previous_addresses=(),
+        report_copy=lambda: None,
+        is_stopping=lambda: False,
+        **options,
     ):
         client = MirrorClient(
-            self.address, KEY, "run", 0, epoch, previous_addresses, report_progress=report_copy
+            self.address,
+            KEY,
+            "run",
+            0,
+            epoch,
+            previous_addresses,
+            report_progress=report_copy,
+            is_stopping=is_stopping,
         )
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, replicator=client, identity=identity, **options)

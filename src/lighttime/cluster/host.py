@@ -27,7 +27,8 @@ class HostStatus(msgspec.Struct):
     # this duration instead of a timestamp, so their clocks need not agree.
     elapsed_time: int | None = None
     sample_time: int = 0  # `time.monotonic_ns()` of the process that holds this status
-    progress_time: int = 0  # by the host's own clock: when any of its nodes last made progress
+    # By node: its step count and its own plan time. In `nodes`, a snapshot hides a recomputation.
+    progress: dict[int, tuple[int, int]] = {}
     stall_time: int = 0  # wall nanoseconds since any of its nodes made progress
     peer_errors: dict[int, str] = {}  # by host index: why this host cannot connect to that one
     mirror_errors: dict[int, str] = {}  # by node: why its mirror sessions keep failing

@@ -1,5 +1,6 @@
 """What a host daemon gives to its node processes and its coordinator."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +28,8 @@ STATUS_WALL_ORIGIN: Final = 9  # paced runs: `time.monotonic_ns()` at plan time 
 STATUS_STOP: Final = 10  # 1 makes the node close its ledger at its current time and exit
 # `time.monotonic_ns()` at the node's fork, or at the last change of its phase or plan time.
 STATUS_PROGRESS_TIME: Final = 11
+# The parts of stores and frame logs that were verified, copied or replayed since the node's fork.
+STATUS_STEP_COUNT: Final = 12
 STATUS_CREATION_TIME: Final = 14  # the latest of the bundles that the node recovered
 STATUS_MISS_COUNT: Final = 15  # `LedgerWriter.miss_count`, since the node last started
 STATUS_WIDTH: Final = 16
@@ -39,6 +42,12 @@ PHASE_RUNNING: Final = 2
 # The node reached the plan's end. It keeps answering restarted neighbors until STATUS_STOP.
 PHASE_FINISHED: Final = 3
 PHASE_CLOSED: Final = 4  # the END record is durable
+
+
+def record_step(status: memoryview) -> None:
+    """Report progress that changes neither the node's phase nor its plan time."""
+    status[STATUS_STEP_COUNT] += 1
+    status[STATUS_PROGRESS_TIME] = time.monotonic_ns()
 
 
 @dataclass(frozen=True)

@@ -5,11 +5,10 @@ import shutil
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from time import monotonic_ns
 from typing import Final
 
 from lighttime.emulator.capture.recorder import delete_captures, list_captured_links
-from lighttime.emulator.context import STATUS_PROGRESS_TIME, NodeContext
+from lighttime.emulator.context import NodeContext, record_step
 from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.sync.frame_log import (
@@ -135,7 +134,7 @@ def replay_frame_log(context: NodeContext, sync: Synchronizer, start: LogPositio
         _run_events(context, sync, min(chunk.end_time, plan_end + 1))
         for message in sync.take_messages():
             sync.outbox.retain_message(sync.number_message(message))
-        context.status[STATUS_PROGRESS_TIME] = monotonic_ns()
+        record_step(context.status)
     sync.clock.safe_time = log.end_time
     sync.node.finish_recomputing()
 

@@ -32,7 +32,6 @@ class RecoveryState:
         report_progress: Callable[[], None],
     ) -> None:
         self._directory = directory
-        self._report_progress = report_progress
         self._replica: Replica | None = None
         self._corruption: CorruptStoreError | None = None
         self.restored_marker = directory / layout.CURRENT_NAME / RESTORED_NAME
@@ -50,12 +49,14 @@ class RecoveryState:
         self.term = history.term + 1
         self.nonce = secrets.randbits(_NONCE_BITS)
 
-    def restore_files(self, ranges: Iterable[FileRange]) -> None:
+    def restore_files(
+        self, ranges: Iterable[FileRange], report_progress: Callable[[], None]
+    ) -> None:
         """Replace the local replica with a copy. If `ranges` raises, nothing changes."""
         staging = layout.create_staging_directory(self._directory)
         layout.stage_ranges(staging, ranges)
         layout.stage_ranges(staging, [FileRange(RESTORED_NAME)])
-        replica = install_replica(staging, self._report_progress)
+        replica = install_replica(staging, report_progress)
         self.close()
         self._replica = replica
         self._corruption = None

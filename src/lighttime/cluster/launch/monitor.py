@@ -67,7 +67,8 @@ class Monitor:
         self._run_id = deployment.layout.run_id
         self._stop_requested = stop_requested
         self._on_status = on_status
-        self._progress: list[tuple[int, int]] = []
+        # By epoch, node and phase: the maxima of `HostStatus.progress`.
+        self._max_progress: dict[tuple[int, int, int], tuple[int, ...]] = {}
         self._progress_time = time.monotonic()
         self._snapshot_time = 0.0
         self._stop_time: float | None = None  # when `stop_requested` was first seen
@@ -180,11 +181,19 @@ class Monitor:
     ) -> None:
         """The snapshot supplies the progress of hosts that become unreachable or lose a disk."""
         layout = self.deployment.layout
-        progress = [(node.phase, node.plan_time) for node in nodes]
-        # A node that is being recomputed reports its earlier plan time until it has caught up.
-        progress += [(status.epoch, status.progress_time) for status in statuses]
-        if progress != self._progress:
-            self._progress, self._progress_time = progress, time.monotonic()
+        progress = {
+            (status.epoch, node.node, node.phase): status.progress.get(node.node, (0, 0))
+            for status in statuses
+            for node in status.nodes
+        }
+        for key, values in progress.items():
+            previous = self._max_progress.get(key)
+            self._max_progress[key] = tuple(map(max, values, previous or values))
+            if self._max_progress[key] != previous:
+                self._progress_time = time.monotonic()
+        # During a stop, a node that restarts must get further than before, or the stop is endless.
+        if not self._stop_requested.is_set():
+            self._max_progress = dict(progress)
         if layout.hosts and time.monotonic() >= self._snapshot_time:
             self._snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
             state = HostState(directory, layout.run_id)

@@ -36,7 +36,9 @@ from lighttime.emulator.context import (
     PHASE_RUNNING,
     PHASE_STARTING,
     STATUS_PHASE,
+    STATUS_PLAN_TIME,
     STATUS_PROGRESS_TIME,
+    STATUS_STEP_COUNT,
     STATUS_WALL_ORIGIN,
 )
 from lighttime.plan.file_system import sync_path, sync_tree
@@ -94,10 +96,12 @@ class LocalHost:
             table = StatusTable(state.table_path)
             if origin := table.get_row(0)[STATUS_WALL_ORIGIN]:
                 status.elapsed_time = status.sample_time - origin
-            times = (table.get_row(node.node)[STATUS_PROGRESS_TIME] for node in status.nodes)
-            status.progress_time = max(times, default=0)
-            if status.progress_time:
-                status.stall_time = status.sample_time - status.progress_time
+            rows = {node.node: table.get_row(node.node) for node in status.nodes}
+            status.progress = {
+                node: (row[STATUS_STEP_COUNT], row[STATUS_PLAN_TIME]) for node, row in rows.items()
+            }
+            if progress_time := max((r[STATUS_PROGRESS_TIME] for r in rows.values()), default=0):
+                status.stall_time = status.sample_time - progress_time
         # The node that is furthest behind may be computing one long event.
         awaited = {node.node if node.waiting_for < 0 else node.waiting_for for node in status.nodes}
         slowest_pids = (node.pid for node in status.nodes if node.node in awaited)

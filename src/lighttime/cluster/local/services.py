@@ -1,6 +1,5 @@
 """The bodies of the processes that a supervisor forks."""
 
-import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -11,10 +10,11 @@ from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import (
-    STATUS_PROGRESS_TIME,
+    STATUS_STOP,
     STATUS_WALL_ORIGIN,
     CoordinatorContext,
     NodeContext,
+    record_step,
 )
 from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
@@ -35,10 +35,6 @@ from lighttime.store.layout import get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
-
-
-def _record_progress(status: memoryview) -> None:
-    status[STATUS_PROGRESS_TIME] = time.monotonic_ns()
 
 
 class HostServices:
@@ -152,7 +148,7 @@ class HostServices:
     def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
         directory = self._state.get_store_directory(layout.node_names[node])
-        report_progress = partial(_record_progress, status)
+        report_progress = partial(record_step, status)
         if layout.speed is None:  # all its content can be recomputed
             return DiskStore(directory, report_progress=report_progress)
         # The clock starts only once each store and its mirror are complete in this epoch.
@@ -174,6 +170,7 @@ class HostServices:
                 previous_addresses=[] if has_served else previous_addresses,
                 report_error=partial(self._state.record_mirror_error, node),
                 report_progress=report_progress,
+                is_stopping=lambda: status[STATUS_STOP] != 0,
             )
         host_name = layout.get_host_name(self._host)
         is_disposable = self._is_store_disposable(node)

@@ -43,6 +43,7 @@ from lighttime.emulator.context import (
     STATUS_PHASE,
     STATUS_PID,
     STATUS_PROGRESS_TIME,
+    STATUS_STEP_COUNT,
     STATUS_STOP,
     STATUS_WIDTH,
 )
@@ -243,6 +244,7 @@ class Supervisor:
 
     def _fork_children(self, children: list[Child]) -> None:
         for child in children:
+            child.row[STATUS_STEP_COUNT] = 0
             child.row[STATUS_PHASE] = PHASE_STARTING
             child.row[STATUS_PROGRESS_TIME] = time.monotonic_ns()
         pids = fork_processes([partial(self._run_child, child) for child in children])

@@ -45,13 +45,29 @@ class MirrorAddress(NamedTuple):
     mirror_count: int = 1  # of all nodes that connect to it
 
 
+class _SessionProgress:
+    """Calls `report_progress` only for the steps of an attempt that no earlier attempt reached."""
+
+    def __init__(self, report_progress: Callable[[], None]) -> None:
+        self.report_progress = report_progress
+        self.step_count = 0  # of the current attempt
+        self.max_step_count = 0
+
+    def record_step(self) -> None:
+        self.step_count += 1
+        if self.step_count > self.max_step_count:
+            self.max_step_count = self.step_count
+            self.report_progress()
+
+
 class MirrorClient:
     """The `Replicator` of `node`, whose mirror is at `address`.
 
     `previous_addresses` held the mirror in earlier epochs; recovery also fences and consults
     them. While a mirror is unreachable, recovery and durability wait. `report_error` receives the
     cause of a lasting outage, and "" whenever a session succeeds. `report_progress` is called for
-    each part of a copy of the store, in either direction.
+    each part that is copied in either direction, or that the mirror verifies, but not again in a
+    retry. Once `is_stopping` returns True, every new session for the frames is a retry.
     """
 
     def __init__(
@@ -64,6 +80,7 @@ class MirrorClient:
         previous_addresses: Sequence[MirrorAddress] = (),
         report_error: Callable[[str], None] = lambda _: None,
         report_progress: Callable[[], None] = lambda: None,
+        is_stopping: Callable[[], bool] = lambda: False,
     ) -> None:
         self._address = address
         self._previous_addresses = previous_addresses
@@ -75,6 +92,7 @@ class MirrorClient:
         self._epoch = epoch
         self._report_error = report_error
         self._report_progress = report_progress
+        self._is_stopping = is_stopping
         self._retry_log = RetryLog(f"the mirror session of node {node}")
         self._retry_seconds = _MIN_RETRY_SECONDS
         self._random = random.Random()
@@ -88,7 +106,8 @@ class MirrorClient:
         self._closing.clear()
         self._nonce = state.nonce
         for address in (*self._previous_addresses, self._address):
-            fetch_if_newer = partial(self._fetch_if_newer, state, address.host)
+            progress = _SessionProgress(self._report_progress)
+            fetch_if_newer = partial(self._fetch_if_newer, state, address.host, progress)
             self._retry_session(address, fetch_if_newer, self._connect_mirror)
             self._record_success()
 
@@ -177,37 +196,49 @@ class MirrorClient:
         return f"the mirror of node {self._node} on host {host}"
 
     def _open_mirror(
-        self, connection: BlockingConnection, host: str, term: int
+        self, connection: BlockingConnection, host: str, term: int, progress: _SessionProgress
     ) -> protocol.Opened | protocol.TermRejected:
         request = protocol.Open(self._run_id, self._node, host, self._epoch, term, self._nonce)
         send_message(connection, request)
-        reply = receive_message(connection)
+        while isinstance(reply := receive_message(connection), protocol.Verifying):
+            progress.record_step()
         if isinstance(reply, protocol.TermRejected):
             return reply
         return _check_reply(reply, protocol.Opened)
 
     def _fetch_if_newer(
-        self, state: RecoveryState, host: str, connection: BlockingConnection
+        self,
+        state: RecoveryState,
+        host: str,
+        progress: _SessionProgress,
+        connection: BlockingConnection,
     ) -> None:
+        progress.step_count = 0
         while isinstance(
-            reply := self._open_mirror(connection, host, state.term), protocol.TermRejected
+            reply := self._open_mirror(connection, host, state.term, progress),
+            protocol.TermRejected,
         ):
             state.term = reply.term + 1
         name = self._describe_mirror(host)
         if state.selection.is_superseded_by(name, reply.history, reply.identity_epoch):
             send_message(connection, protocol.Fetch())
-            state.restore_files(_track_copy(_receive_copy(connection), self._report_progress))
+            ranges = _track_copy(_receive_copy(connection), progress.record_step)
+            state.restore_files(ranges, progress.record_step)
 
     def _run_replication(self, writer: LogWriter) -> None:
         try:
-            replicate_frames = partial(self._replicate_frames, writer)
+            progress = _SessionProgress(self._report_progress)
+            replicate_frames = partial(self._replicate_frames, writer, progress)
             self._retry_session(self._address, replicate_frames, self._connect_mirror)
         except Exception as error:
             writer.report_failure(error)
 
-    def _replicate_frames(self, writer: LogWriter, connection: BlockingConnection) -> None:
+    def _replicate_frames(
+        self, writer: LogWriter, progress: _SessionProgress, connection: BlockingConnection
+    ) -> None:
         """Update the mirror, then process its acknowledgements until the connection fails."""
-        opened = self._open_mirror(connection, self._address.host, writer.term)
+        progress.step_count = 0
+        opened = self._open_mirror(connection, self._address.host, writer.term, progress)
         if isinstance(opened, protocol.TermRejected):
             raise FencedError(f"another incarnation of node {self._node} has taken over its mirror")
         with writer.replica_lock:
@@ -218,13 +249,15 @@ class MirrorClient:
             check_replacement(opened.history, writer.replica.get_history(), *names)
             writer.full_mirror_disk = ""
             _send_pieces(connection, writer.replica, opened.damaged_pieces)
-            _update_mirror(connection, writer, opened.history, self._report_progress)
+            _update_mirror(connection, writer, opened.history, progress)
+            if not self._is_stopping():
+                progress.max_step_count = 0
             writer.acknowledge_sequence(writer.replica.version.sequence)
             self._is_streaming = True
         try:
             self._record_success()
             while True:
-                writer.acknowledge_sequence(_receive_synced_sequence(connection, writer))
+                writer.acknowledge_sequence(_receive_synced_sequence(connection, writer, progress))
         except OSError as error:
             if not self._closing.is_set():
                 _logger.warning("node %d lost its mirror connection: %s", self._node, error)
@@ -257,7 +290,7 @@ def _update_mirror(
     connection: BlockingConnection,
     writer: LogWriter,
     history: History,
-    report_progress: Callable[[], None],
+    progress: _SessionProgress,
 ) -> None:
     """Send the frames after the mirror's `history` if possible, and otherwise a full copy."""
     replica = writer.replica
@@ -271,11 +304,11 @@ def _update_mirror(
         with contextlib.suppress(CorruptStoreError):
             for frame in frames:
                 _send_frame(connection, replica, frame)
-                _receive_synced_sequence(connection, writer)
-                report_progress()
+                _receive_synced_sequence(connection, writer, progress)
+                progress.report_progress()  # no later attempt repeats a synced frame
             return
-    protocol.send_copy(connection, _track_copy(replica.export_files(), report_progress))
-    _receive_synced_sequence(connection, writer)
+    protocol.send_copy(connection, _track_copy(replica.export_files(), progress.record_step))
+    _receive_synced_sequence(connection, writer, progress)
 
 
 def _send_pieces(connection: BlockingConnection, replica: Replica, pieces: list[Piece]) -> int:
@@ -296,9 +329,16 @@ def _send_frame(connection: BlockingConnection, replica: Replica, frame: Frame) 
     send_message(connection, protocol.Append(frame))
 
 
-def _receive_synced_sequence(connection: BlockingConnection, writer: LogWriter) -> int:
-    while isinstance(message := receive_message(connection), protocol.DiskStatus):
-        writer.full_mirror_disk = message.full_disk
+def _receive_synced_sequence(
+    connection: BlockingConnection, writer: LogWriter, progress: _SessionProgress
+) -> int:
+    while isinstance(
+        message := receive_message(connection), protocol.DiskStatus | protocol.Verifying
+    ):
+        if isinstance(message, protocol.DiskStatus):
+            writer.full_mirror_disk = message.full_disk
+        else:
+            progress.record_step()
     return _check_reply(message, protocol.Synced).sequence
 
 

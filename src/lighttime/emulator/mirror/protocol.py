@@ -73,6 +73,10 @@ class DiskStatus(_Message):
     full_disk: str  # its description, or ""
 
 
+class Verifying(_Message):
+    """Sent for each part that the mirror verifies before it replies to `Open` or `EndCopy`."""
+
+
 class Fetch(_Message):
     """Requests a copy of the mirror's replica."""
 
@@ -101,7 +105,7 @@ class _Chunk(_Message):
 
 _CopyMessage = Fetch | FetchPieces | BeginCopy | FileRange | EndCopy
 _OpenMessage = Open | Opened | TermRejected | Refused
-Message = _OpenMessage | Failed | Append | Synced | DiskStatus | _CopyMessage
+Message = _OpenMessage | Failed | Append | Synced | DiskStatus | Verifying | _CopyMessage
 
 _decode: Final = msgspec.msgpack.Decoder(Message | _Chunk).decode
 

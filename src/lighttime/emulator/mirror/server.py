@@ -182,6 +182,10 @@ class _Session:
         """Release the lock, which a failed request still holds."""
         os.close(self._owner_fd)
 
+    def _report_progress(self) -> None:
+        with contextlib.suppress(OSError):  # a complete copy is installed even without its node
+            send_message(self._connection, protocol.Verifying())
+
     def _report_disk_status(self, replica: Replica) -> None:
         fd = replica.payload_fd
         is_full = not (replica.has_reserve and file_io.has_payload_space(fd, 0, is_accepted=True))
@@ -225,7 +229,7 @@ class _Session:
             self._replica.close()
             self._replica = None
         try:
-            self._replica = open_replica(self._directory)
+            self._replica = open_replica(self._directory, self._report_progress)
         except CorruptStoreError as error:
             _logger.warning("the mirror in %s is corrupt: %s", self._directory, error)
         return History() if self._replica is None else self._replica.get_history()
@@ -267,7 +271,7 @@ class _Session:
             case protocol.EndCopy() if staging:
                 if replica:
                     replica.close()
-                self._replica = install_replica(staging)
+                self._replica = install_replica(staging, self._report_progress)
                 self._staging = None
                 self._acknowledge_frames(self._replica)
             case protocol.Fetch() if replica:
