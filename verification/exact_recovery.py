@@ -372,8 +372,10 @@ def check_result(run, expected):
 
 def check_stopped_result(run, expected):
     """Wait for the end of `run`, and check its exit status, audit and, if finished, summary."""
-    output = run.launcher.wait_for_exit(expected_status=int(run.has_lost_all_replicas))
+    wait_until(lambda: run.launcher.process.poll() is not None, "the stopped run ends")
     manifest = read_manifest(run.directory)
+    is_incomplete = manifest.layout.speed is None and manifest.plan_time < manifest.plan_end
+    output = run.launcher.wait_for_exit(int(run.has_lost_all_replicas or is_incomplete))
     assert manifest.is_audited != run.has_lost_all_replicas, output
     if run.has_lost_all_replicas:
         # No disk shows that the clock has not started, so an empty store might hide lost bundles.
