@@ -409,7 +409,9 @@ def run_trial(scenario_directory, expected, seed, fault_count, stage, directory)
         injected = run.inject_faults(random.choices(names, k=fault_count), MAX_FAULT_INTERVAL_S)
         names = CLOSING_FAULTS + CLUSTER_FAULTS * bool(host_count)
         name, expected = random.choice(names), expected | {"payload_mode": payload_mode}
-        if stage == "closing":
+        if run.has_lost_all_replicas:
+            pass  # no node can start, so there is none to close
+        elif stage == "closing":
             injected.append(run.inject_closing_fault(name))
         elif stage == "closed" or (host_count and random.random() < 0.5):
             injected.append(run.inject_fault_after_close(name, has_finished=stage == "closed"))
