@@ -15,6 +15,12 @@
   | One-way, default segments | 8 | 0 |
   | A lossy route and a later one, large segments | 1 | 0 |
 
+- **Parallel links:** 82e7eda scales the loss for the choice of a link ([parallel-link-estimate.md](parallel-link-estimate.md)).
+  That made 15 of 370 plans with large segments better, and 6 worse (at worst 14 bundles against 62), which were not traced.
+- **Still open,** with large segments:
+  - The rates (an expected failure) and reservations of `balanced`. Scaling both made 1 of 428 plans better and 4 worse,
+    which were not traced.
+  - By reading only: `LinkHealth` can take the loss of large checkpoints for a failure of a parallel link.
 - **Cost:** More repetitions, and smaller unrepairable blocks, with large segments. Digests of lossy one-way runs change.
 - **Test:** `tests/protocol/test_large_segment_loss.py`, and `test_repetitions_cover_the_higher_loss_of_large_segments` in
   `tests/protocol/test_one_way_links.py`.

@@ -8,6 +8,7 @@ from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import derive_hop_values
 from lighttime.solvers.derived_profiles import build_hop_profiles
+from lighttime.solvers.tables import _compute_goodput
 from lighttime.tuner.export.bundles import build_bundle_mix
 from lighttime.tuner.export.model import compute_window_size
 from tests.protocol.test_stalls import replay_audited
@@ -72,3 +73,11 @@ def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
     plan = make_scenario(contacts, [make_flow("a", "b", count=50, size=100_000)]).plan
     expected_size = forecast_traffic(plan, Settings()).peak_storage[1]
     assert forecast_traffic(plan, LARGE_SEGMENTS).peak_storage[1] == pytest.approx(expected_size)
+
+
+@pytest.mark.xfail(strict=True, reason="routing takes the loss rate per 1,400 B for any segment")
+def test_routing_rate_is_net_of_the_repairs_of_large_segments():
+    flows = [make_flow("a", "b", size=1_000_000)]
+    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
+    expected_rate = 1e6 * (1 - SEGMENT_LOSS)
+    assert _compute_goodput(plan, LARGE_SEGMENTS)[0] == pytest.approx(expected_rate, rel=0.02)
