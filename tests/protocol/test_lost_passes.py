@@ -72,8 +72,8 @@ def test_block_is_repaired_if_the_planned_loss_explains_its_gap(loss, size, sett
     assert len(runs[0].select_records(schema.CANCEL)) == len(runs[1].select_records(schema.CANCEL))
 
 
-@pytest.mark.xfail(strict=True, reason="the bundles of cancelled blocks wait for a full relay")
-def test_cancelled_blocks_are_not_routed_to_a_full_relay():
+@pytest.mark.xfail(strict=True, reason="bundles stay at the source although a relay has storage")
+def test_two_small_relays_are_filled_after_a_lost_pass():
     contacts = [("b", "e", 15_900, 16_500, 64_000, 60), ("e", "b", 15_900, 16_700, 8000, 60)]
     contacts += [("c", "e", 19_500, 20_100, 64_000, 60), ("e", "c", 19_500, 20_300, 8000, 60)]
     for start in (0, 7200, 14_400):
@@ -88,3 +88,4 @@ def test_cancelled_blocks_are_not_routed_to_a_full_relay():
     options = {"nodes": ["a", "e", "b", "c"], "storage": {"b": 1_200_000, "c": 1_200_000}}
     run = replay_audited(contacts, flows, faults=[make_fault("a", "b", 0, 600)], **options)
     assert run.sum_field(schema.DELIVER, stream=1) >= 9
+    assert run.sum_field(schema.DELIVER) >= 32  # dd7be1a delivers 34
