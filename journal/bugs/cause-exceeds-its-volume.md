@@ -32,3 +32,11 @@
   `test_segment_loss_is_blamed_for_no_more_than_it_removed` and
   `test_lost_volume_follows_the_segment_size`; `tests/protocol/test_plugins.py`,
   `test_lost_volume_follows_the_loss_model`.
+
+## Regression: capacity was blamed for the backlog that a fault caused
+
+An independent tester of 9a94d13, hosts part, found it (`hosts7-downtime-blamed-on-capacity`, also with
+`--loss`). A steady flow offers 2 MB to one pass of 4.4 MB. With the receiver down throughout, 520 kB
+were blamed on insufficient capacity, and with 70% loss, 360 kB. The backlog ahead of a bundle includes
+the bundles that the same fault stranded, but the removed volume counted only from the bundle's arrival.
+The test is `test_backlog_that_a_fault_caused_is_not_blamed_on_capacity`. The bug is open.

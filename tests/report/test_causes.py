@@ -425,3 +425,21 @@ def test_lost_volume_follows_the_segment_size(tmp_path, segment_size, loss, expe
     hop = run.plan.flows[0].destination.node - 1, run.plan.flows[0].destination.node
     assert run.format_hop(*hop) == "relay->b"
     assert compute_lost_bits(run, hop, 0, run.end_time) / 8e6 == pytest.approx(expected, rel=0.25)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"crashes": [("b", 0, 1200)]}, "b was down"),
+        ({"faults": [make_fault("a", "b", loss=0.7)]}, "segment loss"),
+    ],
+    ids=["downtime", "loss"],
+)
+def test_backlog_that_a_fault_caused_is_not_blamed_on_capacity(tmp_path, options, expected):
+    """The only pass carries 4.4 MB, and the flow offers 2 MB throughout it."""
+    flows = [make_flow("a", "b", count=100, size=20_000, interval=10, lifetime=2000)]
+    run_config = make_run_config(both_ways("a", "b", 0, 1100, 32_000), flows, end=3000, **options)
+    sizes = sum_sizes_by_title(create_run(tmp_path, run_config))
+    assert any(expected.lower() in title.lower() for title in sizes)
+    assert "Insufficient contact capacity from a" not in sizes
