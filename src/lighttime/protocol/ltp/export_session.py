@@ -50,8 +50,6 @@ INACTIVITY_TIMEOUT: Final = MINUTE
 # The receiver keeps an incomplete block longer than this, and recognizes more closed sessions.
 REPETITION_TIMEOUT: Final = 20 * MINUTE
 MAX_REPEATING_SESSIONS: Final = 128
-# Repairs precede new blocks of their priority, which the storage that they reserve could exclude.
-_REPAIR_KEY: Final = -1
 # After every other block, and before the key of an empty queue. Each repetition adds 1.
 REPETITION_KEY: Final = 4 * NEVER - 2 - MAX_REPETITIONS
 
@@ -276,8 +274,6 @@ class ExportSession(DataSender):
         lower, upper = (0, self._red_length) if has_reneged else (report.lower, report.upper)
         missing = find_missing(self.claimed, lower, upper)
         if missing:
-            if not self._is_scheduled:
-                self.key = _REPAIR_KEY
             self._send_red(missing, USE_REPAIR, serial, self._can_buffer(measure_ranges(missing)))
             self._emit_event(RepairQueued(self.hop.peer, self._owner))
         elif not self._checkpoints:
