@@ -7,7 +7,7 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
 from tests.support.records import RecordedRun
-from tests.support.scenarios import make_fault, make_flow, make_run_config
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
 
 
 def replay_lost_pass(priority, storage_size):

@@ -4,11 +4,8 @@ from collections.abc import Iterator
 from itertools import accumulate, islice
 from typing import Final
 
-import numpy as np
-
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER, UNLIMITED
+from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
-from lighttime.plan.model import Plan
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.routing.graph import BYTE_TIME, END, LINK, RATE, START, TAIL, WINDOW_OFFSET
 from lighttime.protocol.routing.old_tables import upgrade_tables
@@ -21,7 +18,9 @@ _OVERHEAD_DIVISOR: Final = 8
 # Fragments get 1/n of a size that has a route, so that a pass carries several.
 _SIZE_DIVISOR: Final = 4
 _MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
-_MAX_SMALL_PASS_COUNT: Final = 256  # each costs a route search for every size that is tried
+# Each pass costs a route search. This many passes for the planned size count as sufficient.
+_MAX_LARGE_PASS_COUNT: Final = 16
+_MAX_SMALL_PASS_COUNT: Final = 256
 
 
 def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, int, int]:
@@ -34,15 +33,6 @@ def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, in
     return volume, search.get_link_key(link), windows.item(END, last)
 
 
-def _find_unrestricted_size(plan: Plan, search: RouteSearch) -> int:
-    """Return the largest fragment size that fits in every pass and in every store."""
-    windows = search.windows
-    volumes = (windows[END] - windows[START]) / BYTE_TIME * windows[RATE] + windows[TAIL]
-    volume = int(volumes[np.roll(windows[TAIL], 1) == 0].min(initial=UNLIMITED))
-    capacity = min(node.bundle_capacity for node in plan.nodes) - BUNDLE_STORAGE_OVERHEAD
-    return min(capacity, volume * _OVERHEAD_DIVISOR // (_OVERHEAD_DIVISOR + 1))
-
-
 class FragmentSizer:
     """The plan's own rule knows neither the time, the lifetime nor the link policies."""
 
@@ -50,7 +40,6 @@ class FragmentSizer:
         self._run_config = run_config
         self._revisions = run_config.list_revisions(node)
         self._routing: tuple[PlanRevision, RouteSearch, PolicyRestrictions] | None = None
-        self._unrestricted_size = 0  # with `_routing`; smaller fragments gain no pass
 
     def limit_fragment_size(
         self, header: Header, planned_size: int, now: int, stored_size: int = 0
@@ -65,9 +54,9 @@ class FragmentSizer:
             return planned_size
         ready_times: dict[int, int] = {}
         shortfall = header.total_length + stored_size
-        for volume in self._take_passes(header, size, now, ready_times):
+        for count, volume in enumerate(self._take_passes(header, size, now, ready_times), 1):
             shortfall -= volume
-            if shortfall <= 0 or size <= self._unrestricted_size:
+            if shortfall <= 0 or count == _MAX_LARGE_PASS_COUNT:
                 return planned_size
         if ready_times:
             size = self._find_reserve_size(header, size, now, ready_times, shortfall)
@@ -139,7 +128,6 @@ class FragmentSizer:
             delay = self._run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
             self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)
-            self._unrestricted_size = _find_unrestricted_size(self._run_config.plan, search)
         _, search, policies = self._routing
         arrival, windows = search.find_route(
             header.source,
