@@ -11,13 +11,17 @@
   marker counts (`changes5-mirror-only-host-repeats-bundles`, by an independent tester). It counts only
   in an epoch of those releases, and if a host with nodes is missing. At first it always did, which refused a run
   that nobody had collected (`hosts6-mirror-only-host-blocks-first-recv`, by an independent tester).
+  It also counts if a host with nodes is not stopping, since that host's disk may predate the stop.
+  Trusting such a host repeated a bundle (`hosts7-old-disk-repeats-collected-bundles`, by an independent tester).
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
 - **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,
-  or had not finished its download.
+  or had not finished its download, and to a finished run of those releases that has a host with only
+  mirrors and was never exported.
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
   `test_directory_that_collects_again_or_first_serves_receivers`,
   `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_daemon_requests.py`:
   `test_stopped_host_without_nodes_cannot_rule_out_an_export`,
-  `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`.
+  `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`,
+  `test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export`.

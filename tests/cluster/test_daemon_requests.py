@@ -64,6 +64,16 @@ def test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing(names, i
     assert may_be_collected(layout, runs) == is_collected
 
 
+def test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export():
+    hosts = [HostEntry("127.0.0.1", name=name) for name in "ab"]
+    layout = Layout("0" * 16, ["rover"], [0], hosts=hosts, mirror_hosts=[1])
+    runs = {
+        "a": messages.StoredRun(layout, Origin(), False, False, False),  # restored from a backup
+        "b": messages.StoredRun(layout, Origin(), True, False, True),
+    }
+    assert may_be_collected(layout, runs)
+
+
 def test_run_thread_ends_quietly_when_the_daemon_exits(tmp_path, monkeypatch):
     registry = RunRegistry(tmp_path, b"key")
     state = registry.create_run("0" * 16).state

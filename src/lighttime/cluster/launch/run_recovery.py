@@ -71,9 +71,11 @@ def _download_input(
 
 
 def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
-    """`runs` is by host name. Hosts without nodes count only if a host with nodes is missing."""
+    """`runs` is by host name. Hosts without nodes count unless all with nodes are stopping."""
     names = set(map(layout.get_host_name, layout.node_hosts))
-    return any(runs[name].is_exported for name in (names if names <= runs.keys() else runs))
+    # A host without the stop marker may have a disk that predates the export.
+    are_current = all(name in runs and runs[name].is_stopping for name in names)
+    return any(runs[name].is_exported for name in (names if are_current else runs))
 
 
 def fetch_run(
