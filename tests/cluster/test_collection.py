@@ -4,6 +4,7 @@ import os
 import shutil
 import socket
 import stat
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from random import Random
@@ -126,6 +127,23 @@ def test_payload_that_is_damaged_after_the_close_is_repaired_from_the_mirror(hel
     held_run.run_command("resume")
     for daemon in held_run.daemons.values():
         daemon.cut_power()
+    held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="journal/bugs/repeated-collection-hangs-on-damaged-store.md",
+)
+def test_rebuilt_directory_repairs_a_payload_that_is_damaged_after_the_collection(
+    held_run, testbed, tmp_path
+):
+    held_run.run_command("stop")
+    damage_payload(held_run.store, CONTENTS["first"][1000:1100])
+    shutil.rmtree(held_run.directory)
+    command = testbed.start_command("resume", held_run.directory, "--hosts", held_run.hosts_path)
+    assert command.process.wait(timeout=10) == 0, command.read_output()
     held_run.run_command("extract", "--out", tmp_path / "out")
     assert read_files(tmp_path / "out") == CONTENTS
 
