@@ -91,7 +91,12 @@ def format_link_plan(rows):
 
 
 @pytest.mark.parametrize(
-    "rows", [["30,a,b", "31,b,c", "1,c,a"], ["10,a,b", "25,b,a", "9,a,b", "24,b,a"]]
+    "rows",
+    [
+        ["30,a,b", "31,b,c", "1,c,a"],
+        ["10,a,b", "25,b,a", "9,a,b", "24,b,a"],
+        ["10,a,b", "25,b,a", "4,a,c", "14,a,b"],
+    ],
 )
 def test_days_of_two_months_on_separate_links_are_refused(tmp_path, rows):
     with pytest.raises(InputError, match="day numbers that restart are ambiguous"):

@@ -50,7 +50,7 @@ def _infer_day_first(table: CsvTable) -> bool | None:
 def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
     """Return whether the numbers `days`, in row order, may continue in the next year or month.
 
-    The first row with new `labels`, such as that of the next link, may return to an earlier day.
+    A file that is sorted by `labels`, such as by link, may return to an earlier day between them.
     """
     if days.max() > 31:
         return bool(np.diff(np.unique(days)).max(initial=0) > 183)
@@ -59,9 +59,11 @@ def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
     has_fallen = day.diff() < -15
     is_restart = has_fallen
     if labels:
-        is_next_group = pl.struct(labels).is_first_distinct() & ~follows_all_rows
+        index = pl.col("row_index")
+        is_next_group = (index.max().over(labels).cum_max().shift() < index) & ~follows_all_rows
         is_restart = has_fallen.over(labels) | (has_fallen & ~is_next_group)
-    return bool(rows.with_columns(day_number=days).select(is_restart.any()).item())
+    rows = rows.with_columns(day_number=days, row_index=np.arange(len(days)))
+    return bool(rows.select(is_restart.any()).item())
 
 
 def _parse_time_of_day(cell: str) -> int:
