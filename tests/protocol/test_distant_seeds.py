@@ -1,0 +1,20 @@
+"""Seeds of `verification.fault_simulation --distant` that show open bugs."""
+
+import pytest
+
+from verification.fault_simulation import check_seed
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bulk-at-contact-end.md")
+def test_no_bulk_starts_while_expedited_bundles_are_rerouted_at_the_end_of_a_contact():
+    assert check_seed(640_338, is_distant=True).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/opposing-reassemblies-stall.md")
+def test_submission_of_most_of_a_store_is_delivered_against_opposing_traffic():
+    assert check_seed(642_931, is_distant=True).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/backlogs-exchange-only-last-fragments.md")
+def test_backlogs_with_space_for_only_their_last_fragments_drain():
+    assert check_seed(647_108, is_distant=True).failures == []
