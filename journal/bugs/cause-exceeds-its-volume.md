@@ -39,4 +39,8 @@ An independent tester of 9a94d13, hosts part, found it (`hosts7-downtime-blamed-
 `--loss`). A steady flow offers 2 MB to one pass of 4.4 MB. With the receiver down throughout, 520 kB
 were blamed on insufficient capacity, and with 70% loss, 360 kB. The backlog ahead of a bundle includes
 the bundles that the same fault stranded, but the removed volume counted only from the bundle's arrival.
-The test is `test_backlog_that_a_fault_caused_is_not_blamed_on_capacity`. The bug is open.
+The test is `test_backlog_that_a_fault_caused_is_not_blamed_on_capacity`.
+
+The fix counts downtime and lost volume from the creation of the oldest bundle in that backlog. The
+fault must still have removed volume while the bundle itself waited. The measurement on 160 networks
+above predates this fix and was not repeated; the failed attempt there used a longer, fixed window.

@@ -427,7 +427,6 @@ def test_lost_volume_follows_the_segment_size(tmp_path, segment_size, loss, expe
     assert compute_lost_bits(run, hop, 0, run.end_time) / 8e6 == pytest.approx(expected, rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
 @pytest.mark.parametrize(
     ("options", "expected"),
     [

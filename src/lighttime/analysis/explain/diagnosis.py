@@ -17,6 +17,7 @@ from lighttime.analysis.explain.losses import (
 from lighttime.analysis.explain.overload import (
     compute_explanatory_volume,
     count_bytes_ahead,
+    find_backlog_start,
     measure_hop_load,
 )
 from lighttime.analysis.explain.planned_routes import PlannedRoutes
@@ -242,7 +243,8 @@ class FailureClassifier:
         """Count segment loss only if it took more than the `backlog` bytes ahead of `bundle`."""
         run, node = self.run, bundle.node
         peers = self._find_next_hops(node, bundle.stream)
-        lost_bits = sum(compute_lost_bits(run, (node, peer), start, end) for peer in peers)
+        since = find_backlog_start(run, bundle, start)
+        lost_bits = sum(compute_lost_bits(run, (node, peer), since, end) for peer in peers)
         return find_shortfall(run, node, peers, start, end, lost_bits > _BITS_PER_BYTE * backlog)
 
     def _exceeds_downtime(self, bundle: UndeliveredBundle, visit: Visit, end: int) -> bool:
@@ -260,13 +262,14 @@ class FailureClassifier:
     ) -> Diagnosis | None:
         """Return the downtime that took the most volume from the next hops of `bundle.node`.
 
-        All of them together must have taken more than the `backlog` bytes ahead of `bundle`.
+        All of them together must have taken more than the `backlog` bytes ahead of `bundle`,
+        since the oldest of those was created.
         """
         run, node = self.run, bundle.node
         peers = self._find_next_hops(node, bundle.stream)
 
-        def compute_removed_bits(crash: Crash) -> float:
-            window = max(start, crash.time), min(end, crash.time + crash.downtime)
+        def compute_removed_bits(crash: Crash, since: int = start) -> float:
+            window = max(since, crash.time), min(end, crash.time + crash.downtime)
             return sum(
                 compute_volumes(run, (node, peer), *window)[2]
                 for peer in peers
@@ -274,10 +277,13 @@ class FailureClassifier:
             )
 
         crashes = run.run_config.crashes
-        bits = sum(compute_removed_bits(crash) for crash in crashes)
+        backlog_start = find_backlog_start(run, bundle, start)
+        bits = sum(compute_removed_bits(crash, backlog_start) for crash in crashes)
         if bits <= _BITS_PER_BYTE * max(0, backlog):
             return None
         worst = max(crashes, key=compute_removed_bits)
+        if not compute_removed_bits(worst):
+            return None  # no downtime took volume during `start:end`
         return Diagnosis(Failure.NODE_DOWN, worst.node, start=worst.time)
 
     def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:

@@ -51,6 +51,15 @@ def compute_explanatory_volume(
 
 def count_bytes_ahead(run: FinishedRun, bundle: UndeliveredBundle, time: int) -> int:
     """Return the undelivered bytes at `bundle.node` that were older, and unexpired at `time`."""
+    return _measure_backlog(run, bundle, time)[0]
+
+
+def find_backlog_start(run: FinishedRun, bundle: UndeliveredBundle, time: int) -> int:
+    """Return the first creation time of the bundles in `count_bytes_ahead`, or else `time`."""
+    return _measure_backlog(run, bundle, time)[1]
+
+
+def _measure_backlog(run: FinishedRun, bundle: UndeliveredBundle, time: int) -> tuple[int, int]:
     ranges = find_undelivered(run)
     ranges = ranges[(ranges.node == bundle.node) & (ranges.outcome != Outcome.REFUSED.value)]
     ranges = ranges[ranges.destination == bundle.destination]
@@ -58,4 +67,5 @@ def count_bytes_ahead(run: FinishedRun, bundle: UndeliveredBundle, time: int) ->
         np.clip(-((ranges.created - limit) // ranges.interval.clip(1)), 0, ranges.count)
         for limit in (time - ranges.lifetime, np.int64(bundle.created))
     )
-    return int((end - first).clip(0) @ ranges.size)
+    creation_times = (ranges.created + first * ranges.interval)[first < end]
+    return int((end - first).clip(0) @ ranges.size), int(creation_times.min(initial=time))
