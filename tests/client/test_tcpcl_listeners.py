@@ -27,7 +27,7 @@ from tests.support.cluster import (
     wait_for_status,
 )
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_run_config, make_scenario
+from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
 from tests.support.tcpcl_peer import Peer
 
 
@@ -161,9 +161,20 @@ def test_idle_node_answers_after_a_fast_forward(tmp_path):
         options = ["--fast-forward", "1h", "--tcpcl", f"rover:{port}:100"]
         with start_live_run(tmp_path, scenario, *options, speed=10) as run:
             wait_for_status(run.directory, "running")
-            run.wait_for_nodes("rover")
             with Peer(port, "ipn:100.0") as peer:
                 assert peer.send_bundle(make_bundle("ipn:2.1", b"payload")) is None
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionRefusedError, reason="the port is not yet bound")
+def test_port_is_open_during_a_fast_forward(tmp_path):
+    flow = make_flow("rover", "earth", size=100, interval=5, count=PLAN_END // 5)
+    scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), [flow], end=PLAN_END)
+    with reserve_port() as port:
+        options = ["--fast-forward", f"{PLAN_END - 1}s", "--tcpcl", f"rover:{port}:100"]
+        with start_live_run(tmp_path, scenario, *options) as run:
+            wait_for_status(run.directory, "starting", lambda status: status.plan_time_s > 0)
+            with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as stream:
+                assert stream.getpeername() == ("127.0.0.1", port)
 
 
 @pytest.mark.parametrize("is_tcpcl", [False, True])
