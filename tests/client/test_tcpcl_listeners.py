@@ -148,8 +148,9 @@ def test_connection_of_another_user_is_refused(monkeypatch, caplog):
     with reserve_port() as number, contextlib.closing(EventLoop()) as loop:
         run_config = make_run_config(both_ways("rover", "earth", 0, 10))
         run_config = replace(run_config, tcpcl_listeners=[TcpclListener(0, number, [200])])
-        tcpcl = service.TcpclService(loop, port, run_config, 0)
-        with tcpcl._listeners[0], socket.create_connection(("127.0.0.1", number)) as stream:
+        (listener,) = service.open_listeners(run_config, 0)
+        tcpcl = service.TcpclService(loop, port, run_config, 0, [listener])
+        with listener, socket.create_connection(("127.0.0.1", number)) as stream:
             loop.poll(TIMEOUT_S)
             assert not tcpcl.connections and stream.recv(1) == b""
     assert "is neither the run's user nor root" in caplog.text
@@ -165,7 +166,6 @@ def test_idle_node_answers_after_a_fast_forward(tmp_path):
                 assert peer.send_bundle(make_bundle("ipn:2.1", b"payload")) is None
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionRefusedError, reason="the port is not yet bound")
 def test_port_is_open_during_a_fast_forward(tmp_path):
     flow = make_flow("rover", "earth", size=100, interval=5, count=PLAN_END // 5)
     scenario = make_scenario(both_ways("rover", "earth", 0, PLAN_END), [flow], end=PLAN_END)

@@ -5,6 +5,7 @@ import logging
 import os
 import resource
 import signal
+import socket
 import threading
 import time
 from contextlib import suppress
@@ -43,7 +44,7 @@ from lighttime.emulator.recomputation import (
 )
 from lighttime.emulator.sync import dispatch, scheduler, wakeup
 from lighttime.emulator.sync.synchronizer import Synchronizer
-from lighttime.emulator.tcpcl.service import TcpclService
+from lighttime.emulator.tcpcl.service import TcpclService, open_listeners
 from lighttime.emulator.unpaced_loop import UnpacedLoop
 from lighttime.ledger.schema import FAILED_CONNECTION, FAILED_PROCESS
 from lighttime.plan.constants import NEVER
@@ -99,12 +100,14 @@ def _reserve_descriptors(context: NodeContext) -> None:
     fcntl.fcntl(0, fcntl.F_DUPFD_CLOEXEC, min(count, limit - 1))
 
 
-def _serve_applications(context: NodeContext, node_loop: NodeLoop) -> TcpclService | None:
+def _serve_applications(
+    context: NodeContext, node_loop: NodeLoop, listeners: list[socket.socket]
+) -> TcpclService | None:
     port = ApplicationPort(context, node_loop)
     socket_path = get_client_socket_path(context.runtime_directory, context.node)
     ClientService(node_loop.loop, port, socket_path)
-    if any(listener.node == context.node for listener in context.run_config.tcpcl_listeners):
-        return TcpclService(node_loop.loop, port, context.run_config, context.node)
+    if listeners:
+        return TcpclService(node_loop.loop, port, context.run_config, context.node, listeners)
     return None
 
 
@@ -242,10 +245,12 @@ def _run_unpaced(
     return False
 
 
-def _run_paced(context: NodeContext, sync: Synchronizer, status: StatusWriter) -> None:
+def _run_paced(
+    context: NodeContext, sync: Synchronizer, status: StatusWriter, listeners: list[socket.socket]
+) -> None:
     context.table.synced_times[context.node] = NEVER  # a paced node signals only synced copies
     loop = NodeLoop(context, sync, status)
-    tcpcl = _serve_applications(context, loop)
+    tcpcl = _serve_applications(context, loop, listeners)
     if sync.inbox.log is None:
         sync.join_host()
         loop.limit_transmissions()
@@ -277,9 +282,11 @@ def run_node(context: NodeContext) -> None:
         _wake_on_signal(sync.loop)
     capture_node(lambda: sync.node, context.run_config, context.capture_directory)
     status = StatusWriter(context, sync)
+    # A fast-forward reports `PHASE_RUNNING` before the paced loop begins.
+    listeners = open_listeners(context.run_config, context.node)
     try:
         if sync.inbox.log is None or not _run_unpaced(context, sync, status, checkpoints):
-            _run_paced(context, sync, status)
+            _run_paced(context, sync, status, listeners)
     except OutdatedStoreError as error:
         _logger.warning("restarting from the frame log: %s", error)
         checkpoints.delete_files()

@@ -31,20 +31,29 @@ LINGER_SECONDS: Final = 10.0
 _logger: Final = logging.getLogger(__name__)
 
 
+def open_listeners(run_config: RunConfig, node: int) -> list[socket.socket]:
+    return [
+        create_listener((LOOPBACK_ADDRESS, listener.port))
+        for listener in run_config.tcpcl_listeners
+        if listener.node == node
+    ]
+
+
 class TcpclService:
     def __init__(
-        self, loop: EventLoop, port: ApplicationPort, run_config: RunConfig, node: int
+        self,
+        loop: EventLoop,
+        port: ApplicationPort,
+        run_config: RunConfig,
+        node: int,
+        listeners: list[socket.socket],
     ) -> None:
         self.loop = loop
         self.port = port
         self.gateway = Gateway(run_config, node, port)
         self.connections: list[TcpclConnection] = []
         self._logged_refusals: set[str] = set()
-        self._listeners = [
-            create_listener((LOOPBACK_ADDRESS, listener.port))
-            for listener in run_config.tcpcl_listeners
-            if listener.node == node
-        ]
+        self._listeners = listeners
         port.arrival_callbacks.append(self._handle_arrival)
         self._start_accepting()
 
