@@ -59,7 +59,10 @@ def test_plan_without_a_linear_program_gets_no_quotas_that_overfill_a_relay():
     assert run_and_audit(make_small_relay(storage={"captive": 3_000_000})).delivered >= 540
 
 
-@pytest.mark.parametrize("count", [160, 240])
+@pytest.mark.parametrize(
+    "count",
+    [160, 240, pytest.param(260, marks=pytest.mark.xfail(strict=True, reason="516 of 520 arrive"))],
+)
 def test_quotas_deliver_no_less_than_routing_without_them(count):
     """Only the copies that await a custody signal fill the relay."""
     assert run_and_audit(make_small_relay(count)).delivered == 2 * count

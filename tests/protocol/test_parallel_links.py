@@ -213,18 +213,25 @@ def replay_with_link_policy(contacts, flows, link_type):
 
 
 @pytest.mark.parametrize(
-    ("loss", "slow_rate"),
-    [(0.001, 2000), (0.0002, 8000), pytest.param(0.006, 2000, marks=LOSES_DATA)],
+    ("loss", "slow_rate", "bulk_count"),
+    [
+        (0.001, 2000, 100),
+        (0.001, 2000, 250),
+        (0.0002, 8000, 100),
+        (0.0002, 8000, 250),
+        pytest.param(0.006, 2000, 250, marks=LOSES_DATA),
+    ],
 )
-def test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link(loss, slow_rate):
+def test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link(loss, slow_rate, bulk_count):
     contacts = [
         ("a", "b", 0, 1800, 256_000, 600, loss, "ka"),
         ("b", "a", 0, 3600, 2000, 600, 0, "x"),
     ]
     slow_contact = ("a", "b", 0, 1800, slow_rate, 600, 0, "x")
     timing = {"count": 29, "interval": 60, "lifetime": 1500}
+    bulk = {"count": bulk_count, "size": 25_000_000 // bulk_count, "interval": 1250 / bulk_count}
     flows = [
-        make_flow("a", "b", count=250, size=100_000, interval=5, priority=BULK),
+        make_flow("a", "b", priority=BULK, **bulk),
         make_flow("a", "b", size=13_500 * slow_rate // 2000, priority=EXPEDITED, **timing),
     ]
     expected_count = replay_with_link_policy(contacts, flows, "ka").sum_field(schema.DELIVER)
