@@ -1,12 +1,13 @@
-# A bulk segment passes expedited bundles at the end of a contact (open)
+# Bulk passed expedited bundles that were replanned toward their previous hop
 
 - **Found by:** `python -m verification.fault_simulation --distant --seed 640338`. dd7be1a fails in the same way.
-- **Symptom:** The audit reports `priority.bulk_first` at node e, for link e->a. All 113 submissions are delivered.
-- **Cause, from the ledger:** Six expedited bundles are queued for a from 5208 s. At 5822.984 s the contact has 16 ms left, and one
-  of them needs 17 ms. In that one instant, `balanced` routing moves them to d, a bulk block to a starts, and they are queued for
-  a again. One bulk segment is sent before its session is cancelled; the first expedited bundle leaves for a at 26807 s.
-  The audit counts a change of the next hop that is reverted in the same instant as one wait, so the violation is real.
-  Why the router reverts its choice, and why it starts a block that cannot finish, is not traced.
-- **Fix:** None attempted.
+- **Symptom:** The audit reported `priority.bulk_first`. With 16 ms of a contact to a left, six expedited bundles moved to d, a bulk
+  segment to a started, and the bundles moved back to a, all in one instant.
+- **Cause:** `balanced` plans a class without regard to where each bundle came from, and d was these bundles' previous hop. Only d's link
+  noticed that, when it next looked for a block, and sent them to a queue that avoids d. Until then they waited for a hop that would not take
+  them, and a's link was free for bulk. If d's contact was closed, that lasted until it opened, whole passes of bulk went first,
+  and the audit passed, because the ledger named d.
+- **Fix:** When an expedited class changes its next hop, the bundles whose new route revisits a node leave it at once, before any link is served.
+- **Cost:** One more pass over the class, whose ranges that change already records.
 - **Test:** `test_no_bulk_starts_while_expedited_bundles_are_rerouted_at_the_end_of_a_contact` in
-  `tests/protocol/test_distant_seeds.py`, an expected failure.
+  `tests/protocol/test_distant_seeds.py`, and `tests/protocol/test_expedited_rerouting.py`.

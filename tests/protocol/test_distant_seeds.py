@@ -1,11 +1,10 @@
-"""Seeds of `verification.fault_simulation --distant` that show open bugs."""
+"""Seeds of `verification.fault_simulation --distant` that have shown bugs."""
 
 import pytest
 
 from verification.fault_simulation import check_seed
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/bulk-at-contact-end.md")
 def test_no_bulk_starts_while_expedited_bundles_are_rerouted_at_the_end_of_a_contact():
     assert check_seed(640_338, is_distant=True).failures == []
 

@@ -109,7 +109,7 @@ class ClassForwarder(Forwarder):
             super().drain_work()
             while self._blocked:
                 self._bypass_outage(self._blocked.pop())
-            if schedule.get_next_deadline() > context.now:
+            if schedule.get_next_deadline() > context.now and not schedule.returning:
                 break
             self._plan_due_queues()
             self._record_unroutable()
@@ -453,6 +453,10 @@ class ClassForwarder(Forwarder):
                 time = round_up(max(now + 1, owner.find_displacement_time(volume)), self._period)
                 owner.request_plan(time, QUEUED_OVERBOOKED)
         router.loads.displaced.clear()
+        if queue.priority == EXPEDITED and queue.is_recorded and queue.peer != previous_peer:
+            # Until the new hop's link rejected them, bulk could pass them on their real next hop.
+            for bundle_range in queue.list_ranges():
+                first.remove_returning(bundle_range)
 
     def _check_fallbacks(self, assignment: RouteAssignment) -> None:
         """Where a link has a backlog, find out which classes must not miss their route."""

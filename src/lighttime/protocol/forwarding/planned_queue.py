@@ -211,6 +211,16 @@ class RouteAssignment(Assignment):
         source = bundle_range.holding.source
         return source if route.visits_node(source) else -1
 
+    def remove_returning(self, bundle_range: BundleRange) -> bool:
+        """Move `bundle_range` to the work list and return True if the route revisits a node."""
+        queue = self._queue
+        visited = self.find_visited(bundle_range) if queue.visited < 0 else -1
+        if visited >= 0:
+            bundle_range.revisited = visited
+            bundle_range.move_to(None)
+            queue.schedule.returning.append(bundle_range)
+        return visited >= 0
+
     def find_range(self, now: int) -> BundleRange | None:
         queue, allocation = self._queue, self.allocation
         route = allocation.route
@@ -227,12 +237,8 @@ class RouteAssignment(Assignment):
                 break
             if bundle_range.holding.expand_ranges():
                 continue
-            visited = self.find_visited(bundle_range) if queue.visited < 0 else -1
-            if visited < 0:
+            if not self.remove_returning(bundle_range):
                 return bundle_range
-            bundle_range.revisited = visited
-            bundle_range.move_to(None)
-            queue.schedule.returning.append(bundle_range)
             if queue.priority == EXPEDITED:
                 self.hop.moving_mask |= queue.link_mask
                 self.hop.mark_changed()
