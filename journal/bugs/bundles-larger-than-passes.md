@@ -21,8 +21,6 @@
   later displaces a bulk submission.
 - **Limit:** A backlog that exceeds its large passes takes the small ones only after the last large
   one (`clients4-sixteenth-pass-strands-files`, by an independent tester of dd7be1a, now arrives). If
-  the small ones all precede it, only a client's choice of smaller fragments helps, up to 15 large
-  passes. Counting more would cost each submission of a long backlog one route search per pass.
-  `test_size_is_reduced_if_many_final_wide_passes_are_full` is an expected failure.
+  the small ones all precede it, only a client's choice of smaller fragments [helps](fragments-sized-for-one-pass.md).
 - **Test:** `tests/protocol/test_spanning_routes.py`, and the last case of
   `test_files_that_miss_the_wide_passes_take_short_ones`.

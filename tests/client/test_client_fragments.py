@@ -100,16 +100,14 @@ def test_size_is_kept_if_the_short_passes_cannot_carry_the_excess_of_the_stored_
     assert sizer.limit_fragment_size(header, 1_000_000, 0, 300_000_000) == 1_000_000
 
 
-@pytest.mark.parametrize(
-    "pass_count",
-    [15, pytest.param(16, marks=pytest.mark.xfail(strict=True, reason="16 count as sufficient"))],
-)
+@pytest.mark.parametrize("pass_count", [15, 16, 17, 100])
 def test_size_is_reduced_if_many_final_wide_passes_are_full(pass_count):
     run_config = build_run_config(make_relay_scenario(10_000, 10_005, pass_count))
     lifetime = (8100 + 2000 * pass_count) * SECOND  # no short pass follows the last wide one
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, lifetime, SIZE, 0, SIZE, 0)
     sizer = FragmentSizer(run_config, 0)
     assert sizer.limit_fragment_size(header, 1_000_000, 0, (pass_count + 1) * SIZE) < 1_000_000
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, (pass_count - 1) * SIZE) == 1_000_000
 
 
 @pytest.mark.parametrize(
@@ -137,14 +135,14 @@ def test_files_that_miss_the_wide_passes_take_short_ones(tmp_path, pass_count, i
         assert sizes == [SIZE] * file_count
 
 
-def test_repeated_submissions_behind_a_backlog_take_few_route_searches(monkeypatch):
+@pytest.mark.parametrize("stored_size", [150_000_000, 10**12])
+def test_submissions_behind_a_backlog_take_few_route_searches(monkeypatch, stored_size):
     contacts = both_ways("a", "b", 0, 10, 256_000)
     for start in range(100, 100_000, 100):
         contacts += both_ways("a", "b", start, start + 10, 256_000)
     contacts.append(("c", "a", 4000, 4060, 2000))  # 15 kB, on no route from a to b
     sizer = FragmentSizer(make_run_config(contacts, payload_mode="virtual"), 0)
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, 0, 0, 10**6 * SECOND, 100_000, 0, 100_000, 0)
-    sizer.limit_fragment_size(header, 1_000_000, 0, 150_000_000)
     monkeypatch.setattr(sizer, "_find_route", Mock(wraps=sizer._find_route))
-    assert sizer.limit_fragment_size(header, 1_000_000, 0, 150_100_000) == 1_000_000
+    assert sizer.limit_fragment_size(header, 1_000_000, 0, stored_size) == 1_000_000
     assert sizer._find_route.call_count <= 32

@@ -1,13 +1,22 @@
 """Chooses a client's fragment size for the routes that its submission can still take."""
 
 from collections.abc import Iterator
-from itertools import accumulate, islice
+from itertools import accumulate, count, islice
 from typing import Final
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
 from lighttime.protocol.bp.header import Header
-from lighttime.protocol.routing.graph import BYTE_TIME, END, LINK, RATE, START, TAIL, WINDOW_OFFSET
+from lighttime.protocol.routing.graph import (
+    BYTE_TIME,
+    END,
+    LINK,
+    RATE,
+    START,
+    TAIL,
+    WINDOW_OFFSET,
+    compute_window_volumes,
+)
 from lighttime.protocol.routing.old_tables import upgrade_tables
 from lighttime.protocol.routing.policies import PolicyRestrictions
 from lighttime.protocol.routing.search import RouteSearch
@@ -18,19 +27,35 @@ _OVERHEAD_DIVISOR: Final = 8
 # Fragments get 1/n of a size that has a route, so that a pass carries several.
 _SIZE_DIVISOR: Final = 4
 _MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
-# Each pass costs a route search. This many passes for the planned size count as sufficient.
+# Each of the first passes for the planned size costs a route search, and then each link does.
 _MAX_LARGE_PASS_COUNT: Final = 16
+_MAX_LARGE_SEARCH_COUNT: Final = 64  # passes that take more searches count as sufficient
 _MAX_SMALL_PASS_COUNT: Final = 256
 
 
 def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, int, int]:
-    """Return the volume after `start`, the link key and the end of the pass from `window` on."""
+    """Return the volume after `start`, the link and the last window of the pass from `window`."""
     windows = search.windows
     link: int = windows.item(LINK, window)
     duration: int = windows.item(END, window) - max(start, windows.item(START, window))
     volume = int(duration * windows.item(RATE, window) / BYTE_TIME) + windows.item(TAIL, window)
     last = window + int(windows[TAIL, window : search.links.item(WINDOW_OFFSET, link + 1)].argmin())
-    return volume, search.get_link_key(link), windows.item(END, last)
+    return volume, link, last
+
+
+def _count_later_fragments(
+    search: RouteSearch, last_window: int, size: int, deadline: int
+) -> tuple[int, int]:
+    """Count the fragments of `size` bytes in the passes of a link after `last_window`.
+
+    Also return the last window of the last pass that has any and starts before `deadline`.
+    """
+    link_end = search.links.item(WINDOW_OFFSET, search.windows.item(LINK, last_window) + 1)
+    windows = search.windows[:, last_window:link_end]
+    lasts = (windows[TAIL] == 0).nonzero()[0]
+    firsts = windows[:, lasts[:-1] + 1]
+    counts = (compute_window_volumes(firsts) + firsts[TAIL]) // size * (firsts[START] < deadline)
+    return int(counts.sum(dtype=float)), last_window + int(lasts[1:][counts > 0].max(initial=0))
 
 
 class FragmentSizer:
@@ -54,9 +79,10 @@ class FragmentSizer:
             return planned_size
         ready_times: dict[int, int] = {}
         shortfall = header.total_length + stored_size
-        for count, volume in enumerate(self._take_passes(header, size, now, ready_times), 1):
+        passes = self._take_passes(header, size, now, ready_times)
+        for search_count, volume in enumerate(passes, 1):
             shortfall -= volume
-            if shortfall <= 0 or count == _MAX_LARGE_PASS_COUNT:
+            if shortfall <= 0 or search_count == _MAX_LARGE_SEARCH_COUNT:
                 return planned_size
         if ready_times:
             size = self._find_reserve_size(header, size, now, ready_times, shortfall)
@@ -108,15 +134,23 @@ class FragmentSizer:
     ) -> Iterator[int]:
         """Yield the volume of each successive route's smallest pass, and add it to `ready_times`.
 
-        Unless `is_divisible`, only whole fragments of `size` bytes count.
+        Unless `is_divisible`, only whole fragments of `size` bytes count, and the volumes after the
+        first `_MAX_LARGE_PASS_COUNT` include all later passes of their link, as an upper bound.
         """
-        while True:
+        encoded_size = size + size // _OVERHEAD_DIVISOR
+        deadline = min(NEVER, header.origin + header.lifetime)
+        for index in count():
             arrival, windows, search = self._find_route(header, size, now, ready_times)
             if arrival >= NEVER:
                 return
-            volume, key, end = min(_measure_pass(search, w, header.origin) for w in windows)
-            ready_times[key] = end
-            yield volume if is_divisible else volume // (size + size // _OVERHEAD_DIVISOR) * size
+            volume, link, last = min(_measure_pass(search, w, header.origin) for w in windows)
+            if not is_divisible:
+                volume = volume // encoded_size * size
+                if index >= _MAX_LARGE_PASS_COUNT:
+                    later_count, last = _count_later_fragments(search, last, encoded_size, deadline)
+                    volume += later_count * size
+            ready_times[search.get_link_key(link)] = search.windows.item(END, last)
+            yield volume
 
     def _find_route(
         self, header: Header, size: int, now: int, ready_times: dict[int, int]
