@@ -4,7 +4,6 @@ import os
 import shutil
 import socket
 import stat
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from random import Random
@@ -36,6 +35,7 @@ from tests.support.cluster import (
     find_local_hosts,
     read_summary,
     start_cluster,
+    wait_for_phase,
     wait_for_status,
     wait_until,
 )
@@ -43,6 +43,7 @@ from tests.support.commands import capture_command
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
 from tests.support.stores import damage_payload, flip_byte
+from verification.exact_recovery import FaultyRun
 
 CONTENTS = {name: Random(name).randbytes(100_000) for name in ("first", "second")}
 LATE_SCENARIO = make_scenario(both_ways("rover", "earth", PLAN_END - 100, PLAN_END))
@@ -131,21 +132,38 @@ def test_payload_that_is_damaged_after_the_close_is_repaired_from_the_mirror(hel
     assert read_files(tmp_path / "out") == CONTENTS
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="journal/bugs/repeated-collection-hangs-on-damaged-store.md",
-)
-def test_rebuilt_directory_repairs_a_payload_that_is_damaged_after_the_collection(
-    held_run, testbed, tmp_path
+@pytest.mark.parametrize("is_store_deleted", [False, True])
+def test_rebuilt_directory_repairs_a_store_that_is_damaged_after_the_collection(
+    held_run, testbed, tmp_path, is_store_deleted
 ):
     held_run.run_command("stop")
-    damage_payload(held_run.store, CONTENTS["first"][1000:1100])
+    if is_store_deleted:
+        shutil.rmtree(held_run.store)
+    else:
+        damage_payload(held_run.store, CONTENTS["first"][1000:1100])
     shutil.rmtree(held_run.directory)
-    command = testbed.start_command("resume", held_run.directory, "--hosts", held_run.hosts_path)
-    assert command.process.wait(timeout=10) == 0, command.read_output()
+    testbed.run_command("resume", held_run.directory, "--hosts", held_run.hosts_path)
+    for daemon in held_run.daemons.values():
+        daemon.cut_power()
     held_run.run_command("extract", "--out", tmp_path / "out")
     assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_unpaced_store_is_recomputed_beside_deactivated_hosts(
+    testbed, scenario_directory, expected_digest
+):
+    run = FaultyRun(testbed, scenario_directory, 2, Random(1), "--payload", "virtual")
+    run.detach_launcher()
+    hosts = run.close_hosts(2, has_finished=True)
+    for host in hosts:
+        wait_for_phase(host, PHASE_CLOSED)
+    for host in hosts:
+        host.kill_nodes(0)  # as a launcher does after its collection
+    shutil.rmtree(hosts[0].state.directory / "nodes")
+    shutil.rmtree(run.directory)
+    run.kill_launcher()
+    run.launcher.wait_for_exit()
+    assert read_summary(run.directory)["digest"] == expected_digest
 
 
 def test_concurrent_exports_give_every_launcher_intact_files(held_run, tmp_path):

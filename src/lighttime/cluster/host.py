@@ -58,8 +58,8 @@ class Host(Protocol):
     def install_assignment(self, assignment: Assignment) -> None:
         """Make `assignment` durable. A new epoch kills all processes and clears a failure."""
 
-    def start_nodes(self) -> None:
-        """Start whatever is not running, unless all nodes have closed."""
+    def start_nodes(self, *, reopen: bool = False) -> None:
+        """Start whatever is not running. If all nodes have closed, do so only with `reopen`."""
 
     def restart_supervisor(self) -> None:
         """Replace the supervisor if it has died and no host daemon does that."""

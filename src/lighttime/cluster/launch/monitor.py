@@ -125,6 +125,7 @@ class Monitor:
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
         self._direct_hosts(manifest, statuses)
+        self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
         self._report_status(manifest, statuses, is_inspected)
         self._check_close_timeout(nodes)
@@ -175,6 +176,25 @@ class Monitor:
         is_recorded = manifest.served_epoch == manifest.layout.epoch
         self.deployment.synchronize_pace(statuses, is_recorded=is_recorded)
         self.deployment.notify_hosts(direct_host)
+
+    def _reopen_hosts(self, directory: Path, statuses: list[HostStatus]) -> None:
+        """An open node needs the mirrors and frames of the hosts that a collection has ended."""
+        layout = self.deployment.layout
+        current = {i: status for i, status in enumerate(statuses) if status.epoch == layout.epoch}
+        ended = {i for i, s in current.items() if s.is_stopping and not s.has_supervisor}
+        is_closed = all(_are_nodes_closed(status.nodes) for status in current.values())
+        if is_closed or not ended or not layout.hosts:
+            return
+
+        def reopen_host(index: int, host: Host) -> None:
+            if index in ended:
+                host.start_nodes(reopen=True)
+
+        # A launcher that begins an epoch deactivates the hosts while it holds this lock.
+        with hold_file_lock(get_lock_path(directory, "deployment")):
+            latest = read_manifest(directory, self._run_id)
+            if latest.layout.epoch == layout.epoch and not (latest.failure or latest.closed_nodes):
+                self.deployment.notify_hosts(reopen_host)
 
     def _record_progress(
         self, directory: Path, statuses: list[HostStatus], nodes: list[NodeStatus]

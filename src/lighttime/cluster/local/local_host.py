@@ -142,13 +142,14 @@ class LocalHost:
             sync_path(state.directory / "..")
             write_record(state.assignment_path, assignment)
 
-    def start_nodes(self) -> None:
+    def start_nodes(self, *, reopen: bool = False) -> None:
         with self.lock:
             status = self.get_status()
             if not status.is_active:
-                if {node.phase for node in status.nodes} == {PHASE_CLOSED}:
-                    return
-                write_record(self.state.active_path, True)
+                if {node.phase for node in status.nodes} != {PHASE_CLOSED}:
+                    write_record(self.state.active_path, True)
+                elif reopen:
+                    self.reopen_nodes()
             self.restart_supervisor()
 
     def restart_supervisor(self) -> None:

@@ -153,8 +153,8 @@ class RequestServer:
                 self._get_run(run_id).record_service(epoch)
             case messages.SetElapsedTime(run_id, epoch, elapsed_time):
                 self._get_run(run_id).set_elapsed_time(epoch, elapsed_time)
-            case messages.StartNodes(run_id):
-                self._get_run(run_id).start_nodes()
+            case messages.StartNodes(run_id, reopen):
+                self._get_run(run_id).start_nodes(reopen=reopen)
                 self._registry.watch_run(run_id)
             case messages.StopNodes(run_id, has_finished):
                 self._get_run(run_id).stop_nodes(has_finished=has_finished)

@@ -106,7 +106,7 @@ class SetElapsedTime(RunRequest, frozen=True):
 
 
 class StartNodes(RunRequest, frozen=True):
-    pass
+    reopen: bool = False
 
 
 class StopNodes(RunRequest, frozen=True):

@@ -157,8 +157,8 @@ class RemoteHost(DaemonClient):
     def install_assignment(self, assignment: Assignment) -> None:
         self.send_request(messages.InstallAssignment(self._run_id, assignment))
 
-    def start_nodes(self) -> None:
-        self.send_request(messages.StartNodes(self._run_id))
+    def start_nodes(self, *, reopen: bool = False) -> None:
+        self.send_request(messages.StartNodes(self._run_id, reopen))
 
     def restart_supervisor(self) -> None:
         """The daemon does this by itself."""
