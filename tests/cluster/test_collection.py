@@ -19,8 +19,9 @@ from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.launch.status import get_run_status
 from lighttime.cluster.local.host_state import HostState
+from lighttime.cluster.local.process_lock import is_process_alive
 from lighttime.cluster.local.result_files import list_result_files
-from lighttime.cluster.manifest import read_manifest, update_manifest
+from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
 from lighttime.cluster.placement.layout import Assignment, HostEntry, Layout
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
@@ -33,6 +34,7 @@ from tests.client.test_send_recv import read_files
 from tests.cluster.test_replaced_directory import read_tree
 from tests.support.cluster import (
     find_local_hosts,
+    get_node_pids,
     read_summary,
     start_cluster,
     wait_for_phase,
@@ -164,6 +166,17 @@ def test_unpaced_store_is_recomputed_beside_deactivated_hosts(
     run.kill_launcher()
     run.launcher.wait_for_exit()
     assert read_summary(run.directory)["digest"] == expected_digest
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/export-restarts-running-nodes.md")
+def test_export_restarts_no_node_that_is_open_again(held_run):
+    """A launcher may have seen them closed just before a restarted supervisor forked them."""
+    pids = get_node_pids(get_run_status(held_run.directory))
+    manifest = read_manifest(held_run.directory)
+    deployment = Deployment.open(held_run.directory, manifest)
+    with closing(deployment), pytest.raises(RunError):
+        deployment.map_hosts(lambda _, host: host.collect_results(held_run.directory))
+    assert all(map(is_process_alive, pids.values()))
 
 
 def test_concurrent_exports_give_every_launcher_intact_files(held_run, tmp_path):

@@ -3,15 +3,19 @@
 import os
 import shutil
 import signal
+from contextlib import closing
 
 import pytest
 
 from lighttime.client import Client
+from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.local.process_lock import is_process_alive
+from lighttime.cluster.manifest import read_manifest
 from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
     get_node_pids,
+    start_cluster,
     wait_for_status,
     wait_until,
 )
@@ -58,3 +62,25 @@ def test_new_supervisor_adopts_only_the_processes_of_its_release(testbed, is_sam
         with client.open_receiver("earth") as receiver:
             assert receiver.receive(TIMEOUT_S).payload == b"payload"
     assert run.stop()["bundles"]["lost"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/adopted-nodes-of-another-release.md")
+@pytest.mark.parametrize("successor", ["launcher", "daemon"])
+def test_supervisor_of_another_release_is_replaced(testbed, long_scenario_directory, successor):
+    directory = testbed.directory / "run"
+    daemons, command = start_cluster(testbed, long_scenario_directory, 1, 100)
+    pids = list(get_node_pids(wait_for_status(directory, "running")).values())
+    command.kill()
+    (host,) = find_local_hosts(testbed.directory)
+    pids.append(host.state.supervisor_lock.get_holder())
+    for path in host.state.runtime_directory.glob("release-*"):
+        path.unlink()  # releases up to 0.3.0 have no such file
+    if successor == "daemon":
+        daemons["a"].command.kill()
+        testbed.start_daemon("a", daemons["a"].port)
+    else:
+        with closing(Deployment.open(directory, read_manifest(directory))) as deployment:
+            deployment.hosts[0].start_nodes()
+    assert not any(map(is_process_alive, pids))
+    wait_for_status(directory, "running")
+    testbed.run_command("stop", directory)

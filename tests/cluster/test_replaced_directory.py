@@ -1,23 +1,28 @@
 """A launcher whose run directory is replaced at any stage leaves the new one unchanged."""
 
+import os
 import shutil
+import signal
 
 import msgspec
 import pytest
 
 from lighttime.analysis.audit import run_directory as run_audit
+from lighttime.client import Client
 from lighttime.cluster.launch import in_process_run, launcher, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.local import results
 from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.subprocesses import discard_process, spawn_supervisor
 from lighttime.cluster.manifest import RunError, read_manifest, update_manifest
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.plan.constants import SECOND
 from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 from lighttime.scenario.resolve import build_run_config
-from tests.support.cluster import read_summary
-from tests.support.live_run import make_chain_scenario
+from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.live_run import LiveRun, make_chain_scenario
 from tests.support.scenarios import make_flow
 
 SCENARIO = make_chain_scenario(end=1000, flows=[make_flow("rover", "earth")])
@@ -97,3 +102,59 @@ def test_worker_processes_read_a_pinned_directory(tmp_path, monkeypatch):
     with pin_directory(tmp_path / "run") as directory:
         (tmp_path / "run").rename(tmp_path / "previous")
         assert run_audit.summarize_run(directory).has_passed
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/supervisor-of-replaced-directory.md")
+@pytest.mark.parametrize("supervisor_signal", [signal.SIGCONT, signal.SIGKILL])
+def test_processes_of_a_moved_run_do_not_use_the_backup_in_its_path(testbed, supervisor_signal):
+    """The scripted crash reopens the store, which in the backup lacks the bundle."""
+    crash_time_s = 1000
+    run = LiveRun(testbed, make_chain_scenario(crashes=[("rover", crash_time_s, 1)]), 1, ())
+    wait_for_status(run.directory, "running")
+    run.wait_for_nodes("rover")
+    run.command.kill()
+    (host,) = find_local_hosts(testbed.directory)
+    supervisor_pid, node_lock = host.state.supervisor_lock.get_holder(), host.state.get_node_lock(0)
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    node_lock.signal_holder(signal.SIGSTOP)
+    backup = shutil.copytree(run.directory, testbed.directory / "backup")
+    node_lock.signal_holder(signal.SIGCONT)
+    with Client(run.directory) as client:
+        client.submit("rover", "rover", b"payload")
+    moved_directory = run.directory.rename(testbed.directory / "moved")
+    expected = read_tree(backup.rename(run.directory))
+    os.kill(supervisor_pid, supervisor_signal)
+    moved_host = LocalHost(moved_directory, host.state.run_id)
+    moved_host.set_elapsed_time(0, (crash_time_s + 200) * SECOND)
+
+    def has_crashed_or_ended():
+        (status,) = host.state.read_statuses([0])
+        return not node_lock.get_holder() or status.plan_time > (crash_time_s + 100) * SECOND
+
+    wait_until(has_crashed_or_ended, "the node has recovered from its crash, or has ended")
+    assert read_tree(run.directory) == expected
+    testbed.run_command("stop", moved_directory)
+    assert read_summary(moved_directory)["bundles"]["held"] == 1
+    assert read_tree(run.directory) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/supervisor-of-replaced-directory.md")
+def test_starting_supervisor_leaves_a_replaced_directory_alone(testbed):
+    run = LiveRun(testbed, make_chain_scenario(), 500, ())
+    wait_for_status(run.directory, "running")
+    run.command.kill()
+    (host,) = find_local_hosts(testbed.directory)
+    host.kill_processes()
+    supervisor = spawn_supervisor()
+    supervisor.send_signal(signal.SIGSTOP)
+    LocalHost(run.directory, host.state.run_id, None, supervisor).restart_supervisor()
+    shutil.copytree(run.directory.rename(testbed.directory / "moved"), run.directory)
+    expected = read_tree(run.directory)
+    supervisor.send_signal(signal.SIGCONT)
+    wait_until(
+        lambda: supervisor.poll() is not None or host.state.supervisor_lock.get_holder(),
+        "the supervisor has read its request",
+    )
+    status = supervisor.poll()
+    discard_process(supervisor)
+    assert status == 0 and read_tree(run.directory) == expected

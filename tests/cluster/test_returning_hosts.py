@@ -266,6 +266,37 @@ def test_interrupted_run_of_an_earlier_release_keeps_its_bundles(cluster, releas
     cluster.check_bundles()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/self-mirrored-backup-of-earlier-release.md")
+def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_path):
+    ports = cluster.unpack_run("0.3.0-paced")
+    cluster.names |= EARLY_NAMES
+    # The state after `resume --hosts` of 0.3.0 has omitted host b.
+    (directory,) = tmp_path.glob("a/runs/*")
+    for name in ("nodes", "mirrors"):
+        shutil.copytree(*tmp_path.glob(f"b/runs/*/{name}"), directory / name, dirs_exist_ok=True)
+    for path in (tmp_path / "run/run.json", directory / "control/assignment.json"):
+        record = json.loads(path.read_text())
+        layout = record["layout"]
+        layout.update(hosts=layout["hosts"][:1], epoch=1, has_stores=True)
+        layout.update(node_hosts=[0, 0], mirror_hosts=[0, 0])
+        path.write_text(json.dumps(record))
+    shutil.rmtree(tmp_path / "b")
+    cluster.daemons["a"] = cluster.testbed.start_daemon("a", ports["a"])
+    (host,) = find_local_hosts(tmp_path / "a")
+    wait_until(
+        lambda: (status := host.get_status()).has_supervisor or not status.is_active,
+        "the daemon has decided",
+    )
+    assert not host.get_status().is_active
+    cluster.move_run("a")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    cluster.start_daemons("a")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.check_bundles()
+
+
 def test_mirrored_fast_forward_of_an_earlier_release_is_recomputed(cluster):
     for name, port in cluster.unpack_run("0.2.0-fast-forward").items():
         cluster.testbed.start_daemon(name, port)

@@ -1,4 +1,5 @@
 import random
+import re
 import resource
 import shutil
 import time
@@ -307,6 +308,27 @@ def test_commits_continue_on_reserve_of_full_mirror(tmp_path, monkeypatch):
             monkeypatch.setattr(file_io, "DISK_FULL_TIMEOUT_SECONDS", 0)
             with pytest.raises(DiskFullError, match=str(host.directory)):
                 store.allocate_extent(10)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/full-mirror-disk-reads-timeout.md")
+def test_full_disk_during_a_copy_to_the_mirror_is_named(tmp_path, monkeypatch):
+    with closing(MirrorHost(tmp_path / "mirrors")) as host:
+        create_large_store(host, tmp_path / "store", 12)
+        shutil.rmtree(host.directory)
+        resource.prlimit(host.server.pid, resource.RLIMIT_FSIZE, (MAX_PIECE_SIZE,) * 2)
+        monkeypatch.setattr(file_io, "DISK_FULL_TIMEOUT_SECONDS", 0)
+        reasons = []
+
+        def record_failure(_, reason):
+            reasons.append(reason)
+            assert "timed out" not in reason
+
+        monkeypatch.setattr(client.RetryLog, "record_failure", record_failure)
+        message = f"{host.directory}.* is full"
+        store = host.create_store(tmp_path / "store")
+        with closing(store), pytest.raises(DiskFullError, match=message):
+            store.recover()
+        assert reasons and all(re.search(message, reason) for reason in reasons)
 
 
 def test_mirror_moves_to_another_host(host, tmp_path):
