@@ -9,15 +9,18 @@ import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.local.process_lock import kill_holders
+from lighttime.cluster.manifest import RunError
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.constants import SECOND
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.writer import format_scenario, write_files
 from lighttime.store.disk import DiskStore
+from tests.client.test_send_recv import read_files
 from tests.support.cluster import (
     TIMEOUT_S,
     find_local_hosts,
@@ -283,3 +286,38 @@ def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     summary = read_summary(run.directory)
     assert [node["restarts"] for node in summary["nodes"]] == [0, 0, 1, 1]
     assert summary["plan_time_s"] < 30_000 + 100 * TIMEOUT_S
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clock-starts-without-store.md")
+@pytest.mark.parametrize("fault", ["detached", "replaced", "dead"])
+def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward(
+    testbed, ring, fault
+):
+    options = ("--speed", 100, "--fast-forward", "30000 s", "--payload", "virtual")
+    run = FaultyRun(testbed, ring, 0, Random(1), *options)
+    wait_until(run.has_advanced, "the nodes run")
+    run.launcher.kill()  # only a launcher starts the clock on one machine
+    (host,) = run.list_hosts()
+    directory = host.state.get_store_directory(run.plan.nodes[0].name)
+    if fault == "dead":
+        wait_for_phase(host, PHASE_RUNNING)
+        host.state.supervisor_lock.signal_holder(signal.SIGSTOP)
+        kill_holders([host.state.get_node_lock(0)])
+        with pytest.raises(RunError, match="has restarted"):
+            host.record_service(0)
+        shutil.rmtree(directory)
+        host.state.supervisor_lock.signal_holder(signal.SIGCONT)
+    else:
+        run.signal_nodes([0], signal.SIGSTOP)
+        assert host.get_status().nodes[0].phase < PHASE_RUNNING
+        detached = directory.rename(testbed.directory / "detached")
+        if fault == "replaced":
+            shutil.copytree(detached, directory)
+        run.signal_nodes([0], signal.SIGCONT)
+    run.kill_launcher()
+    wait_for_status(run.directory, "running")
+    with Client(run.directory) as client:
+        client.submit("a:9", "a:9", b"payload")
+    testbed.run_command("stop", "run")
+    testbed.run_command("extract", "run", "--out", "out")
+    assert b"payload" in read_files(testbed.directory / "out").values()
