@@ -310,7 +310,6 @@ def test_commits_continue_on_reserve_of_full_mirror(tmp_path, monkeypatch):
                 store.allocate_extent(10)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/full-mirror-disk-reads-timeout.md")
 def test_full_disk_during_a_copy_to_the_mirror_is_named(tmp_path, monkeypatch):
     with closing(MirrorHost(tmp_path / "mirrors")) as host:
         create_large_store(host, tmp_path / "store", 12)

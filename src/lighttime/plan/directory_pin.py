@@ -17,6 +17,11 @@ def restore_paths(text: str, directory: Path | str) -> str:
     return _PINNED_PATH.sub(lambda _: str(directory), text)
 
 
+def resolve_pinned_paths(text: str) -> str:
+    """Replace this process's results of `pin_directory` in `text` by their present locations."""
+    return _PINNED_PATH.sub(lambda match: os.path.realpath(match[0]), text)
+
+
 def _restore_error_paths(error: Exception, directory: Path) -> None:
     def restore_value(value: object) -> object:
         return restore_paths(str(value), directory) if isinstance(value, str | Path) else value

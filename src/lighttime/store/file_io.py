@@ -5,6 +5,7 @@ import ctypes
 import errno
 import itertools
 import logging
+import math
 import mmap
 import os
 import time
@@ -29,6 +30,7 @@ _FALLOC_FL_KEEP_SIZE: Final = 1
 _FALLOC_FL_PUNCH_HOLE: Final = 2
 
 _logger: Final = logging.getLogger(__name__)
+_max_timeout_seconds = math.inf
 _libc: Final = ctypes.CDLL(None)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -46,13 +48,20 @@ def _describe_path_disk(path: Path) -> str:
     return f"the disk at {mount_point} on host {os.uname().nodename} ({free_size} free for {path})"
 
 
+def limit_disk_full_timeout(seconds: float) -> None:
+    """Make this process wait at most `seconds` for free space."""
+    global _max_timeout_seconds
+    _max_timeout_seconds = seconds
+
+
 def wait_for_space(attempt: Callable[[], str]) -> None:
     """Repeat `attempt` while it returns the description of a full disk, or raise DiskFullError."""
+    timeout_seconds = min(DISK_FULL_TIMEOUT_SECONDS, _max_timeout_seconds)
     # A count instead of a deadline, which would expire while the process is paused.
     for retry_count in itertools.count():
         if not (disk := attempt()):
             return
-        if retry_count * _DISK_FULL_RETRY_SECONDS >= DISK_FULL_TIMEOUT_SECONDS:
+        if retry_count * _DISK_FULL_RETRY_SECONDS >= timeout_seconds:
             raise DiskFullError(f"{disk} is full; free some space and resume the run")
         if not retry_count:
             _logger.warning("%s is full; waiting for free space", disk)

@@ -4,13 +4,15 @@ import contextlib
 import logging
 import random
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
-from lighttime.store.errors import CorruptStoreError, FencedError, StoreError
+from lighttime.store import file_io
+from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 from lighttime.store.history import History, check_replacement
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame, Piece
@@ -37,6 +39,11 @@ _Reply = TypeVar("_Reply")
 
 class _ServerError(ConnectionError):
     """The mirror server ended the session with `protocol.Failed`."""
+
+    def __init__(self, message: protocol.Failed) -> None:
+        prefix = "" if message.is_disk_full else "the mirror server failed with "
+        super().__init__(prefix + message.reason)
+        self.full_disk_error = DiskFullError(message.reason) if message.is_disk_full else None
 
 
 class MirrorAddress(NamedTuple):
@@ -95,6 +102,7 @@ class MirrorClient:
         self._is_stopping = is_stopping
         self._retry_log = RetryLog(f"the mirror session of node {node}")
         self._retry_seconds = _MIN_RETRY_SECONDS
+        self._disk_full_time: float | None = None  # of the first such failure in a row
         self._random = random.Random()
         self._closing = threading.Event()
         self._thread: threading.Thread | None = None
@@ -157,16 +165,27 @@ class MirrorClient:
                 return
             except OSError as error:
                 reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
-                is_server_error = isinstance(error, _ServerError)
+                server_error = error if isinstance(error, _ServerError) else None
             if self._retry_log.record_failure(reason):
                 self._report_error(reason)
+            self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
             min_seconds = address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
             self._retry_seconds = max(self._retry_seconds, min_seconds)
             self._closing.wait(self._retry_seconds * self._random.uniform(0.5, 1.5))
-            limit = _MAX_SERVER_ERROR_RETRY_SECONDS if is_server_error else _MAX_RETRY_SECONDS
+            limit = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
             self._retry_seconds = min(2 * self._retry_seconds, limit)
 
+    def _check_disk_full_timeout(self, error: DiskFullError | None) -> None:
+        """Raise `error` if all sessions have ended with one for `DISK_FULL_TIMEOUT_SECONDS`."""
+        if error is None:
+            self._disk_full_time = None
+            return
+        self._disk_full_time = self._disk_full_time or time.monotonic()
+        if time.monotonic() - self._disk_full_time >= file_io.DISK_FULL_TIMEOUT_SECONDS:
+            raise error
+
     def _record_success(self) -> None:
+        self._disk_full_time = None
         self._retry_seconds = _MIN_RETRY_SECONDS
         self._retry_log.record_success()
         self._report_error("")
@@ -360,5 +379,5 @@ def _check_reply(message: protocol.Message, expected_type: type[_Reply]) -> _Rep
         error_type = FencedError if message.is_fenced else StoreError
         raise error_type(f"the mirror refused the node: {message.reason}")
     if isinstance(message, protocol.Failed):
-        raise _ServerError(f"the mirror server failed with {message.reason}")
+        raise _ServerError(message)
     raise protocol.create_order_error(message)

@@ -55,6 +55,7 @@ class Failed(_Message):
     """An error has ended the session. The node reconnects, because the cause may be repaired."""
 
     reason: str
+    is_disk_full: bool = False
 
 
 class Append(_Message):

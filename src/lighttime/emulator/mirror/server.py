@@ -18,9 +18,10 @@ import msgspec
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.ownership import Owner, find_blocking_term
 from lighttime.emulator.mirror.protocol import receive_message, send_message
+from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.file_system import sync_path
 from lighttime.store import file_io, layout
-from lighttime.store.errors import CorruptStoreError, FencedError, StoreError
+from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 from lighttime.store.extents import MIN_BACKING_SIZE
 from lighttime.store.history import History
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity, write_identity
@@ -36,6 +37,8 @@ from lighttime.transport.tls import get_tls_context
 _OWNER_MAGIC: Final = b"LTOWNR1\n"
 _OWNER: Final = struct.Struct("<8sQQQQ")  # magic, `Owner`, a random number of the session
 _DISK_POLL_SECONDS: Final = 0.2
+# A session that waits for space reads nothing, so its node would time out and not learn the cause.
+_DISK_FULL_TIMEOUT_SECONDS: Final = protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS / 4
 _DISCARD_SIZE: Final = 1 << 20
 # More concurrent handshakes would share the cores until all of them time out.
 MAX_HANDSHAKE_COUNT: Final = 8
@@ -56,6 +59,7 @@ def serve_mirrors(
     listener = create_service_listener(socket_directory, protocol.MIRROR_SERVICE)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the children
     get_tls_context(key, is_client=False)
+    file_io.limit_disk_full_timeout(_DISK_FULL_TIMEOUT_SECONDS)
     parent_read_fd, parent_write_fd = os.pipe()
     handshakes: list[int] = []  # a pipe of each child, which closes it after its handshake
     while True:
@@ -131,10 +135,13 @@ def _log_failure(directory: Path, error: Exception) -> None:
 
 
 def _create_error_reply(error: Exception) -> protocol.Message:
+    reason = resolve_pinned_paths(str(error))
+    if isinstance(error, DiskFullError):
+        return protocol.Failed(reason, is_disk_full=True)
     # After corruption, the node reconnects and seeds the mirror again.
     if isinstance(error, StoreError) and not isinstance(error, CorruptStoreError):
-        return protocol.Refused(str(error), isinstance(error, FencedError))
-    return protocol.Failed(f"{type(error).__name__}: {error}")
+        return protocol.Refused(reason, isinstance(error, FencedError))
+    return protocol.Failed(f"{type(error).__name__}: {reason}")
 
 
 class _Session:
