@@ -7,5 +7,8 @@
   coordinator beside nodes with another layout of shared memory and messages.
 - **Fix:** A supervisor marks the runtime directory with its release and frame revision. Without that mark, its
   successor ends all processes and starts them again, as after a restart of the host.
-- **Cost:** Such an unpaced run replays from plan time 0.
-- **Test:** `test_new_supervisor_adopts_only_the_processes_of_its_release`.
+- **Twin:** A surviving supervisor of 0.3.0 kept its own processes, whose messages the other hosts could not decode, so
+  the run failed. A launcher and a starting daemon now replace a supervisor without that mark.
+- **Cost:** Such an unpaced run replays from plan time 0, and a paced one records a restart.
+- **Test:** `test_new_supervisor_adopts_only_the_processes_of_its_release`,
+  `test_supervisor_of_another_release_is_replaced`.

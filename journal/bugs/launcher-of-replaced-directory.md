@@ -14,8 +14,7 @@ evidence. It now opens the directory once, checks the run through that descripto
 audit workers, every update of `run.json`, and the downloads of `recv` and `extract`. Messages name the user's path.
 
 The creation of a run and its deployment had the same fault: they overwrote the new run's `run.json`, input or endpoints, or started a
-supervisor there. They and the requests to a local host now use the descriptor too. A supervisor and its nodes get the directory's
-resolved path.
+supervisor there. They and the requests to a local host now use the descriptor too. So do [a supervisor and its nodes](supervisor-of-replaced-directory.md).
 
 **Cost.** One `open` per poll.
 

@@ -5,8 +5,8 @@
 - **Symptom:** A run that was stopped after 10,000 s and lost its frame logs ended at 122 s. Its
   summary and audit were correct for that time.
 - **Cause:** A node deletes its store to recompute it, and kept the store's plan time only in shared
-  memory. The failing run's log shows a second start of the nodes, during such a deletion. What
-  caused that start was not traced.
+  memory. The failing run's log shows a second start of the nodes, during such a deletion.
+  [An export](export-restarts-running-nodes.md) could cause that start.
 - **Fix:** The time is written to `frames/N.time` before the deletion. The test then passed in 12 of
   12 concurrent runs.
 - **Cost:** Two syncs for each replaced store.

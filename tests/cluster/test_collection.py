@@ -168,7 +168,6 @@ def test_unpaced_store_is_recomputed_beside_deactivated_hosts(
     assert read_summary(run.directory)["digest"] == expected_digest
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export-restarts-running-nodes.md")
 def test_export_restarts_no_node_that_is_open_again(held_run):
     """A launcher may have seen them closed just before a restarted supervisor forked them."""
     pids = get_node_pids(get_run_status(held_run.directory))

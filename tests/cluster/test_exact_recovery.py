@@ -288,7 +288,6 @@ def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     assert summary["plan_time_s"] < 30_000 + 100 * TIMEOUT_S
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/clock-starts-without-store.md")
 @pytest.mark.parametrize("fault", ["detached", "replaced", "dead"])
 def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward(
     testbed, ring, fault

@@ -64,7 +64,6 @@ def test_new_supervisor_adopts_only_the_processes_of_its_release(testbed, is_sam
     assert run.stop()["bundles"]["lost"] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/adopted-nodes-of-another-release.md")
 @pytest.mark.parametrize("successor", ["launcher", "daemon"])
 def test_supervisor_of_another_release_is_replaced(testbed, long_scenario_directory, successor):
     directory = testbed.directory / "run"
@@ -81,6 +80,6 @@ def test_supervisor_of_another_release_is_replaced(testbed, long_scenario_direct
     else:
         with closing(Deployment.open(directory, read_manifest(directory))) as deployment:
             deployment.hosts[0].start_nodes()
-    assert not any(map(is_process_alive, pids))
+    wait_until(lambda: not any(map(is_process_alive, pids)), "the first processes have ended")
     wait_for_status(directory, "running")
     testbed.run_command("stop", directory)

@@ -104,7 +104,6 @@ def test_worker_processes_read_a_pinned_directory(tmp_path, monkeypatch):
         assert run_audit.summarize_run(directory).has_passed
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/supervisor-of-replaced-directory.md")
 @pytest.mark.parametrize("supervisor_signal", [signal.SIGCONT, signal.SIGKILL])
 def test_processes_of_a_moved_run_do_not_use_the_backup_in_its_path(testbed, supervisor_signal):
     """The scripted crash reopens the store, which in the backup lacks the bundle."""
@@ -138,7 +137,6 @@ def test_processes_of_a_moved_run_do_not_use_the_backup_in_its_path(testbed, sup
     assert read_tree(run.directory) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/supervisor-of-replaced-directory.md")
 def test_starting_supervisor_leaves_a_replaced_directory_alone(testbed):
     run = LiveRun(testbed, make_chain_scenario(), 500, ())
     wait_for_status(run.directory, "running")

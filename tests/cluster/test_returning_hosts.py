@@ -266,7 +266,6 @@ def test_interrupted_run_of_an_earlier_release_keeps_its_bundles(cluster, releas
     cluster.check_bundles()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/self-mirrored-backup-of-earlier-release.md")
 def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_path):
     ports = cluster.unpack_run("0.3.0-paced")
     cluster.names |= EARLY_NAMES

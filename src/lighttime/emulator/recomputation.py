@@ -1,6 +1,7 @@
 """Brings a node of an unpaced run back to an earlier incarnation's state, from its frame log."""
 
 import logging
+import os
 import shutil
 from contextlib import suppress
 from functools import partial
@@ -25,6 +26,7 @@ from lighttime.protocol.custody.recovery import DurableState
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import create_entry
 from lighttime.store.interface import Recovery, Store
+from lighttime.store.layout import CURRENT_NAME, PAYLOAD_NAME
 from lighttime.store.ledger_archive import read_ledger_chunks
 
 # An earlier process's payload bytes stay for this much plan time beyond its last event.
@@ -44,6 +46,15 @@ def discard_store(context: NodeContext, store: Store) -> None:
     else:
         store.clear()
         store.close()
+
+
+def check_store_location(directory: Path, store: Store) -> None:
+    """Raise OutdatedStoreError if the open `store` no longer has the files in `directory`."""
+    with suppress(FileNotFoundError):
+        attributes = (directory / CURRENT_NAME / PAYLOAD_NAME).stat()
+        if os.path.samestat(attributes, os.fstat(store.flush_payloads())):
+            return
+    raise OutdatedStoreError(f"the store in {directory} was deleted or replaced while it was open")
 
 
 def recover_store(context: NodeContext) -> tuple[Store, Recovery]:

@@ -13,6 +13,7 @@ from lighttime.emulator.context import (
 )
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.node_status import StatusWriter
+from lighttime.emulator.recomputation import check_store_location
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
 from lighttime.emulator.sync.table import HALTED_GENERATION, IS_CLOSING, SYNC_REQUEST
@@ -43,6 +44,7 @@ class UnpacedLoop:
         self._log: FrameLog = sync.inbox.log
         self._checkpoints = checkpoints
         self._table = context.table
+        self._store_directory = context.store_directory
         self._commits = DeferredCommits(context, sync)
         self._pacing_time: int = NEVER if run_config.speed is None else run_config.fast_forward
         self._end_time: int = min(run_config.plan.end, self._pacing_time - 1)
@@ -212,6 +214,8 @@ class UnpacedLoop:
                 self._status.phase = PHASE_FINISHED
                 if self._pacing_time < NEVER:
                     self._log.sync_chunks()
+                    # Once the clock has started, the store cannot be recomputed.
+                    check_store_location(self._store_directory, self._sync.node.committer.store)
                     self._status.phase = PHASE_RUNNING
             self._run_periodic_tasks(monotonic_ns())
         row = self._status.row

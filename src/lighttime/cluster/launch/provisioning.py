@@ -213,7 +213,7 @@ def _has_damaged_input(host: Host) -> bool:
 
 
 def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
-    if any(status.failure for status in statuses):
+    if layout.lacks_witnesses() or any(status.failure for status in statuses):
         return False
     current = [status for status in statuses if status.epoch == layout.epoch]
     if len(current) == len(statuses):

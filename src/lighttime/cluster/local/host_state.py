@@ -18,6 +18,7 @@ from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.local.process_lock import ProcessLock, kill_holders, kill_unlinked_holders
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator import context
+from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import MAX_NAME_SIZE, replace_file, shorten_name, sync_path
 from lighttime.store.identity import NO_EPOCH
@@ -120,6 +121,19 @@ class HostState:
     def get_node_lock(self, node: int) -> ProcessLock:
         return ProcessLock(self.runtime_directory / f"node-{node}.process")
 
+    def get_release_path(self) -> Path:
+        """Return the file that exists if a supervisor of this release made the shared memory."""
+        from lighttime.emulator.sync.frame_log import get_checksum_seed  # imports NumPy
+
+        return self.runtime_directory / f"release-{get_checksum_seed():x}"
+
+    def is_located_at(self, path: Path) -> bool:
+        """Return whether `path` leads to `directory`, which may be a result of `pin_directory`."""
+        try:
+            return path.samefile(self.directory)
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+
     def get_store_directory(self, node_name: str) -> Path:
         return get_store_directory(self.directory, node_name)
 
@@ -149,6 +163,7 @@ class HostState:
     def record_failure(self, reason: str) -> None:
         """Record why the run cannot continue. The first reason is kept."""
         if not self.read_failure():
+            reason = resolve_pinned_paths(reason)
             try:
                 write_record(self.failure_path, reason)
             except OSError:  # a full or failing disk may be the reason
@@ -162,7 +177,7 @@ class HostState:
         path = self._get_mirror_error_path(node)
         with contextlib.suppress(OSError):  # the node's log has `reason` too
             if reason:
-                write_record(path, reason, sync=False)
+                write_record(path, resolve_pinned_paths(reason), sync=False)
             else:
                 path.unlink(missing_ok=True)
 

@@ -150,7 +150,16 @@ class LocalHost:
                     write_record(self.state.active_path, True)
                 elif reopen:
                     self.reopen_nodes()
+            self.kill_other_release()
             self.restart_supervisor()
+
+    def kill_other_release(self) -> None:
+        """Kill the run's processes if their release, and so their messages, differ from ours."""
+        state = self.state
+        with self.lock:
+            is_supervised = state.supervisor_lock.get_holder() and state.table_path.exists()
+            if is_supervised and not state.get_release_path().exists():
+                self.kill_processes()
 
     def restart_supervisor(self) -> None:
         state = self.state
@@ -168,7 +177,8 @@ class LocalHost:
                 self._supervisor = self._spare_supervisor or spawn_supervisor()
                 self._spare_supervisor = None
                 directory = os.fsencode(state.directory.resolve())  # it may be below /proc/self
-                request = SupervisorRequest(directory, state.run_id, self._key)
+                runtime_name = state.runtime_directory.name
+                request = SupervisorRequest(directory, state.run_id, self._key, runtime_name)
                 assert self._supervisor.stdin is not None
                 with contextlib.suppress(BrokenPipeError), self._supervisor.stdin as pipe:
                     pipe.write(msgspec.msgpack.encode(request))
@@ -186,11 +196,17 @@ class LocalHost:
                 raise RunError(f"{state.directory.resolve()} is not active in epoch {epoch}")
             if state.read_served_epoch() == epoch:
                 return
-            if any(node.phase < min_phase for node in state.read_statuses(assignment.get_nodes())):
+            statuses = state.read_statuses(assignment.get_nodes())
+            if any(self._get_live_phase(status) < min_phase for status in statuses):
                 raise RunError(
                     f"a node in {state.directory.resolve()} has restarted in epoch {epoch}"
                 )
             write_record(state.served_path, epoch)
+
+    def _get_live_phase(self, status: NodeStatus) -> int:
+        """A dead node keeps its phase in `status` until the supervisor forks it again."""
+        is_dead = self.state.get_node_lock(status.node).get_holder() is None
+        return PHASE_STARTING if is_dead and status.phase != PHASE_CLOSED else status.phase
 
     def set_elapsed_time(self, epoch: int, elapsed_time: int) -> None:
         origin = time.monotonic_ns() - elapsed_time
@@ -255,7 +271,7 @@ class LocalHost:
         self._exporter.follow_stores()
 
     def collect_results(self, run_directory: Path) -> None:
-        """If a store is not the intact, closed one, restart the nodes and raise `RunError`.
+        """If a store is not the intact, closed one, restart closed nodes and raise `RunError`.
 
         `run_directory` is a path to this host's directory, which may have been moved.
         """
@@ -265,8 +281,10 @@ class LocalHost:
         try:
             export_results(host.state, self._exporter or create_exporter(host.state))
         except StoreError as error:
-            self._discard_supervisor()
-            host.reopen_nodes()
+            # A supervisor may have restarted the nodes since the launcher saw them closed.
+            if all(node.phase == PHASE_CLOSED for node in host.get_status().nodes):
+                self._discard_supervisor()
+                host.reopen_nodes()
             raise RunError(str(error)) from error
 
     def close(self) -> None:

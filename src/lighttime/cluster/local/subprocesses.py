@@ -14,6 +14,7 @@ class SupervisorRequest(msgspec.Struct, frozen=True):
     directory: bytes
     run_id: str
     key: bytes | None
+    runtime_name: str  # of `HostState.runtime_directory`, which identifies the directory's inode
 
 
 def spawn_module(module: str, *arguments: str | Path) -> subprocess.Popen[bytes]:

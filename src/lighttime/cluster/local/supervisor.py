@@ -14,7 +14,6 @@ import os
 import signal
 import sys
 import time
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -50,6 +49,7 @@ from lighttime.emulator.context import (
 from lighttime.emulator.ledger_prefix import LedgerMismatchError
 from lighttime.emulator.node_process import warm_up
 from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
+from lighttime.plan.directory_pin import pin_directory, resolve_pinned_paths
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 
@@ -85,6 +85,11 @@ class Child:
     has_closed: bool = False
 
 
+class _LogFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return resolve_pinned_paths(super().format(record))
+
+
 def _redirect_output(path: Path) -> None:
     with contextlib.suppress(OSError), path.open("ab") as log:  # a full disk must not stop a node
         os.dup2(log.fileno(), 1)
@@ -100,7 +105,7 @@ class Supervisor:
         node_count = len(self._layout.node_names)
         has_table = state.has_runtime_directory() and state.table_path.exists()
         # Another release has other shared memory and messages, so its processes are replaced.
-        release_path = state.runtime_directory / f"release-{get_checksum_seed():x}"
+        release_path = state.get_release_path()
         if not (has_table and release_path.exists() and self._has_live_processes()):
             state.remove_runtime_directory()
             state.create_runtime_directory(node_count + 2)  # with mirror server and coordinator
@@ -142,8 +147,11 @@ class Supervisor:
             )
             self._children.insert(0, mirror_server)
 
-    def supervise_children(self) -> bool:
-        """Keep the children running. Return True if the run is over, else False."""
+    def supervise_children(self, path: Path) -> bool:
+        """Keep the children running while their directory is at `path`.
+
+        Return True if the run is over, else False.
+        """
         state = self._state
         gc.collect()
         snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
@@ -152,7 +160,7 @@ class Supervisor:
                 if self._is_stop_due():
                     self._stop_nodes()
                 self._reap_children()
-                if state.needs_restart():
+                if state.needs_restart() or not state.is_located_at(path):
                     return False
                 absent = [c for c in self._children if not c.is_forked and not c.has_closed]
                 self._fork_children(list(filter(self._prepare_restart, absent)))
@@ -285,7 +293,7 @@ class Supervisor:
             _logger.error("%s: %s", type(error).__name__, error)
         except Exception as error:
             self._count_error(child, f"{type(error).__name__}: {error}")
-            traceback.print_exc()  # last, because it raises on a full disk
+            _logger.exception("%s failed", child.description)
         finally:
             os._exit(0)
 
@@ -299,7 +307,18 @@ class Supervisor:
 
 
 def supervise_host(request: SupervisorRequest) -> None:
-    state = HostState(Path(os.fsdecode(request.directory)), request.run_id)
+    """Neither this process nor its children write into a later directory of the same path."""
+    path = Path(os.fsdecode(request.directory))
+    with contextlib.ExitStack() as resources:
+        try:
+            state = HostState(resources.enter_context(pin_directory(path)), request.run_id)
+        except FileNotFoundError:
+            return
+        if state.runtime_directory.name == request.runtime_name:
+            _supervise_directory(state, path, request.key)
+
+
+def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, _WAKE_SIGNALS)
     enable_stack_dumps()  # before the lock reveals this process
     with hold_file_lock(state.startup_lock_path):
@@ -308,19 +327,21 @@ def supervise_host(request: SupervisorRequest) -> None:
     os.set_blocking(2, False)  # if the log cannot be created, output goes to an unread pipe
     _redirect_output(state.supervisor_log_path)
     faulthandler.enable()
-    logging.basicConfig(format="%(asctime)s pid %(process)d: %(message)s")
+    handler = logging.StreamHandler()
+    handler.setFormatter(_LogFormatter("%(asctime)s pid %(process)d: %(message)s"))
+    logging.basicConfig(handlers=[handler])
     is_over = True
     try:
         assignment = state.read_assignment()
         assert assignment is not None
         raise_soft_limits()
         _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-        is_over = Supervisor(state, assignment, request.key).supervise_children()
+        is_over = Supervisor(state, assignment, key).supervise_children(path)
         while not is_over and state.needs_restart():
             if not state.table_path.exists():
                 _logger.warning("restarting all processes: %s was deleted", state.table_path)
             state.remove_runtime_directory()
-            is_over = Supervisor(state, assignment, request.key).supervise_children()
+            is_over = Supervisor(state, assignment, key).supervise_children(path)
     except Exception as error:
         state.record_failure(f"the supervisor failed: {error}; see {state.supervisor_log_path}")
         raise

@@ -112,6 +112,7 @@ class RunRegistry:
         for host in self._find_runs():
             if host.state.active_path.exists():
                 with contextlib.suppress(InputError, OSError):  # the supervisor reports both
+                    host.kill_other_release()
                     _migrate_stop_file(host.state)
                 self.watch_run(host.state.run_id)
 
@@ -168,6 +169,13 @@ class RunRegistry:
         if assignment is None or host.state.supervisor_lock.get_holder() is not None:
             return
         layout = assignment.layout
+        if layout.lacks_witnesses():
+            _logger.warning(
+                "run %s: no other host can confirm that epoch %d is current; waiting for `resume`",
+                *(layout.run_id, layout.epoch),
+            )
+            host.kill_nodes(layout.epoch)
+            return
         known = msgspec.structs.replace(layout, hosts=[*layout.hosts, *layout.former_hosts])
         with contextlib.closing(Deployment.connect(known, self._key)) as deployment:
             statuses = deployment.poll_hosts()
