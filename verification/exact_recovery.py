@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import sys
+import tempfile
 import time
 import traceback
 from collections import Counter
@@ -15,6 +16,7 @@ from pathlib import Path
 from random import Random
 
 from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.local.process_lock import get_process_state, hold_file_lock
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE, list_checkpoint_paths
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_CONNECTING, PHASE_FINISHED, PHASE_RUNNING
@@ -53,6 +55,24 @@ MISSING_REPLICA_ERROR = "is empty and its mirror has no complete copy"
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
 CHECKPOINT_PERIODS_PER_NODE_S = [0.015, 0.03, 0.06, 1000]
+
+
+def has_supervisor_stopped(state):
+    """Return whether no process can fork a node, or has been forked and lacks its own lock.
+
+    Such a process has a descriptor of the supervisor's lock.
+    """
+    if (pid := state.supervisor_lock.get_holder()) is None:
+        return True
+    try:
+        for child in [pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]:
+            if get_process_state(child) not in "TZX":
+                names = [path.readlink().name for path in Path(f"/proc/{child}/fd").iterdir()]
+                if state.supervisor_lock.path.name in names:
+                    return False
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return True
 
 
 class FaultyRun:
@@ -281,35 +301,55 @@ class FaultyRun:
 
     @contextlib.contextmanager
     def keep_node_dead(self, node):
+        """The startup lock keeps a new supervisor, and the clock of a paced run, from starting."""
         state = self.find_state(node)
-        wait_until(state.supervisor_lock.get_holder, "the supervisor runs")
-        state.supervisor_lock.signal_holder(signal.SIGSTOP)
         lock = state.get_node_lock(node)
-        wait_until(lambda: not lock.signal_holder(signal.SIGKILL), f"node {node} is dead")
-        yield (
-            state.get_store_directory(self.plan.nodes[node].name),
-            state.frame_directory / str(node),
-        )
-        state.supervisor_lock.signal_holder(signal.SIGCONT)
+        with hold_file_lock(state.startup_lock_path):
+            state.supervisor_lock.signal_holder(signal.SIGSTOP)
+            wait_until(lambda: has_supervisor_stopped(state), "the supervisor has stopped")
+            wait_until(lambda: not lock.signal_holder(signal.SIGKILL), f"node {node} is dead")
+            try:
+                yield (
+                    state.get_store_directory(self.plan.nodes[node].name),
+                    state.frame_directory / str(node),
+                )
+            except FileNotFoundError:  # the frame logs of a collected run are deleted
+                if not read_manifest(self.directory).closed_nodes:
+                    raise
+            state.supervisor_lock.signal_holder(signal.SIGCONT)
+
+    def is_store_irreplaceable(self, node):
+        """Return whether `node` has no mirror, and may serve clients before it next recovers."""
+        state = self.find_state(node)
+        if not self._has_fast_forward or self.daemons:
+            return False
+        (status,) = state.read_statuses([node])
+        is_ready = status.phase >= PHASE_RUNNING and state.get_node_lock(node).get_holder()
+        return bool(is_ready) or state.served_path.exists()
 
     def erase_node_files(self):
-        with self.keep_node_dead(self.choose_node()) as (store_directory, log_path):
-            shutil.rmtree(store_directory, ignore_errors=True)
-            if self.random.random() < 0.5:
+        node = self.choose_node()
+        with self.keep_node_dead(node) as (store_directory, log_path):
+            erases_log = self.random.random() < 0.5
+            if not self.is_store_irreplaceable(node):
+                shutil.rmtree(store_directory, ignore_errors=True)
+            if erases_log:
                 log_path.unlink()
 
     def restore_old_node_files(self):
         node = self.choose_node()
         with self.keep_node_dead(node) as (store_directory, log_path):
             store_directory.mkdir(exist_ok=True)
-            backup = shutil.copytree(store_directory, self.testbed.directory / "backup")
+            backup = Path(tempfile.mkdtemp(dir=self.testbed.directory), "backup")
+            shutil.copytree(store_directory, backup)
             log = log_path.read_bytes()
         for _ in range(2):
             wait_until(lambda: self.has_ended() or self.has_advanced(), "the backup is outdated")
         if not self.has_ended():
             with self.keep_node_dead(node):
-                shutil.rmtree(store_directory, ignore_errors=True)
-                backup.rename(store_directory)
+                if not self.is_store_irreplaceable(node):
+                    shutil.rmtree(store_directory, ignore_errors=True)
+                    backup.rename(store_directory)
                 log_path.write_bytes(log)
 
     def detach_open_store(self):
@@ -319,10 +359,11 @@ class FaultyRun:
         detached = self.testbed.directory / "detached"
         self.signal_nodes([node], signal.SIGSTOP)
         with contextlib.suppress(FileNotFoundError):  # an earlier fault has removed it
-            directory.rename(detached)
-            if self.random.random() < 0.5:
-                shutil.copytree(detached, directory)
-            shutil.rmtree(detached)
+            if not self.is_store_irreplaceable(node):
+                directory.rename(detached)
+                if self.random.random() < 0.5:
+                    shutil.copytree(detached, directory)
+                shutil.rmtree(detached)
         self.signal_nodes([node], signal.SIGCONT)
         if self.random.random() < 0.5:
             self.kill_process(node)
