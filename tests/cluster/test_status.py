@@ -1,5 +1,7 @@
 """The status of a two-host run, from status tables and snapshots that the tests write."""
 
+import subprocess
+import sys
 import threading
 import time
 from contextlib import closing
@@ -24,6 +26,13 @@ from lighttime.plan.constants import HOUR, SECOND
 HOSTS = [HostEntry("127.0.0.1", name=name) for name in "ab"]
 LAYOUT = Layout("0" * 16, ["rover", "station"], [0, 1], hosts=HOSTS, mirror_hosts=[1, 0])
 MANIFEST = Manifest(LAYOUT, HOUR, "real", has_started=True)
+LOCK_HOLDER = """
+import signal, sys
+from lighttime.cluster.local.process_lock import ProcessLock
+signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+print(all(ProcessLock(path).acquire() for path in sys.argv[1:]), flush=True)
+sys.stdin.read()
+"""
 
 
 def get_row(host):
@@ -48,6 +57,20 @@ def hosts(tmp_path):
     yield hosts
     for host in hosts:
         host.state.remove_runtime_directory()
+
+
+@pytest.fixture
+def node_locks(hosts):
+    """Make the nodes count as live, in a process group that may receive their signals."""
+    paths = [host.state.get_node_lock(node).path for node, host in enumerate(hosts)]
+    with subprocess.Popen(
+        [sys.executable, "-c", LOCK_HOLDER, *paths],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        start_new_session=True,
+    ) as process:
+        assert process.stdout.readline() == b"True\n"
+        yield
 
 
 @pytest.mark.parametrize("has_launcher", [False, True])
@@ -127,6 +150,7 @@ def test_paced_clock_that_arrived_late_is_advanced_and_never_set_back(hosts, lat
         assert host.get_status().elapsed_time >= HOUR // 2
 
 
+@pytest.mark.usefixtures("node_locks")
 def test_clock_waits_for_a_node_that_restarted_after_the_poll(hosts):
     for host in hosts:
         host.state.active_path.touch()
@@ -141,6 +165,7 @@ def test_clock_waits_for_a_node_that_restarted_after_the_poll(hosts):
 
 
 @pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.usefixtures("node_locks")
 def test_clock_of_an_epoch_that_lacked_replicas_needs_a_record(hosts, is_recorded):
     for host in hosts:
         host.state.active_path.touch()
