@@ -20,7 +20,6 @@
 - **Still open,** with large segments:
   - The rates (an expected failure) and reservations of `balanced`. Scaling both made 1 of 428 plans better and 4 worse,
     which were not traced.
-  - By reading only: `LinkHealth` can take the loss of large checkpoints for a failure of a parallel link.
 - **Cost:** More repetitions, and smaller unrepairable blocks, with large segments. Digests of lossy one-way runs change.
 - **Test:** `tests/protocol/test_large_segment_loss.py`, and `test_repetitions_cover_the_higher_loss_of_large_segments` in
   `tests/protocol/test_one_way_links.py`.

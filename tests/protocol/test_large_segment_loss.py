@@ -3,6 +3,7 @@
 import pytest
 
 from lighttime.ledger import schema
+from lighttime.plan.constants import EXPEDITED
 from lighttime.plan.settings import CustodySettings, LtpSettings, Settings
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.solvers.derived_forecast import forecast_traffic
@@ -81,3 +82,17 @@ def test_routing_rate_is_net_of_the_repairs_of_large_segments():
     plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
     expected_rate = 1e6 * (1 - SEGMENT_LOSS)
     assert _compute_goodput(plan, LARGE_SEGMENTS)[0] == pytest.approx(expected_rate, rel=0.02)
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_planned_loss_of_a_large_checkpoint_is_no_link_failure(seed):
+    contacts = [
+        ("a", "b", 0, 1_010_000, 2e6, 240, 0.0004, "ka"),
+        ("a", "b", 0, 1_010_000, 300, 240, 0, "x"),
+        ("b", "a", 0, 1_010_000, 64_000, 240, 0, "x"),
+    ]
+    timing = {"count": 100, "interval": 10_000, "lifetime": 5000}
+    flows = [make_flow("a", "b", size=64_000, priority=EXPEDITED, **timing)]
+    run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"], seed=seed)
+    assert run.select_records(schema.TRANSMIT, use=schema.USE_CHECKPOINT_RESEND)
+    assert run.sum_field(schema.DELIVER) == 100

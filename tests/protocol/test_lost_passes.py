@@ -41,7 +41,6 @@ def test_ample_store_has_a_lost_block_repaired_in_its_session():
     assert run.sum_field(schema.DELIVER) == 600
 
 
-@pytest.mark.xfail(strict=True, reason="refused blocks precede the repairs that would free storage")
 def test_repairs_do_not_wait_behind_blocks_that_their_reservations_exclude():
     contacts = []
     for start in range(0, 10 * 7200, 7200):

@@ -68,6 +68,9 @@ class Checkpoint(Request):
         self.transmission = transmission
         self.serial = serial
 
+    def get_data_size(self) -> int:
+        return self.transmission.tail_length
+
     def resend(self) -> None:
         previous = self.transmission
         end = previous.ranges[-1]
@@ -93,6 +96,17 @@ class ExportTable:
     def count_limited(self, priority: int) -> int:
         """Return the sessions at `priority` that count against `max_sessions`: no repetitions."""
         return self.counts[priority] - (len(self.repeating) if priority == BULK else 0)
+
+    def handle_refusal(self, refused: ExportSession) -> None:
+        """Give the key of `refused` to the earlier sessions, whose reservations may exclude it."""
+        for export in self.sessions.values():
+            if (
+                export.session < refused.session
+                and export.priority == refused.priority
+                and export.key > refused.key
+                and export not in self.repeating
+            ):
+                export.set_key(refused.key)
 
     def add_session(self, export: ExportSession) -> None:
         self.sessions[export.session] = export
@@ -211,6 +225,12 @@ class ExportSession(DataSender):
             self._is_scheduled = True
             self.hop.queue.add_sender(self, False)
         return transmission
+
+    def set_key(self, key: int) -> None:
+        self.key = key
+        if self._is_scheduled and all(link.sender is not self for link in self.hop.transmitters):
+            self.hop.queue.remove_sender(self)
+            self.hop.queue.add_sender(self, True)
 
     def handle_burst_start(self, arrival: int) -> None:
         reorder_time = max(0, self._planned_arrival - arrival) + self.hop.parameters.reorder_time

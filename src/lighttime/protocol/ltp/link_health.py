@@ -24,8 +24,9 @@ class LinkHealth:
         self.loss = 0.0  # planned, in the contact of the latest burst
         self._loss_probability = 1.0  # of all timeouts since the latest answer
 
-    def record_timeout(self, now: int) -> None:
-        self._loss_probability *= min(0.5, 2 * self.loss)  # the request or its answer was lost
+    def record_timeout(self, now: int, request_loss: float) -> None:
+        """Count the timeout of a request whose segment has the planned loss rate `request_loss`."""
+        self._loss_probability *= min(0.5, request_loss + self.loss)  # it or its answer was lost
         if self._loss_probability <= MAX_LOSS_PROBABILITY:
             self.failure_time = now
 

@@ -39,6 +39,10 @@ class Request(Timer):
     def handle_retry_limit(self) -> None:
         raise NotImplementedError
 
+    def get_data_size(self) -> int:
+        """Return the bytes of block data in the segment."""
+        return 0
+
     def start_timer(self, departure: int) -> None:
         """Start the timer; the segment's last bit leaves at `departure`."""
         if not self.is_closed:
@@ -73,7 +77,9 @@ class Request(Timer):
         now, round_trip = self.prober.context.now, self.prober.policy.round_trip
         # A fixed timer that expires before an answer is possible shows no failure.
         if self.link is not None and round_trip.find_reply_deadline(self.departure - 1) <= now:
-            self.link.record_timeout(now)
+            parameters = self.prober.policy.parameters
+            loss = parameters.compute_segment_loss(self.get_data_size(), self.link.loss)
+            self.link.record_timeout(now, loss)
         if self.prober.policy.uses_probes:
             self.prober.add_overdue(self)
         else:

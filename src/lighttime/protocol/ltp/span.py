@@ -17,6 +17,7 @@ from lighttime.protocol.ltp.messages import (
     CANCEL_BY_RECEIVER_ACK,
     CANCEL_BY_SENDER,
     CANCEL_BY_SENDER_ACK,
+    REASON_SYSTEM,
     REASON_USER,
     REPORT,
     REPORT_ACK,
@@ -148,6 +149,8 @@ class Span(Hop):
             if export is not None:
                 departure = export.get_probe_departure()
                 export.handle_cancellation(segment.serial)
+                if segment.serial == REASON_SYSTEM:
+                    self.exports.handle_refusal(export)
                 if departure:
                     self.prober.record_answer(departure)
                     self.prober.resend_lost()
