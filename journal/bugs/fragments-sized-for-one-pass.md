@@ -19,9 +19,9 @@
 - **Cost:** Two or more route searches per submission above 512 bytes, instead of one, and smaller
   fragments in such plans. Behind a backlog for 20,000 passes, a submission takes 1.5 ms uncompiled.
 - **Comparison:** On 200 random plans with 14 to 150 large passes and simulated clients, counting beyond 16 passes delivers more
-  files in 56 (by over 5% in 32), and one file fewer in 4, which were not traced. In all, 23,167 of 25,546 files arrive,
+  files in 57 (by over 5% in 35), and one file fewer in 3, which were not traced. In all, 23,152 of 25,546 files arrive,
   against 22,462 before and 23,199 with one search per pass.
-- **Limit:** Passes on 48 further links count as sufficient. So do later passes of a link whose onward route has ended.
+- **Limit:** Passes on 16 further links count as sufficient. So do later passes of a link whose onward route has ended.
 - **Test:** `test_files_that_miss_the_wide_passes_take_short_ones`, `test_size_is_reduced_if_many_final_wide_passes_are_full`,
   `test_submissions_behind_a_backlog_take_few_route_searches` and
   `test_size_is_reduced_only_once_the_stored_bytes_fill_the_wide_pass`.

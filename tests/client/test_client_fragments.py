@@ -146,3 +146,50 @@ def test_submissions_behind_a_backlog_take_few_route_searches(monkeypatch, store
     monkeypatch.setattr(sizer, "_find_route", Mock(wraps=sizer._find_route))
     assert sizer.limit_fragment_size(header, 1_000_000, 0, stored_size) == 1_000_000
     assert sizer._find_route.call_count <= 32
+
+
+def make_small_pass_sizer():
+    """Two passes of 1 MB, and 1,000 passes of 5 kB at intervals of 1,000 s."""
+    contacts = both_ways("rover", "earth", 0, 10, 4000) + both_ways("relay", "earth", 0, 10**6)
+    for start in range(1000, 10**6, 1000):
+        contacts += both_ways("rover", "earth", start, start + 10, 4000)
+    for start in (900_000, 901_000):
+        contacts += both_ways("rover", "relay", start, start + 10, 800_000)
+    return FragmentSizer(make_run_config(contacts, payload_mode="virtual"), 0)
+
+
+def make_header(size, origin, lifetime):
+    timing = origin * SECOND, 0, lifetime * SECOND
+    return Header(0, 0, 1, 1, 1, 0, 1, NORMAL, *timing, size, 0, size, 0)
+
+
+def test_submissions_beyond_the_large_passes_share_their_route_searches(monkeypatch):
+    sizer = make_small_pass_sizer()
+    monkeypatch.setattr(sizer, "_find_route", Mock(wraps=sizer._find_route))
+    sizes = []
+    for index in range(400):
+        header = make_header(10_000 + index, 100 + index, 10**6 - 7 * index)
+        sizes.append(sizer.limit_fragment_size(header, 10**6, header.origin, index * 10_000))
+    assert sizes[0] == sizes[-1] == 10**6
+    assert sizes[250] < 5000
+    assert sizer._find_route.call_count < 5 * len(sizes)
+
+
+def test_small_passes_count_only_within_the_lifetime_of_each_submission():
+    sizer = make_small_pass_sizer()
+    for origin, lifetime, is_reduced in [
+        (899_100, 100_000, True),
+        (899_200, 10_000, False),
+        (899_300, 100_000, True),
+    ]:
+        header = make_header(10_000, origin, lifetime)
+        size = sizer.limit_fragment_size(header, 10**6, header.origin, 2_100_000)
+        assert (size < 5000) == is_reduced
+
+
+def test_small_passes_that_have_ended_do_not_count():
+    sizer = make_small_pass_sizer()
+    for origin, is_reduced in [(100, True), (899_100, False)]:
+        header = make_header(10_000, origin, 10**6)
+        size = sizer.limit_fragment_size(header, 10**6, header.origin, 2_600_000)
+        assert (size < 5000) == is_reduced

@@ -1,8 +1,8 @@
 """Chooses a client's fragment size for the routes that its submission can still take."""
 
 from collections.abc import Iterator
-from itertools import accumulate, count, islice
-from typing import Final
+from itertools import count, islice, tee
+from typing import Final, NamedTuple
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
@@ -29,8 +29,21 @@ _SIZE_DIVISOR: Final = 4
 _MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
 # Each of the first passes for the planned size costs a route search, and then each link does.
 _MAX_LARGE_PASS_COUNT: Final = 16
-_MAX_LARGE_SEARCH_COUNT: Final = 64  # passes that take more searches count as sufficient
+_MAX_LARGE_SEARCH_COUNT: Final = 32  # passes that take more searches count as sufficient
 _MAX_SMALL_PASS_COUNT: Final = 256
+_MAX_CACHE_SIZE: Final = 256
+
+
+class _Pass(NamedTuple):
+    """The smallest pass of a route."""
+
+    volume: int
+    end: int  # the earliest among the route's windows
+    arrival: int  # at the destination
+
+
+def _get_deadline(header: Header) -> int:
+    return min(NEVER, header.origin + header.lifetime)
 
 
 def _measure_pass(search: RouteSearch, window: int, start: int) -> tuple[int, int, int]:
@@ -65,6 +78,8 @@ class FragmentSizer:
         self._run_config = run_config
         self._revisions = run_config.list_revisions(node)
         self._routing: tuple[PlanRevision, RouteSearch, PolicyRestrictions] | None = None
+        # For `_routing`, by the arguments of the search: when the first pass ends, and the passes.
+        self._small_passes: dict[tuple[object, ...], tuple[int, Iterator[_Pass]]] = {}
 
     def limit_fragment_size(
         self, header: Header, planned_size: int, now: int, stored_size: int = 0
@@ -79,9 +94,9 @@ class FragmentSizer:
             return planned_size
         ready_times: dict[int, int] = {}
         shortfall = header.total_length + stored_size
-        passes = self._take_passes(header, size, now, ready_times)
-        for search_count, volume in enumerate(passes, 1):
-            shortfall -= volume
+        passes = self._take_passes(header, size, now, ready_times, _get_deadline(header))
+        for search_count, large_pass in enumerate(passes, 1):
+            shortfall -= large_pass.volume
             if shortfall <= 0 or search_count == _MAX_LARGE_SEARCH_COUNT:
                 return planned_size
         if ready_times:
@@ -101,7 +116,9 @@ class FragmentSizer:
         """Halve `size` until it has a route. Return 0 if at most some fragments could arrive."""
         while size > MIN_FRAGMENT_SIZE:
             size //= 2
-            arrival, windows, search = self._find_route(header, size, now, {})
+            arrival, windows, search = self._find_route(
+                header, size, now, {}, _get_deadline(header)
+            )
             if arrival < NEVER:
                 rate = min(search.windows.item(RATE, window) for window in windows)
                 airtime = (header.total_length - size) * BYTE_TIME // rate
@@ -111,18 +128,42 @@ class FragmentSizer:
     def _find_reserve_size(
         self, header: Header, size: int, now: int, ready_times: dict[int, int], volume: int
     ) -> int:
-        """Halve `size` until the passes after `ready_times` carry `volume` bytes, or return 0."""
+        """Return the largest power of two below `size` whose passes carry `volume` bytes, or 0.
+
+        Only the passes after `ready_times` count.
+        """
 
         def has_volume(size: int) -> bool:
-            passes = self._take_passes(header, size, now, dict(ready_times), is_divisible=True)
-            return any(v >= volume for v in accumulate(islice(passes, _MAX_SMALL_PASS_COUNT)))
+            shortfall, deadline = volume, _get_deadline(header)
+            for small_pass in self._get_small_passes(header, size, now, ready_times):
+                shortfall -= small_pass.volume
+                if shortfall <= 0 or small_pass.arrival > deadline:
+                    return small_pass.arrival <= deadline
+            return False
 
         if not has_volume(MIN_FRAGMENT_SIZE):
             return 0
-        size //= 2
+        size = 1 << (size - 1).bit_length() - 1
         while size > MIN_FRAGMENT_SIZE and not has_volume(size):
             size //= 2
         return size
+
+    def _get_small_passes(
+        self, header: Header, size: int, now: int, ready_times: dict[int, int]
+    ) -> Iterator[_Pass]:
+        """Return the passes after `ready_times`. Submissions share them until the first ends."""
+        policy_index = self._load_routing(now)[2].get_index(header)
+        key = header.destination, header.priority, policy_index, size, *ready_times.items()
+        end, passes = self._small_passes.get(key, (0, iter([])))
+        if end <= header.origin:
+            if len(self._small_passes) >= _MAX_CACHE_SIZE:
+                self._small_passes.clear()
+            passes = self._take_passes(header, size, now, dict(ready_times), NEVER, True)
+            passes, head = tee(islice(passes, _MAX_SMALL_PASS_COUNT))
+            end = next((first.end for first in head), NEVER)
+        passes, unread = tee(passes)
+        self._small_passes[key] = end, unread
+        return passes
 
     def _take_passes(
         self,
@@ -130,17 +171,17 @@ class FragmentSizer:
         size: int,
         now: int,
         ready_times: dict[int, int],
+        deadline: int,
         is_divisible: bool = False,
-    ) -> Iterator[int]:
-        """Yield the volume of each successive route's smallest pass, and add it to `ready_times`.
+    ) -> Iterator[_Pass]:
+        """Yield each successive route's smallest pass, and add it to `ready_times`.
 
         Unless `is_divisible`, only whole fragments of `size` bytes count, and the volumes after the
         first `_MAX_LARGE_PASS_COUNT` include all later passes of their link, as an upper bound.
         """
         encoded_size = size + size // _OVERHEAD_DIVISOR
-        deadline = min(NEVER, header.origin + header.lifetime)
         for index in count():
-            arrival, windows, search = self._find_route(header, size, now, ready_times)
+            arrival, windows, search = self._find_route(header, size, now, ready_times, deadline)
             if arrival >= NEVER:
                 return
             volume, link, last = min(_measure_pass(search, w, header.origin) for w in windows)
@@ -150,19 +191,23 @@ class FragmentSizer:
                     later_count, last = _count_later_fragments(search, last, encoded_size, deadline)
                     volume += later_count * size
             ready_times[search.get_link_key(link)] = search.windows.item(END, last)
-            yield volume
+            yield _Pass(volume, min(search.windows.item(END, w) for w in windows), arrival)
 
-    def _find_route(
-        self, header: Header, size: int, now: int, ready_times: dict[int, int]
-    ) -> tuple[int, list[int], RouteSearch]:
-        """Return the arrival of `size` bytes, or NEVER, their route, and the search that has it."""
+    def _load_routing(self, now: int) -> tuple[PlanRevision, RouteSearch, PolicyRestrictions]:
         revision = [known for known in self._revisions if known.time <= now][-1]
         if self._routing is None or self._routing[0] is not revision:
             upgrade_tables(self._run_config.plan, revision.routing_tables)
             delay = self._run_config.settings.processing_delay
             search = RouteSearch(revision.routing_tables, delay)
             self._routing = revision, search, PolicyRestrictions(self._run_config.plan, search)
-        _, search, policies = self._routing
+            self._small_passes.clear()
+        return self._routing
+
+    def _find_route(
+        self, header: Header, size: int, now: int, ready_times: dict[int, int], deadline: int
+    ) -> tuple[int, list[int], RouteSearch]:
+        """Return the arrival of `size` bytes, or NEVER, their route, and the search that has it."""
+        revision, search, policies = self._load_routing(now)
         arrival, windows = search.find_route(
             header.source,
             header.destination,
@@ -171,6 +216,6 @@ class FragmentSizer:
             storage_size=size + BUNDLE_STORAGE_OVERHEAD,
             ready_times=ready_times | (policies.get_bundle_restrictions(header) or {}),
             hop_cost=revision.routing_tables["hop_costs"].item(int(header.priority == EXPEDITED)),
-            deadline=min(NEVER, header.origin + header.lifetime),
+            deadline=deadline,
         )
         return arrival, windows, search
