@@ -1,0 +1,74 @@
+"""Failures of a node between the start of a paced run's clock and the node's next commit."""
+
+import os
+import signal
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.cluster.manifest import read_manifest
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.support.cluster import get_node_pids, kill_process, read_summary, wait_for_status
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+DELAYED_CLOCK = """
+import os
+from lighttime.cluster.launch.deployment import Deployment
+synchronize_pace = Deployment.synchronize_pace
+def synchronize_if_permitted(*arguments, **options):
+    if os.path.exists({path!r}):
+        synchronize_pace(*arguments, **options)
+Deployment.synchronize_pace = synchronize_if_permitted
+"""
+
+
+@pytest.fixture
+def start_with_paused_relay(testbed, customize_python):
+    """Return a function that starts a run, whose node b does not see the clock start."""
+    permission_path = testbed.directory / "start-clock"
+    customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
+
+    def start_run(*options):
+        contacts = both_ways("a", "b", 0, 10**6, 1e6, 10) + both_ways("b", "c", 900_000, 10**6)
+        scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
+        write_files(testbed.directory / "scenario", format_scenario(scenario))
+        launcher = testbed.start_command(
+            "run", "scenario", "--out", "run", "--speed", 100, *options
+        )
+        relay_pid = get_node_pids(wait_for_status(testbed.directory / "run", "running"))["b"]
+        os.kill(relay_pid, signal.SIGSTOP)
+        permission_path.touch()
+        with Client(testbed.directory / "run") as client:
+            client.submit("a:9", "c:9", b"committed under the clock")
+        return launcher, relay_pid
+
+    return start_run
+
+
+def stop_run(testbed):
+    with Client(testbed.directory / "run") as client:
+        client.submit("b:9", "c:9", b"the relay is running")
+    testbed.run_command("stop", "run")
+    return read_summary(testbed.directory / "run")
+
+
+@pytest.mark.xfail(strict=True, reason="the restart leaves no record")
+def test_kill_before_the_first_commit_counts_as_a_restart(testbed, start_with_paused_relay):
+    _, relay_pid = start_with_paused_relay()
+    kill_process(relay_pid)
+    assert [node["unscripted_restarts"] for node in stop_run(testbed)["nodes"]] == [0, 1, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="the relay alone is recomputed")
+def test_host_loss_at_the_end_of_a_fast_forward_loses_no_bundle(testbed, start_with_paused_relay):
+    testbed.expected_exception = "^FencedError"
+    daemons = [testbed.start_daemon(name) for name in "xyz"]
+    hosts_path = testbed.write_hosts_file(daemons)
+    launcher, _ = start_with_paused_relay("--hosts", hosts_path, "--fast-forward", "1000 s")
+    launcher.kill()
+    node_hosts = read_manifest(testbed.directory / "run").layout.node_hosts
+    assert len(set(node_hosts)) == 3
+    daemons.pop(node_hosts[1]).cut_power()
+    testbed.start_command("resume", "run", "--hosts", testbed.write_hosts_file(daemons))
+    wait_for_status(testbed.directory / "run", "running")
+    assert stop_run(testbed)["bundles"]["held"] == 52
