@@ -52,7 +52,6 @@ def stop_run(testbed):
     return read_summary(testbed.directory / "run")
 
 
-@pytest.mark.xfail(strict=True, reason="the restart leaves no record")
 def test_kill_before_the_first_commit_counts_as_a_restart(testbed, start_with_paused_relay):
     _, relay_pid = start_with_paused_relay()
     kill_process(relay_pid)

@@ -75,7 +75,7 @@ class NodeContext:
     shared_objects: SharedObjects | None = None  # None disables checkpoints
     run_id: str = ""
     epoch: int = 0
-    has_left_fast_forward: bool = False  # the clock may start at any time, or has started
+    has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
 
 
 @dataclass(frozen=True)

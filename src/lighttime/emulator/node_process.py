@@ -276,7 +276,8 @@ def run_node(context: NodeContext) -> None:
         context.table.reached_times[context.node] > 0 or get_frame_log_path(context).exists()
     )
     sync = _create_synchronizer(context, checkpoints)
-    if was_started or sync.node.has_run:
+    # The clock starts only after every node has run.
+    if was_started or sync.node.has_run or context.has_left_fast_forward:
         sync.node.record_failure(-1, FAILED_PROCESS)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)

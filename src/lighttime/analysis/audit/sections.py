@@ -21,6 +21,7 @@ _CHUNK_ROW_COUNT: Final = 8192  # fits the L2 cache
 # An inventory of copies is never divided.
 _INVENTORY_KINDS: Final = (schema.RECOVER, schema.HELD, schema.END)
 _FAILED_PROCESS_FIELDS: Final = [schema.FAILURE, -1, schema.FAILED_PROCESS]
+_FAILED_STORE_FIELDS: Final = [schema.FAILURE, -1, schema.FAILED_STORE]
 
 
 class Section(NamedTuple):
@@ -76,7 +77,8 @@ class SectionReader:
         try:
             for batch in read_rows(self._node):
                 if not self.row_count:
-                    self._follows_failure |= _FAILED_PROCESS_FIELDS in batch[:1, 1:4].tolist()
+                    fields = [row for row in batch[:2, 1:4].tolist() if row != _FAILED_STORE_FIELDS]
+                    self._follows_failure |= _FAILED_PROCESS_FIELDS in fields[:1]
                 batch, host_rows = split_host_rows(batch)
                 self._host_records.add_rows(host_rows)
                 for start in range(0, len(batch), _CHUNK_ROW_COUNT):

@@ -17,14 +17,23 @@ from lighttime.analysis.metrics.outcomes import list_undelivered, sum_outcomes
 from lighttime.analysis.metrics.paths import compute_mean_hops
 from lighttime.analysis.metrics.wall_delay import summarize_wall_delay_errors
 from lighttime.analysis.summary import NodeSummary, Restart, Summary
-from lighttime.analysis.tables import Table, sort_table
+from lighttime.analysis.tables import Table, concatenate_tables, sort_table
 from lighttime.plan.constants import NEVER, SECOND, UNLIMITED
 from lighttime.plan.model import IntArray, Plan
 from lighttime.scenario.run_config import RunConfig
 
 
-def _select_restarts(run_config: RunConfig, restarts: Table, end_times: IntArray) -> Table:
-    """Omit the recovery with which a node that is down at a stop lists its copies."""
+def _select_restarts(run_config: RunConfig, tables: Evidence, end_times: IntArray) -> Table:
+    """Omit the recovery with which a node that is down at a stop lists its copies.
+
+    A node that died before its first commit has no RESTART record, and was paced from time 0
+    unless it was recomputed.
+    """
+    restarts = tables["restarts"]
+    if run_config.speed is not None and not run_config.fast_forward:
+        nodes = np.unique(tables["early_failures"].node)
+        early_restarts = Table(node=nodes, time=np.zeros_like(nodes), scripted=np.zeros_like(nodes))
+        restarts = concatenate_tables([restarts, early_restarts], ("node", "time", "scripted"))
     end = run_config.plan.end
     scheduled = {
         (crash.node, min(crash.time + crash.downtime, end)) for crash in run_config.crashes
@@ -67,7 +76,7 @@ def build_summary(run_config: RunConfig, result: StageResult, tables: Evidence) 
     end_time = int(end_times.max())
     outcome_time = int(outcomes.time.max()) if len(outcomes) else NEVER
     links, airtime = summarize_links(run_config, tables["airtime"], end_times)
-    restarts = _select_restarts(run_config, tables["restarts"], end_times)
+    restarts = _select_restarts(run_config, tables, end_times)
     summary = Summary(
         scenario=run_config.name,
         seed=run_config.seed,

@@ -82,7 +82,7 @@ class HostServices:
 
     def _has_left_fast_forward(self) -> bool:
         """If this returns False, the clock cannot start until the calling node is running."""
-        if not self._run_config.fast_forward:
+        if self._run_config.speed is None:
             return False
         with hold_file_lock(self._state.startup_lock_path):
             return self._state.read_served_epoch() == self._layout.epoch
