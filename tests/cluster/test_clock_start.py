@@ -58,7 +58,6 @@ def test_kill_before_the_first_commit_counts_as_a_restart(testbed, start_with_pa
     assert [node["unscripted_restarts"] for node in stop_run(testbed)["nodes"]] == [0, 1, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="the relay alone is recomputed")
 def test_host_loss_at_the_end_of_a_fast_forward_loses_no_bundle(testbed, start_with_paused_relay):
     testbed.expected_exception = "^FencedError"
     daemons = [testbed.start_daemon(name) for name in "xyz"]

@@ -237,7 +237,9 @@ def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deploy
     inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
     # A refusal at this point leaves the nodes running.
     next_layout = plan_epoch(layout, hosts, inventories, record)
-    if layout.speed is None or may_have_served(layout, inventories, record):
+    if layout.speed is None or (
+        may_have_served(layout, inventories, record) and next_layout.has_confirmed_frames
+    ):
         return next_layout
 
     def deactivate_host(index: int, host: Host) -> None:

@@ -8,8 +8,9 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.store.errors import StoreError
-from lighttime.store.identity import ReplicaIdentity, read_identity, write_identity
+from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity, write_identity
 from lighttime.store.layout import CURRENT_NAME, has_files, read_active_segment
+from lighttime.store.log_format import Frame
 
 
 class ReplicaVersion(NamedTuple):
@@ -18,14 +19,28 @@ class ReplicaVersion(NamedTuple):
     version: tuple[int, int, int]  # the epoch, term and sequence number of its last frame
 
 
+def _read_frames(directory: Path) -> list[Frame]:
+    """Return the frames of a replica's active segment, or none if it is unreadable."""
+    try:
+        return read_active_segment(directory / CURRENT_NAME)[1].frames
+    except (StoreError, OSError):
+        return []
+
+
 def read_inventory(state: HostState) -> HostInventory:
     assignment = state.read_assignment()
     if assignment is None:
         return HostInventory()
     layout = assignment.layout
     name = layout.get_host_name(assignment.host)
-    inventory = HostInventory(name, layout.epoch, state.read_served_epoch())
-    for directory, identity in _list_replicas(state, assignment):
+    served_epoch = state.read_served_epoch()
+    replicas = list(_list_replicas(state, assignment))
+    # Every host with a replica records the epoch before the clock starts.
+    has_confirmed_frames = served_epoch > NO_EPOCH and any(
+        frame.confirmed_sequence for directory, _ in replicas for frame in _read_frames(directory)
+    )
+    inventory = HostInventory(name, layout.epoch, served_epoch, {}, {}, has_confirmed_frames)
+    for directory, identity in replicas:
         is_mirror = directory.parent == state.mirror_directory
         (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch
     return inventory
@@ -36,9 +51,7 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
     assignment = state.read_assignment()
     versions = []
     for directory, identity in _list_replicas(state, assignment) if assignment else ():
-        try:
-            frames = read_active_segment(directory / CURRENT_NAME)[1].frames
-        except (StoreError, OSError):
+        if not (frames := _read_frames(directory)):
             continue
         epochs = [frame.incarnations[-1].epoch for frame in frames if frame.incarnations]
         version = max([identity.epoch, *epochs]), frames[-1].term, frames[-1].sequence

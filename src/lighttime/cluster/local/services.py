@@ -85,7 +85,8 @@ class HostServices:
         if self._run_config.speed is None:
             return False
         with hold_file_lock(self._state.startup_lock_path):
-            return self._state.read_served_epoch() == self._layout.epoch
+            has_served = self._state.read_served_epoch() == self._layout.epoch
+        return has_served or self._layout.has_confirmed_frames
 
     def run_coordinator(self, status: memoryview) -> None:
         layout = self._layout

@@ -18,6 +18,7 @@ class HostInventory(msgspec.Struct, frozen=True):
     # By node: the last epoch in which the replica was complete.
     stores: dict[int, int] = {}
     mirrors: dict[int, int] = {}
+    has_confirmed_frames: bool = False  # a replica has a commit from while the clock ran
 
 
 class LaunchRecord(NamedTuple):
@@ -111,6 +112,8 @@ def plan_epoch(
         fallback_epoch=fallback_epoch,
         has_identities=True,
         lacks_replicas=lacks_replicas,
+        has_confirmed_frames=layout.has_confirmed_frames
+        or any(item.has_confirmed_frames for item in inventories),
     )
 
 

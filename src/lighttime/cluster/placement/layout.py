@@ -50,6 +50,8 @@ class Layout(msgspec.Struct, frozen=True):
     has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
     # Some node had no current replica. The clock then starts only after `run.json` records that.
     lacks_replicas: bool = False
+    # A node has committed under the clock in an earlier epoch, so none may be recomputed.
+    has_confirmed_frames: bool = False
     former_hosts: list[HostEntry] = []  # omitted in this or an earlier epoch
 
     def get_nodes(self, host: int) -> list[int]:
