@@ -227,3 +227,45 @@ def test_other_time_zone_is_refused(tmp_path, text):
 def test_title_that_changes_no_time_is_accepted(tmp_path, title, row):
     contacts = load_plan_text(tmp_path, f"{title}\n{PLAN_TITLES}\n{row}")
     assert (contacts.end - contacts.start).tolist() == [5400 * SECOND]
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "duration"),
+    [
+        ("17:00:00-08:00", "17:10:00-08:00", 600),
+        ("23:55-08:00", "00:05-08:00", 600),
+        ("01:00+08:00", "21:00+08:00", 20 * 3600),
+        ("17:00-08:00", "01:10Z", 600),
+        ("23:50Z", "16:10-08:00", 1200),
+    ],
+)
+@pytest.mark.parametrize("separator", [",", "T"])
+def test_time_of_day_with_an_offset_ends_its_contact(tmp_path, separator, start, end, duration):
+    titles = f"date,{PLAN_TITLES}" if separator == "," else PLAN_TITLES
+    row = f"2030-01-01,a,b,{start}" if separator == "," else f"a,b,2030-01-01T{start}"
+    contacts = load_plan_text(tmp_path, f"{titles}\n{row},{end},8,1")
+    assert (contacts.end - contacts.start).tolist() == [duration * SECOND]
+
+
+@pytest.mark.parametrize(
+    ("interval", "message"),
+    [
+        ("10:00+02:00,10:10", "only one of start and end has a UTC offset"),
+        ("17:00,17:10-08:00", "only one of start and end has a UTC offset"),
+        ("17:10-08:00,17:00-08:00", "start"),
+    ],
+)
+def test_unclear_end_beside_an_offset_is_refused(tmp_path, interval, message):
+    with pytest.raises(InputError, match=message):
+        load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
+
+
+def test_days_of_two_months_are_refused_if_the_newest_is_first(tmp_path):
+    with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
+        load_plan_text(tmp_path, format_day_plan("day", (2, 1, 31, 30)))
+
+
+def test_days_of_two_years_are_refused(tmp_path):
+    rows = "2030,300,a,b,10:00,11:00,8,1\n2031,200,a,b,10:00,11:00,8,1"
+    with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
+        load_plan_text(tmp_path, f"year,day,{PLAN_TITLES}\n{rows}")

@@ -62,8 +62,12 @@ def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
         index = pl.col("row_index")
         is_next_group = (index.max().over(labels).cum_max().shift() < index) & ~follows_all_rows
         is_restart = has_fallen.over(labels) | (has_fallen & ~is_next_group)
-    rows = rows.with_columns(day_number=days, row_index=np.arange(len(days)))
-    return bool(rows.select(is_restart.any()).item())
+    rows = rows.with_columns(day_number=days)
+    is_newest_first = np.sign(np.diff(days)).sum() < 0
+    return any(
+        ordered.with_row_index("row_index").select(is_restart.any()).item()
+        for ordered in ([rows, rows.reverse()] if is_newest_first else [rows])
+    )
 
 
 def _parse_time_of_day(cell: str) -> int:
@@ -73,6 +77,12 @@ def _parse_time_of_day(cell: str) -> int:
         return times.parse_timestamp(f"{_ANY_DATE} {cell}") - times.parse_timestamp(_ANY_DATE)
     except InputError as error:
         raise InputError(f"{cell!r} is not a time of day such as 14:05:06") from error
+
+
+def _parse_utc_offset(cell: str) -> int:
+    """Return the offset at the end of the time of day `cell`, or 0."""
+    local_time = re.sub(r"\s*[+-][\d:]+$", "", cell)
+    return 0 if local_time == cell else _parse_time_of_day(local_time) - _parse_time_of_day(cell)
 
 
 class TimeParser:
@@ -162,7 +172,8 @@ class TimeParser:
         has_month = re.search(r"\bmonth\b", " ".join(table.header.titles), re.IGNORECASE)
         columns = table.header.columns
         labels = [key for key in columns if columns[key].kind == "label" or key == "flow"]
-        if has_month or _may_restart(dates // DAY, table.cells.filter(mask), labels):
+        has_years = "year" in columns and table.cells["year"].filter(mask).n_unique() > 1
+        if has_month or has_years or _may_restart(dates // DAY, table.cells.filter(mask), labels):
             message = "day numbers that restart are ambiguous; give dates such as 2030-01-31"
             table.reject_cells(meaning, mask, lambda _: message)
         if self.first_day is None:
@@ -287,6 +298,28 @@ class TimeParser:
         self._reject_day_numbers(meaning, start, None)
         return start
 
+    def _parse_end_offsets(self, is_time_of_day: NDArray[np.bool_]) -> IntArray:
+        """Return the UTC offset of each `end` that is a time of day, and 0 for the others."""
+        table = self._table
+        offsets = np.zeros(len(is_time_of_day), np.int64)
+        if (mask := is_time_of_day & table.is_valid).any():
+            cells = table.cells["end"].filter(mask)
+            offsets[mask] = table.map_cells("end", mask, cells, _parse_utc_offset)
+        return offsets
+
+    def _reject_partial_offsets(self) -> None:
+        """Refuse a time of day without an offset beside a local time: it may share that offset."""
+        table = self._table
+        start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
+        for local, other in ((start, end), (end, start)):
+            is_partial = local.str.contains(_NONZERO_OFFSET) & other.str.contains(_TIME_OF_DAY)
+            is_partial &= ~other.str.contains(r"(?i)(Z|UTC|GMT|[+-][\d:]+)$")
+            table.reject_cells(
+                "end",
+                is_partial.fill_null(False).to_numpy() & table.is_valid,
+                lambda _: "only one of start and end has a UTC offset; give it for both",
+            )
+
     def parse_intervals(self) -> tuple[IntArray, IntArray]:
         """Return the columns `start` and `end`. An earlier time of day ends on the next day."""
         table = self._table
@@ -296,7 +329,10 @@ class TimeParser:
         elif self._date_meaning or (start > times.MAX_PLAN_TIME).any():
             end = table.parse_column("end", "time", self._parse_dated_cell)
             is_time_of_day = self._find_times_of_day("end")
-            durations = np.where(end < DAY, (end - start) % DAY, end - start % DAY)
+            offsets = self._parse_end_offsets(is_time_of_day)
+            local_start, local_end = (start + offsets) % DAY, end + offsets
+            durations = local_end - local_start
+            durations[local_end < DAY] %= DAY
             is_equal = table.cells["start"].cast(pl.String) == table.cells["end"].cast(pl.String)
             table.reject_cells(
                 "end",
@@ -307,10 +343,11 @@ class TimeParser:
                 ),
             )
             # An end shortly before the start is an error, not a pass of almost a day.
-            durations[(end < start % DAY) & (durations > _MAX_OVERNIGHT_DURATION)] -= DAY
+            durations[(local_end < local_start) & (durations > _MAX_OVERNIGHT_DURATION)] -= DAY
             end[is_time_of_day] = (start + durations)[is_time_of_day]
         else:
             end = self._parse_column("end", "")
+        self._reject_partial_offsets()
         self._reject_ignored_dates("start", start)
         self._reject_separate_meridiem("start")
         self._reject_day_numbers("start", start, end)

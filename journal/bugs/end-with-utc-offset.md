@@ -1,0 +1,10 @@
+# A pass with UTC offsets lasted a day longer
+
+- **Found by:** an independent tester of 4ee862d, answers part (`answers8-offset-end-adds-a-day`).
+- **Symptom:** `2030-01-01,17:00-08:00,17:10-08:00` was read as 87,000 s. With an offset on only the start, 10 minutes
+  became 130.
+- **Cause:** That end is 25:10 in UTC, and took the branch for `24:00`, which compares with the start's UTC time of day.
+- **Fix:** Both are compared in the end's own offset. A time of day without an offset beside one with an offset is refused.
+- **Failed attempts:** None.
+- **Cost:** None measured.
+- **Test:** `test_time_of_day_with_an_offset_ends_its_contact`, `test_unclear_end_beside_an_offset_is_refused`.
