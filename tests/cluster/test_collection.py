@@ -7,6 +7,7 @@ import stat
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -151,6 +152,23 @@ def test_rebuilt_directory_repairs_a_store_that_is_damaged_after_the_collection(
     assert read_files(tmp_path / "out") == CONTENTS
 
 
+def test_rebuilt_directory_closes_a_host_whose_disk_predates_the_stop(held_run, testbed, tmp_path):
+    name = held_run.store.parents[3].name
+    daemon = held_run.daemons[name]
+    daemon.cut_power()
+    backup = shutil.copytree(daemon.directory, tmp_path / "backup")
+    daemon = testbed.start_daemon(name, daemon.port)
+    held_run.run_command("stop")
+    daemon.cut_power()
+    for directory in (daemon.directory, held_run.directory):
+        shutil.rmtree(directory)
+    backup.rename(daemon.directory)
+    testbed.start_daemon(name, daemon.port)
+    testbed.run_command("resume", held_run.directory, "--hosts", held_run.hosts_path)
+    held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
 def test_unpaced_store_is_recomputed_beside_deactivated_hosts(
     testbed, scenario_directory, expected_digest
 ):
@@ -251,6 +269,32 @@ def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     held_run.run_command("resume", "--hosts", held_run.hosts_path)
     capture_command(capsys, "recv", held_run.directory, *options)
     assert sorted(read_files(tmp_path / "out")) == sorted(CONTENTS)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
+def test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector(held_run, tmp_path):
+    options = ("--endpoint", "rover", "--out", tmp_path / "out")
+    backup = shutil.copytree(held_run.directory, tmp_path / "backup")
+    held_run.run_command("stop")
+    held_run.run_command("recv", *options)
+    for host in held_run.hosts:
+        (host.state.control_directory / "collector.json").unlink()
+    shutil.rmtree(held_run.directory)
+    backup.rename(held_run.directory)
+    held_run.run_command("resume")
+    assert "collected this run first" in held_run.run_command("recv", *options, expected_status=2)
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_directory_whose_own_collection_was_interrupted_serves_receivers(
+    held_run, tmp_path, monkeypatch
+):
+    with monkeypatch.context() as patch, pytest.raises(SimulatedKill):
+        patch.setattr(messages, "receive_files", Mock(side_effect=SimulatedKill))
+        Launcher(held_run.directory).stop_run()
+    held_run.run_command("resume")
+    held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
 
 
 def test_audit_of_a_stop_writes_nothing_into_a_replaced_directory(held_run, tmp_path, monkeypatch):

@@ -15,11 +15,19 @@ from lighttime.cluster.launch import launcher
 from lighttime.cluster.local import results
 from lighttime.emulator.capture.pcap_file import CaptureFile
 from lighttime.store import file_io
-from tests.support.cluster import TIMEOUT_S, read_summary
+from tests.support.cluster import TIMEOUT_S, find_local_hosts, read_summary, wait_for_status
 from tests.support.commands import capture_command, run_main
+from tests.support.live_run import LiveRun, make_chain_scenario
 
 PLAN = "source,destination,start,end,rate (kbit/s),delay (s)\na,b,0,900,200,1\nb,a,0,900,200,1\n"
 LATIN_NAME = os.fsdecode(b"l\xe4ufe")
+FAILING_SNAPSHOTS = """
+import errno, os, sys
+def fail_rename(event, arguments):
+    if event == "os.rename" and os.fspath(arguments[1]).endswith("/status.json"):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+sys.addaudithook(fail_rename)
+"""
 
 
 def raise_disk_full(*_):
@@ -142,3 +150,25 @@ def test_export_and_audit_wait_for_disk_space(
     fail_first_call(monkeypatch, launcher, "audit_run")
     assert run_main("resume", directory) == 0
     assert read_summary(directory)["digest"] == expected_digest
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unsaved-close-hangs-run.md")
+def test_run_ends_although_no_snapshot_can_be_written(
+    testbed, scenario_directory, expected_digest, customize_python
+):
+    customize_python(FAILING_SNAPSHOTS)
+    testbed.run_command("run", scenario_directory, "--payload", "virtual", "--out", "run")
+    assert read_summary(testbed.directory / "run")["digest"] == expected_digest
+    (host,) = find_local_hosts(testbed.directory)
+    assert not host.state.runtime_directory.exists()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unsaved-close-hangs-run.md")
+def test_launcher_restarts_nodes_that_were_ended_without_a_record(testbed):
+    """Another launcher has killed them, and could not write its failure to a full disk."""
+    run = LiveRun(testbed, make_chain_scenario(), 1000, ())
+    wait_for_status(run.directory, "running")
+    (host,) = find_local_hosts(testbed.directory)
+    host.kill_nodes(0)
+    wait_for_status(run.directory, "running")
+    run.stop()
