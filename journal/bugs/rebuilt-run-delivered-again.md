@@ -13,13 +13,17 @@
   that nobody had collected (`hosts6-mirror-only-host-blocks-first-recv`, by an independent tester).
   It also counts if a host with nodes is not stopping, since that host's disk may predate the stop.
   Trusting such a host repeated a bundle (`hosts7-old-disk-repeats-collected-bundles`, by an independent tester).
+  A directory that was restored from a backup made no such check (`operator8-restored-run-directory-repeats-bundles`,
+  by an independent tester). Every launcher now does, unless its directory has begun a collection itself.
+  The refusal can be needless (`operator8-uncollected-run-refuses-first-recv`), so it says "may have".
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
 - **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,
-  or had not finished its download, and to a finished run of those releases that has a host with only
-  mirrors and was never exported.
+  or had not finished its download. With those releases, it also applies to a directory whose own collection was
+  interrupted, and to a rebuilt one after a stop that reached only a host without nodes.
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
+  `test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector`,
   `test_directory_that_collects_again_or_first_serves_receivers`,
   `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_daemon_requests.py`:
   `test_stopped_host_without_nodes_cannot_rule_out_an_export`,

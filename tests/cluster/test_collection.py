@@ -271,7 +271,6 @@ def test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector(
     assert sorted(read_files(tmp_path / "out")) == sorted(CONTENTS)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
 def test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector(held_run, tmp_path):
     options = ("--endpoint", "rover", "--out", tmp_path / "out")
     backup = shutil.copytree(held_run.directory, tmp_path / "backup")

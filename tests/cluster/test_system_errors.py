@@ -152,7 +152,6 @@ def test_export_and_audit_wait_for_disk_space(
     assert read_summary(directory)["digest"] == expected_digest
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unsaved-close-hangs-run.md")
 def test_run_ends_although_no_snapshot_can_be_written(
     testbed, scenario_directory, expected_digest, customize_python
 ):
@@ -163,7 +162,6 @@ def test_run_ends_although_no_snapshot_can_be_written(
     assert not host.state.runtime_directory.exists()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unsaved-close-hangs-run.md")
 def test_launcher_restarts_nodes_that_were_ended_without_a_record(testbed):
     """Another launcher has killed them, and could not write its failure to a full disk."""
     run = LiveRun(testbed, make_chain_scenario(), 1000, ())

@@ -104,9 +104,10 @@ class EndedNode(MailboxReader):
         if marker_path.exists() and mailbox.get_last_number() > mailbox.get_acknowledged_number():
             self.close()
             raise InputError(
-                f"another run directory collected this run first, and only it records which {kind} "
-                f"of {self._node_name}:{service} were acknowledged since the run's end. `lighttime "
-                f"extract` saves all of them; to receive them here, delete {marker_path}"
+                "another run directory may have collected this run first, and only it records "
+                f"which {kind} of {self._node_name}:{service} were acknowledged since the run's "
+                "end. `lighttime extract` saves all of them; to receive them here, delete "
+                f"{marker_path}"
             )
 
     def remove_acknowledged(self, kind: MailboxKind, service: int) -> list[tuple[int, ...]]:

@@ -178,12 +178,21 @@ class Monitor:
         self.deployment.notify_hosts(direct_host)
 
     def _reopen_hosts(self, directory: Path, statuses: list[HostStatus]) -> None:
-        """An open node needs the mirrors and frames of the hosts that a collection has ended."""
+        """Restart the hosts that a collection or another launcher has ended, if a node is open.
+
+        It needs their mirrors and frames. Before a stop, daemons stay inactive, since a launcher of
+        another run directory may be beginning an epoch.
+        """
         layout = self.deployment.layout
         current = {i: status for i, status in enumerate(statuses) if status.epoch == layout.epoch}
-        ended = {i for i, s in current.items() if s.is_stopping and not s.has_supervisor}
+        ended = {
+            index
+            for index, status in current.items()
+            if not status.has_supervisor
+            and (status.is_stopping if layout.hosts else not status.is_active)
+        }
         is_closed = all(_are_nodes_closed(status.nodes) for status in current.values())
-        if is_closed or not ended or not layout.hosts:
+        if is_closed or not ended:
             return
 
         def reopen_host(index: int, host: Host) -> None:
@@ -252,18 +261,22 @@ class Monitor:
         return self._poll_nodes() == nodes
 
     def _transfer_results(self, directory: Path) -> None:
+        layout = self.deployment.layout
+        has_mailboxes = bool(layout.hosts) and layout.speed is not None
+        # Recorded first, so that no later launcher takes this export for another directory's.
+        if has_mailboxes and not read_manifest(directory).collector_id:
+            update_manifest(directory, collector_id=secrets.token_hex(8))
         self.deployment.map_hosts(lambda _, host: host.collect_results(directory))
-        if not self.deployment.layout.hosts:  # downloads are synced as they are written
+        if not layout.hosts:  # downloads are synced as they are written
             for name in RESULT_DIRECTORY_NAMES:
                 if (directory / name).exists():
                     sync_tree(directory / name)
-        elif self.deployment.layout.speed is not None:
+        elif has_mailboxes:
             self._claim_mailboxes(directory)
 
     def _claim_mailboxes(self, directory: Path) -> None:
         """Let only one run directory serve receivers, whose acknowledgements no host learns."""
-        collector_id = read_manifest(directory).collector_id or secrets.token_hex(8)
-        update_manifest(directory, collector_id=collector_id)
+        collector_id = read_manifest(directory).collector_id
         # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
         hosts = [host for host in self.deployment.hosts if isinstance(host, RemoteHost)]
         if not all(host.claim_mailboxes(collector_id) for host in hosts):

@@ -8,7 +8,7 @@ from pathlib import Path, PurePosixPath
 import msgspec
 
 from lighttime.cluster.launch.provisioning import create_manifest, create_origin
-from lighttime.cluster.manifest import MANIFEST_NAME, Manifest
+from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest, update_manifest
 from lighttime.cluster.placement.layout import HostEntry, Layout, Origin
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
@@ -76,6 +76,30 @@ def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
     # A host without the stop marker may have a disk that predates the export.
     are_current = all(name in runs and runs[name].is_stopping for name in names)
     return any(runs[name].is_exported for name in (names if are_current else runs))
+
+
+def record_earlier_collection(
+    run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
+) -> None:
+    """Keep a restored or copied directory from serving receivers after another one's export.
+
+    The hosts cannot refuse its claim, because releases up to 0.3.0 recorded no collector.
+    """
+    layout = manifest.layout
+    if layout.speed is None or manifest.collector_id or manifest.closed_nodes:
+        return
+    runs = {}
+    for entry in hosts:
+        with contextlib.closing(DaemonClient(entry, key)) as client:
+            for run in client.list_runs():
+                if run.layout.run_id == layout.run_id:
+                    runs[entry.name] = run
+    if manifest.is_stopping:  # that explains the stop markers of the hosts without nodes
+        names = set(map(layout.get_host_name, layout.node_hosts))
+        runs = {name: run for name, run in runs.items() if name in names}
+    # Another launcher of this directory records its ID before it asks for an export.
+    if may_be_collected(layout, runs) and not read_manifest(run_directory).collector_id:
+        update_manifest(run_directory, run_id=layout.run_id, collector_id=LATE_COLLECTOR_ID)
 
 
 def fetch_run(

@@ -223,6 +223,16 @@ class HostState:
         with contextlib.suppress(OSError):  # nodes keep running on a full disk
             write_record(self.snapshot_path, snapshot, sync=False)
 
+    def has_unsaved_state(self) -> bool:
+        """Return whether only the runtime directory has a failure, or the close of a node."""
+        assignment = self.read_assignment()
+        statuses = self.read_statuses(assignment.get_nodes() if assignment else [])
+        snapshot = self._read_snapshot()
+        return (self.runtime_directory / self.failure_path.name).exists() or any(
+            status.phase == context.PHASE_CLOSED and snapshot.get(status.node) != status
+            for status in statuses
+        )
+
     def create_runtime_directory(self, node_count: int) -> None:
         self.runtime_directory.mkdir(mode=0o700)
         with replace_file(self.table_path, sync=False) as temporary_path:

@@ -349,7 +349,7 @@ def _supervise_directory(state: HostState, path: Path, key: bytes | None) -> Non
         if is_over:
             state.deactivate()
         state.kill_processes()
-        if not (state.runtime_directory / state.failure_path.name).exists():
+        if not state.has_unsaved_state():
             state.remove_runtime_directory()
 
 
