@@ -15,6 +15,7 @@ from tests.support.cluster import (
     TIMEOUT_S,
     Testbed,
     find_local_hosts,
+    get_node_pids,
     start_cluster,
     wait_for_status,
     wait_until,
@@ -138,3 +139,21 @@ def test_bundles_that_expire_just_before_the_end_of_the_plan_are_reported(tmp_pa
         run.command.wait_for_exit()
         reported_ids = {report.bundle_id for report in client.open_report_receiver("rover")}
     assert {r.bundle_id for r in receipts if r.creation_time < end - 2} <= reported_ids
+
+
+def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(tmp_path):
+    crash_s, restart_s = 10 * SPEED, 20 * SPEED
+    contacts = both_ways("rover", "earth", PLAN_END // 2, PLAN_END)
+    crashes = [("earth", crash_s, restart_s - crash_s)]
+    scenario = make_scenario(contacts, end=PLAN_END, crashes=crashes)
+    with start_live_run(tmp_path, scenario, speed=SPEED) as run, Client(run.directory) as client:
+        client.submit("earth", "earth", b"kept", lifetime=restart_s)
+        wait_for_status(run.directory, "running", lambda status: status.plan_time_s > crash_s)
+        receiver = client.open_receiver("earth")
+        assert receiver.receive_many(timeout=0) == []
+        status = run.get_status()
+        os.kill(get_node_pids(status)["earth"], signal.SIGSTOP)
+        # The bundle was created before the crash.
+        time.sleep((crash_s + restart_s - status.plan_time_s) / SPEED)
+        os.kill(get_node_pids(status)["earth"], signal.SIGCONT)
+        assert [bundle.payload for bundle in receiver.receive_many(timeout=10)] == [b"kept"]

@@ -140,6 +140,8 @@ class ApplicationPort(MailboxReader):
     def _notify_arrivals(self) -> None:
         agent = self._node_loop.node.agent
         count = agent.delivery.client_arrival_count
+        if agent is not self._observed_agent:
+            self._commit_active_services()  # of the receivers that connected during a downtime
         if count != self._observed_arrival_count or agent is not self._observed_agent:
             self._observed_agent = agent
             self._observed_arrival_count = count

@@ -168,10 +168,13 @@ class NodeLoop:
                 break
             node.lag = self._pacer.measure_lag(time)
             node.committer.max_lag = max(node.committer.max_lag, node.lag)
+            is_start = not node.has_started
             node.run_event(time)
             event_count += 1
             if node.outbox:
                 size += sync.collect_frames()
+            if is_start:  # `after_events` must precede the first expiry
+                break
         if event_count and self.after_events is not None:
             self.after_events()
         return event_count > 0
