@@ -8,6 +8,8 @@ import tomllib
 from dataclasses import replace
 from pathlib import Path
 
+from msgspec import structs
+
 from lighttime.plan.constants import BULK, EXPEDITED
 from lighttime.plan.settings_file import load_settings
 from lighttime.tuner.export.hdtn import export_hdtn
@@ -213,3 +215,13 @@ def test_hdtn_node_with_a_choice_reroutes_after_each_pass():
         (row["source"], row["startTime"]) for row in rows if row["dest"] == duct["nextHopNodeId"]
     ]
     assert events == [(2, 71), (2, 201)]
+
+
+def test_hdtn_application_avoids_the_echo_service():
+    plan = make_scenario(CONTACTS, FLOWS[:1]).plan
+    destination = structs.replace(plan.flows[0].destination, service=2047)
+    plan = replace(plan, flows=[structs.replace(plan.flows[0], destination=destination)])
+    files = export_hdtn(ExportModel(plan, load_settings(None, SETTINGS))).files
+    (row,) = read_flows(files)
+    assert row["destination"] == "ipn:1003.2046"
+    assert row["receive_config"] in files

@@ -22,6 +22,7 @@ from lighttime.tuner.export.ion_routes import IonRoutingModel
 from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.export.queue_model import TIMINGS
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
+from lighttime.tuner.export.submission_order import list_reordered_plans
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import MeasuredChange
@@ -42,6 +43,11 @@ _ROUTING_FAILURES: Final = {
         "the plan.",
     ),
 }
+_PIPELINE_CONDITION: Final = "bundles leave in order of arrival, as those in the pipeline do."
+_REORDERED_CONDITION: Final = (
+    "the simultaneous submissions of several flows are queued in another order. Their senders run "
+    "in parallel. Submit the urgent ones earlier, or first in one flow with the others."
+)
 
 
 def _replay_scenario(
@@ -56,21 +62,33 @@ def _replay_scenario(
     return outcome
 
 
-def _check_arrival_order(
-    restricted: Scenario, options: TuningOptions, result: TuningResult, deadline: float
+def _check_orders(
+    restricted: Scenario, target: Target, result: TuningResult, deadline: float
 ) -> None:
-    """HDTN's store is in order of expiry, as in the trials, but its pipeline in that of arrival."""
+    """Replay the other orders in which the program can send, until one misses a submission.
+
+    HDTN's store is in order of expiry, as in the trials, but its pipeline in that of arrival.
+    """
     settings = change_settings(result.settings, [Change("", ("routing.orders_by_expiry=false",))])
-    outcome = _replay_scenario(
-        build_target_config(restricted, settings, options.target), result, deadline
-    )
-    result.refusals += [
-        f"NOT met: {item.name} misses {format_count(item.missed_count, 'submission')}, with a "
-        f"latency of up to {describe_duration(item.max_latency)}, if bundles leave in order of "
-        "arrival, as those in the pipeline do."
-        for item in (outcome.classes if outcome else [])
-        if item.missed_count
+    orders = [
+        (plan, _REORDERED_CONDITION)
+        for plan in list_reordered_plans(resolve_plan(restricted.plan, settings))
     ]
+    if result.settings.routing.orders_by_expiry:
+        orders.insert(0, (restricted.plan, _PIPELINE_CONDITION))
+    for plan, condition in orders:
+        run_config = build_target_config(replace(restricted, plan=plan), settings, target)
+        if not (outcome := _replay_scenario(run_config, result, deadline)):
+            return
+        refusals = [
+            f"NOT met: {item.name} misses {format_count(item.missed_count, 'submission')}, with a "
+            f"latency of up to {describe_duration(item.max_latency)}, if {condition}"
+            for item in outcome.classes
+            if item.missed_count
+        ]
+        if refusals:
+            result.refusals += refusals
+            return
 
 
 def _check_routing(plan: Plan, target: Target, result: TuningResult, deadline: float) -> None:
@@ -161,8 +179,8 @@ def check_target_result(
     if not result.has_misses:
         _check_routing(restricted.plan, model.target, result, deadline)
     plan, fastest = resolve_plan(stated.plan, stated.settings), None
-    if result.confirmation and not result.has_misses and result.settings.routing.orders_by_expiry:
-        _check_arrival_order(restricted, options, result, deadline)
+    if result.confirmation and not result.has_misses:
+        _check_orders(restricted, model.target, result, deadline)
     if result.confirmation and plan.storage_budgets[-1] < UNLIMITED:
         # The program can be faster than the trials, and then fills a store further.
         run_config = build_run_config(restricted, result.settings, payload_mode="virtual")

@@ -46,6 +46,7 @@ _APPLICATION_NUMBER_OFFSET: Final = 1000
 _APPLICATION_PIPELINE_LENGTH: Final = 50
 _MIN_APPLICATION_SIZE: Final = 10**7  # of half a pipeline; `bpsendfile` rejects a smaller one
 _APPLICATION_RATE: Final = 10**9
+_ECHO_SERVICE: Final = 2047  # `bpreceivefile` takes every bundle for it as a ping
 _MAX_REROUTING_COUNT: Final = 100_000
 _MAX_INTEGER: Final = 2**31 - 1  # of a node number or a time in a contact plan
 
@@ -70,6 +71,10 @@ class _Application(NamedTuple):
     number: int
     service: int
     receive_config: str
+
+    def format_endpoint(self) -> str:
+        service = _ECHO_SERVICE - 1 if self.service == _ECHO_SERVICE else self.service
+        return f"ipn:{self.number}.{service}"
 
 
 def _build_duct(node: ExportedNode, span: ExportedSpan, direction: str) -> JsonObject:
@@ -217,7 +222,7 @@ def _build_node(
         "userInterfaceOn": False,
         "mySchemeName": "ipn",
         "myNodeId": node.number,
-        "myBpEchoServiceId": 2047,
+        "myBpEchoServiceId": _ECHO_SERVICE,
         "myCustodialSsp": f"{node.number}.0",
         "myCustodialServiceId": 0,
         "myRouterServiceId": 100,
@@ -274,8 +279,8 @@ def _format_flows(model: ExportModel, applications: list[list[_Application]]) ->
     def get_flow_columns(flow: Flow) -> dict[str, object]:
         source, destination = by_endpoint[flow.source], by_endpoint[flow.destination]
         return {
-            "source": f"ipn:{source.number}.{source.service}",
-            "destination": f"ipn:{destination.number}.{destination.service}",
+            "source": source.format_endpoint(),
+            "destination": destination.format_endpoint(),
             "lifetime_s": math.ceil(lifetime / SECOND),
             "send_config": f"send{model.nodes[flow.source.node].number}.json",
             "receive_config": destination.receive_config,

@@ -84,12 +84,15 @@ def compute_window_size(plan: Plan, settings: Settings, hop: HopProfile, bundles
 
 
 class ExportModel:
-    """`settings` must have a session limit for every hop and a budget for every node."""
+    """`settings` must have a session limit for every hop and a budget for every node.
 
-    def __init__(self, plan: Plan, settings: Settings) -> None:
+    Bundles suit the routes of `trial_plan`: that of `restrict_scenario`, unless `plan` is it.
+    """
+
+    def __init__(self, plan: Plan, settings: Settings, trial_plan: Plan | None = None) -> None:
         self.plan = resolve_plan(plan, settings)
         self.settings = settings
-        self.bundles = build_bundle_mix(remove_storage_limits(self.plan), settings)
+        self.bundles = build_bundle_mix(trial_plan or remove_storage_limits(self.plan), settings)
         hops = {(hop.source, hop.destination): hop for hop in build_hop_profiles(plan)}
         self.nodes = [
             ExportedNode(index, node.number, node.storage_bytes, [], [])

@@ -14,11 +14,13 @@ from lighttime.plan.settings_file import format_settings
 from lighttime.scenario.changed_files import format_changed_scenario
 from lighttime.scenario.changes import change_settings, expand_assignments
 from lighttime.scenario.model import Scenario
+from lighttime.scenario.resolve import resolve_plan
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.confirmation import CONFIRMATION_NAME
 from lighttime.tuner.export.hdtn import export_hdtn
 from lighttime.tuner.export.ion import export_ion
 from lighttime.tuner.export.model import ExportModel
+from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.output.page import build_tuning_page
 from lighttime.tuner.output.text import (
     RELAXED_NAME,
@@ -29,7 +31,7 @@ from lighttime.tuner.output.text import (
 )
 from lighttime.tuner.remedies.sizes import Remedy
 from lighttime.tuner.result import TuningResult
-from lighttime.tuner.search.targets import Target
+from lighttime.tuner.search.targets import TARGET_MODELS, Target
 from lighttime.tuner.trials.log import archive_outputs
 from lighttime.tuner.trials.processes import KEPT_RUN_NAMES
 
@@ -83,7 +85,11 @@ def write_outputs(
     _replace_confirmation(directory, result)
     header = "\n".join([f"Tuned for {scenario.name}.", *list_verdicts(result), *result.notes])
     if target in _EXPORTERS:
-        export = _EXPORTERS[target](ExportModel(scenario.plan, result.settings))
+        restricted = restrict_scenario(
+            replace(scenario, settings=result.settings), TARGET_MODELS[target].has_priorities
+        )
+        trial_plan = resolve_plan(restricted.plan, restricted.settings)
+        export = _EXPORTERS[target](ExportModel(scenario.plan, result.settings, trial_plan))
         write_files(directory / target, export.files)
         result.notes.append(f"The export in {directory / target} loses:")
         result.notes += [f"- {loss}" for loss in export.losses]

@@ -1,0 +1,58 @@
+"""An export has the bundles of its trials, and needs no order between simultaneous flows."""
+
+import csv
+
+import pytest
+
+from lighttime.plan.constants import EXPEDITED
+from lighttime.tuner.output.text import list_verdicts
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+
+def read_flow_rows(export_directory):
+    return list(csv.DictReader((export_directory / "flows.csv").read_text().splitlines()))
+
+
+@pytest.mark.parametrize("target", ["ion", "hdtn"])
+def test_bundles_fit_the_passes_of_a_relay_whose_restriction_is_not_exported(
+    tune, tmp_path, target
+):
+    contacts = [*both_ways("r", "e", 0, 2000, 8e5), *both_ways("a", "e", 2100, 2200, 8e5)]
+    for start in range(5, 1900, 200):
+        contacts += both_ways("a", "r", start, start + 120, 8000)
+    flows = [make_flow("a", "e", size=200_000, start=2)]
+    sizes = []
+    for non_transit in ([], ["r"]):
+        tune(make_scenario(contacts, flows, non_transit=non_transit), target=target)
+        sizes.append(int(read_flow_rows(tmp_path / target)[0]["max_bundle_size"]))
+    assert sizes[0] == sizes[1] < 120_000
+
+
+def make_tied_flow(name, lifetime, is_backlog, **options):
+    """Describe 200 kB that are ready at time 0, and have `lifetime` seconds left."""
+    if is_backlog:
+        options |= {"submissions": [(0, 20_000)] * 10, "is_backlog": True}
+    return make_flow("a", "e", name=name, size=200_000, lifetime=lifetime, **options)
+
+
+@pytest.mark.parametrize(("target", "is_backlog"), [("ion", False), ("ion", True), ("hdtn", False)])
+@pytest.mark.parametrize(("index", "lifetime", "status"), [(0, 200, 3), (1, 200, 3), (0, 400, 0)])
+def test_simultaneous_flow_must_be_on_time_behind_the_others(
+    tune, target, is_backlog, index, lifetime, status
+):
+    """Each flow takes 80 s. ION 4.2.0 and HDTN interleave them."""
+    flows = [make_tied_flow(name, 1000, is_backlog) for name in ("images", "spectra")]
+    flows.insert(index, make_tied_flow("alarms", lifetime, is_backlog))
+    scenario = make_scenario(
+        both_ways("a", "e", 0, 600, 20_000), flows, settings=["max_bundle_size=20kB"]
+    )
+    result = tune(scenario, target=target, fixed_keys=["max_bundle_size"])
+    assert (result.get_exit_status(), result.validation.has_passed) == (status, True)
+    assert ("alarms misses" in list_verdicts(result)[0]) == bool(status)
+
+
+def test_ion_sends_a_higher_priority_before_simultaneous_flows(tune):
+    flows = [make_tied_flow(name, 1000, is_backlog=True) for name in ("images", "spectra")]
+    flows.append(make_tied_flow("alarms", 200, is_backlog=True, priority=EXPEDITED))
+    result = tune(make_scenario(both_ways("a", "e", 0, 600, 20_000), flows), target="ion")
+    assert result.get_exit_status() == 0
