@@ -296,6 +296,26 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
     cluster.check_bundles()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
+def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_path):
+    ports = cluster.unpack_run("0.3.0-paced")
+    (directory,) = tmp_path.glob("a/runs/*")
+    export_path = directory / "ledger/00000.parquet"
+    export_path.parent.mkdir()
+    export_path.touch()
+    for name, port in ports.items():
+        cluster.daemons[name] = cluster.testbed.start_daemon(name, port)
+    options = ("--run-id", directory.name, "--hosts", cluster.write_hosts_file("ab"))
+    for _ in range(2):
+        shutil.rmtree(cluster.run_directory)
+        launcher = cluster.testbed.start_command("resume", "run", *options)
+        wait_until((cluster.run_directory / "endpoints.json").exists, "the run is deployed")
+        launcher.kill()
+        export_path.unlink(missing_ok=True)  # a deployment can erase the evidence
+    cluster.testbed.run_command("stop", "run")
+    assert (cluster.run_directory / "acknowledged/unknown").exists()
+
+
 def test_mirrored_fast_forward_of_an_earlier_release_is_recomputed(cluster):
     for name, port in cluster.unpack_run("0.2.0-fast-forward").items():
         cluster.testbed.start_daemon(name, port)
