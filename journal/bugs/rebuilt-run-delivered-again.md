@@ -15,6 +15,8 @@
   Trusting such a host repeated a bundle (`hosts7-old-disk-repeats-collected-bundles`, by an independent tester).
   A directory that was restored from a backup made no such check (`operator8-restored-run-directory-repeats-bundles`,
   by an independent tester). Every launcher now does, unless its directory has begun a collection itself.
+  It records the result on the hosts before it deploys, which can erase the evidence
+  (`operator8-second-rebuild-repeats-bundles`, by an independent tester).
   The refusal can be needless (`operator8-uncollected-run-refuses-first-recv`), so it says "may have".
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
@@ -28,4 +30,5 @@
   `test_rebuilt_directory_repeats_no_bundle_of_a_run_without_a_collector`. `tests/cluster/test_daemon_requests.py`:
   `test_stopped_host_without_nodes_cannot_rule_out_an_export`,
   `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`,
-  `test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export`.
+  `test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export`. `tests/cluster/test_returning_hosts.py`:
+  `test_second_rebuild_remembers_the_export_of_an_earlier_release`.

@@ -1,7 +1,8 @@
 # `resume` hung when it collected a stopped run again and a store was damaged
 
 - **Found by:** An independent tester, hosts part: `hosts7-recollection-waits-for-closed-mirror-host`.
-  `operator8-old-host-disk-hangs-rebuild` has the same cause, with a host that was restored from before the stop.
+  `operator8-old-host-disk-hangs-rebuild` has the same cause, with a host that was restored from before the stop,
+  and so has `core8-interrupted-stop-hangs-resume`, in which an aborted stop had deactivated the closed host.
 - **Symptom:** A run on two hosts was stopped and collected. A store was then damaged, and the run
   directory was lost. `resume --hosts` printed "stopping" without end. No data was lost.
 - **Cause:** The export reopened the host's nodes, but the first collection had deactivated all hosts.

@@ -296,7 +296,6 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
     cluster.check_bundles()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
 def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_path):
     ports = cluster.unpack_run("0.3.0-paced")
     (directory,) = tmp_path.glob("a/runs/*")

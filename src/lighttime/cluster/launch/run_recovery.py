@@ -7,12 +7,13 @@ from pathlib import Path, PurePosixPath
 
 import msgspec
 
+from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.provisioning import create_manifest, create_origin
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest, update_manifest
 from lighttime.cluster.placement.layout import HostEntry, Layout, Origin
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
-from lighttime.cluster.remote.remote_host import DaemonClient
+from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
@@ -86,20 +87,32 @@ def record_earlier_collection(
     The hosts cannot refuse its claim, because releases up to 0.3.0 recorded no collector.
     """
     layout = manifest.layout
-    if layout.speed is None or manifest.collector_id or manifest.closed_nodes:
+    if layout.speed is None or manifest.closed_nodes:
         return
-    runs = {}
-    for entry in hosts:
-        with contextlib.closing(DaemonClient(entry, key)) as client:
-            for run in client.list_runs():
-                if run.layout.run_id == layout.run_id:
-                    runs[entry.name] = run
-    if manifest.is_stopping:  # that explains the stop markers of the hosts without nodes
+    requested = msgspec.structs.replace(layout, hosts=hosts)
+    with contextlib.closing(Deployment.connect(requested, key)) as deployment:
+        runs = {
+            host: run
+            for host in deployment.hosts
+            if isinstance(host, RemoteHost)
+            for run in host.list_runs()
+            if run.layout.run_id == layout.run_id
+        }
+        # This directory's own stop explains the stop markers of the hosts without nodes.
         names = set(map(layout.get_host_name, layout.node_hosts))
-        runs = {name: run for name, run in runs.items() if name in names}
-    # Another launcher of this directory records its ID before it asks for an export.
-    if may_be_collected(layout, runs) and not read_manifest(run_directory).collector_id:
-        update_manifest(run_directory, run_id=layout.run_id, collector_id=LATE_COLLECTOR_ID)
+        evidence = {
+            host.entry.name: run
+            for host, run in runs.items()
+            if host.entry.name in names or not manifest.is_stopping
+        }
+        # Another launcher of this directory records its ID before it asks for an export.
+        collector_id = read_manifest(run_directory).collector_id
+        if not collector_id and may_be_collected(layout, evidence):
+            collector_id = LATE_COLLECTOR_ID
+            update_manifest(run_directory, run_id=layout.run_id, collector_id=collector_id)
+        if collector_id == LATE_COLLECTOR_ID and not layout.has_identities:
+            for host in runs:  # the deployment can erase the evidence that a later rebuild needs
+                host.claim_mailboxes(collector_id)
 
 
 def fetch_run(

@@ -193,13 +193,11 @@ class RequestServer:
             return list_result_files(state)
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
-        if collector_id == messages.LATE_COLLECTOR_ID:
-            return False
         path = host.state.control_directory / "collector.json"
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():
                 write_record(path, collector_id)
-            return read_record(path, str) == collector_id
+            return read_record(path, str) == collector_id != messages.LATE_COLLECTOR_ID
 
     def _remove_run(self, host: LocalHost) -> None:
         """The assignment stays, to tell a host that returns late that its epoch is over."""

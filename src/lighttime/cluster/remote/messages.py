@@ -132,7 +132,7 @@ class CollectHeldBundles(RunRequest, frozen=True):
 class ClaimMailboxes(RunRequest, frozen=True):
     """The reply is whether `collector_id` is the first that has been sent for the run.
 
-    It is False for `LATE_COLLECTOR_ID`.
+    It is False for `LATE_COLLECTOR_ID`, and after it for all others.
     """
 
     collector_id: str
