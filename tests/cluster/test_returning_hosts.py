@@ -315,6 +315,28 @@ def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_
     assert (cluster.run_directory / "acknowledged/unknown").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/manifest-rewritten-by-earlier-launcher.md")
+def test_run_continues_after_a_launcher_of_an_earlier_release_rewrote_its_manifest(cluster):
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    cluster.launcher.kill()
+    path = cluster.run_directory / "run.json"
+    record = json.loads(path.read_text())
+    for name in ("has_identities", "required_epoch", "former_hosts"):  # unknown to 0.3.0
+        del record["layout"][name]
+    del record["served_epoch"]
+    path.write_text(json.dumps(record))
+    cluster.move_run("ab")
+    layout = read_manifest(cluster.run_directory).layout
+    assert layout.required_epoch == 1
+    cluster.launcher.kill()
+    record = json.loads(path.read_text())
+    del record["layout"]["has_identities"]
+    path.write_text(json.dumps(record))
+    cluster.check_bundles()
+    assert read_manifest(cluster.run_directory).layout == layout
+
+
 def test_mirrored_fast_forward_of_an_earlier_release_is_recomputed(cluster):
     for name, port in cluster.unpack_run("0.2.0-fast-forward").items():
         cluster.testbed.start_daemon(name, port)
