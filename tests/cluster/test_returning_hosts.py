@@ -315,7 +315,6 @@ def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_
     assert (cluster.run_directory / "acknowledged/unknown").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/manifest-rewritten-by-earlier-launcher.md")
 def test_run_continues_after_a_launcher_of_an_earlier_release_rewrote_its_manifest(cluster):
     cluster.start_run("ab")
     cluster.move_run("a")

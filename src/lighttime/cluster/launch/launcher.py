@@ -23,7 +23,12 @@ from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import Monitor, StatusCallback
 from lighttime.cluster.launch.preflight import ResourceModel
-from lighttime.cluster.launch.run_recovery import describe_run, fetch_run, record_earlier_collection
+from lighttime.cluster.launch.run_recovery import (
+    describe_run,
+    fetch_run,
+    record_earlier_collection,
+    restore_layout,
+)
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
@@ -179,6 +184,7 @@ class Launcher:
                     hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
                     key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
                     provisioning.hold_daemons(resources, hosts, key)
+                    manifest = restore_layout(directory, manifest, hosts, key)
                     record_earlier_collection(directory, manifest, hosts, key)
                 return provisioning.renew_epoch(directory, manifest, hosts_file)
 

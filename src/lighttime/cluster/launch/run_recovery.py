@@ -79,6 +79,21 @@ def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
     return any(runs[name].is_exported for name in (names if are_current else runs))
 
 
+def restore_layout(
+    run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
+) -> Manifest:
+    """Restore the fields that a surviving launcher of a release up to 0.3.0 has dropped."""
+    layout = manifest.layout
+    for entry in [] if layout.has_identities else hosts:
+        with contextlib.closing(DaemonClient(entry, key)) as client:
+            stored_layouts = [run.layout for run in client.list_runs() if run.layout.has_identities]
+        for stored in stored_layouts:
+            if (stored.run_id, stored.epoch) == (layout.run_id, layout.epoch):
+                restored = msgspec.structs.replace(stored, hosts=layout.hosts)
+                return update_manifest(run_directory, layout.epoch, layout.run_id, layout=restored)
+    return manifest
+
+
 def record_earlier_collection(
     run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
 ) -> None:
