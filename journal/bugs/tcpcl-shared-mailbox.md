@@ -8,15 +8,12 @@
 - **Fix:** They are numbered per node. A store of an earlier release may still have a shared
   mailbox, so a node with several listeners checks each bundle's destination before the transfer,
   and moves it to its own peer's mailbox.
-- **Still open:** Such a bundle moves only once the mailbox's present owner has a session. Until then it
-  stays in custody, and can expire with a report.
+  At first that needed a session of the mailbox's present owner. Now a peer's session also examines the mailbox that it
+  shared, each waiting bundle once, and offers it at its own peer's service without handing it over.
 - **Failed attempts:** Letting other sessions read that mailbox was examined, not built: reading hands a
-  bundle over, so those of the absent peer would no longer expire.
-  A session can instead scan the mailbox each second, read the destination from each first fragment, and take only
-  its own bundles. A prototype passed the test, and was not adopted: it adds about 110 lines in five modules,
-  and nothing marks a bundle as an earlier release's, so new runs with two listeners scan too. With 20,000 bundles for the
-  absent peer, the node's longest reply took 78 ms instead of 13 ms (uncompiled, one run).
-- **Cost:** Such a node decodes each outbound bundle.
-- **Test:** `test_two_listeners_of_a_node_have_separate_mailboxes`,
-  `test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer`.
-  `test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer` is an expected failure.
+  bundle over, so those of the absent peer would no longer expire. A prototype that scanned the whole mailbox each
+  second raised the node's longest reply from 13 to 78 ms with 20,000 waiting bundles.
+- **Cost:** Such a node decodes each outbound bundle's destination. While a later listener's peer has a session, it
+  reads the first fragment of each external bundle for an earlier listener's peer once more. Not measured.
+- **Test:** `tests/client/test_tcpcl_listeners.py`: `test_two_listeners_of_a_node_have_separate_mailboxes`, and
+  the tests with `shared_mailbox` in their names.

@@ -68,7 +68,6 @@ def test_bundle_in_the_shared_mailbox_of_an_earlier_release_reaches_its_own_peer
             assert b"for %d" % number in peer.receive_bundle()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first peer reads it")
 def test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer(
     live_run, ports, monkeypatch
 ):
@@ -88,6 +87,46 @@ def test_bundle_in_the_shared_mailbox_needs_no_session_of_the_other_peer(
         with Peer(ports[number], f"ipn:{number}.0") as peer:
             peer.receive_bundle()
     assert b"old" in first_bundle
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_external_bundles_leave_the_shared_mailbox_in_order(
+    live_run, ports, monkeypatch, has_restarted
+):
+    """A restart puts 256 or more bundles behind placeholders."""
+    bundles = [make_bundle("ipn:201.1", b"%d" % index) for index in range(300)]
+    mailboxes = dict.fromkeys(ports, Endpoint(2, FIRST_EXTERNAL_SERVICE))
+    monkeypatch.setattr(conversion, "map_external_nodes", lambda _: mailboxes)
+    monkeypatch.setattr(conversion, "encode_metadata", lambda _: b"")  # as a listener submits them
+    with Client(live_run.directory) as client:
+        for bundle in bundles:
+            client.submit("earth", "ipn:201.1", bundle)
+    if has_restarted:
+        live_run.kill_node("earth")
+        live_run.wait_for_nodes("earth")
+    with Peer(ports[201], "ipn:201.0") as peer:
+        assert [peer.receive_bundle() for _ in bundles] == bundles
+
+
+def test_unacknowledged_bundle_leaves_the_shared_mailbox(live_run, ports, monkeypatch):
+    """The session of an earlier release had begun to send it to the wrong peer."""
+    mailbox = Endpoint(2, FIRST_EXTERNAL_SERVICE)
+    monkeypatch.setattr(conversion, "map_external_nodes", lambda _: dict.fromkeys(ports, mailbox))
+    with Client(live_run.directory) as client:
+        client.submit("earth", "ipn:201.1", b"old")
+        monkeypatch.setattr(client._converter, "find_endpoint", lambda _: mailbox)
+        with client.open_receiver("earth") as receiver:
+            assert receiver.receive(TIMEOUT_S).payload == b"old"
+    with Peer(ports[201], "ipn:201.0") as peer:
+        assert b"old" in peer.receive_bundle()
+
+
+def test_bundle_of_an_absent_peer_expires_in_the_shared_mailbox(client, ports):
+    with Peer(ports[201], "ipn:201.0"), client.open_report_receiver("earth") as reports:
+        client.submit("earth", "ipn:200.1", b"payload", lifetime=2000)
+        report = reports.receive(TIMEOUT_S)
+        assert report is not None
+        reports.acknowledge(report)
 
 
 def test_bundle_does_not_expire_while_its_peer_receives_another(client, ports):

@@ -17,6 +17,8 @@ from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
+from lighttime.protocol.bp.header import Header
+from lighttime.protocol.custody.holdings import BundleRange
 from lighttime.protocol.mailbox import Mailbox, get_active_services, set_active_services
 
 # A receiver that does not wait is active until this many checks, a second apart, find no request.
@@ -114,6 +116,22 @@ class ApplicationPort(MailboxReader):
         if agent.delivery.delivered_count > delivered_count:  # a repeated external bundle
             self._dispatch.schedule_dispatch(agent)  # advertises its storage
         return has_entry
+
+    def is_mailbox_claimed(self, kind: MailboxKind, service: int) -> bool:
+        return (kind, service) in self._claims
+
+    def reassign_submissions(
+        self, service: int, find_service: Callable[[Header, Callable[[], memoryview | None]], int]
+    ) -> None:
+        """Call `find_service` with the header of each first fragment, and a reader of its bytes."""
+        node = self._node_loop.node
+
+        def find_range_service(fragment: BundleRange) -> int:
+            header = fragment.holding.header
+            read_payload = partial(node.payloads.read_bundle, header, fragment.first, fragment.gaps)
+            return find_service(header, read_payload)
+
+        node.agent.delivery.reassign_submissions(service, find_range_service)
 
     def list_fragments(self, stream: int, sequence: int) -> list[Fragment]:
         ranges = self._node_loop.node.agent.delivery.list_handed_over(stream, sequence)

@@ -65,9 +65,27 @@ class _TimedQueue(ReadyQueue):
         super().__init__()
         self._context = context
         self._on_timeout = on_timeout
+        self._new_ranges: dict[int, BundleRange] | None = None  # by `queue_order`, once requested
+
+    def take_new_ranges(self) -> list[BundleRange]:
+        """Return the ranges that no earlier call has returned, after expanding placeholders."""
+        if self._new_ranges is None:
+            for bundle_range in self.list_ranges():
+                if bundle_range.owner is self:
+                    bundle_range.holding.expand_ranges()
+        ranges = self.list_ranges() if self._new_ranges is None else list(self._new_ranges.values())
+        self._new_ranges = {}
+        return ranges
+
+    def untrack_range(self, bundle_range: BundleRange) -> None:
+        super().untrack_range(bundle_range)
+        if self._new_ranges is not None:
+            self._new_ranges.pop(bundle_range.queue_order, None)
 
     def track_range(self, bundle_range: BundleRange) -> None:
         super().track_range(bundle_range)
+        if self._new_ranges is not None:
+            self._new_ranges[bundle_range.queue_order] = bundle_range
         expiry = bundle_range.get_expiry()
         if self._context.now <= expiry <= self._context.plan_end:
             self._context.set_timer(CallbackTimer(partial(self._on_timeout, bundle_range)), expiry)
@@ -90,7 +108,7 @@ class Delivery:
         # Fragmented and handed-over submissions, by (stream, sequence).
         self._assemblies: dict[tuple[int, int], Assembly] = {}
         self._parts: PartIndex = get_flow_table(context.plan).parts
-        self._ready: dict[int, ReadyQueue] = {}  # by service number
+        self._ready: dict[int, _TimedQueue] = {}  # by service number
         self.client_arrival_count = 0  # increases whenever a client has something new to read
         totals = journal.values.get("delivered", (0, 0))
         self.delivered_count = totals[0]
@@ -179,10 +197,21 @@ class Delivery:
         """Offer receivers the client submission that the range completes, or a placeholder's."""
         self.client_arrival_count += 1
         bundle_range.rank = bundle_range.rank or self.client_arrival_count
-        service: int = bundle_range.holding.header.destination_service
-        if service not in self._ready:
-            self._ready[service] = _TimedQueue(self._context, self._hand_over_expiring)
-        bundle_range.move_to(self._ready[service])
+        bundle_range.move_to(self._get_queue(bundle_range.holding.header.destination_service))
+
+    def reassign_submissions(
+        self, service: int, find_service: Callable[[BundleRange], int]
+    ) -> None:
+        """Offer each waiting submission of `service` at `find_service(first_fragment)` instead.
+
+        Each is examined once. That is not durable, so it is examined again after a restart.
+        """
+        for head in self._get_queue(service).take_new_ranges():
+            assembly = self._assemblies.get((head.holding.stream, head.first))
+            fragments = [head] if assembly is None else assembly.list_ranges()
+            target_service = find_service(min(fragments, key=attrgetter("holding.offset")))
+            if target_service != service:
+                head.move_to(self._get_queue(target_service))
 
     def list_incomplete_ranges(self) -> list[BundleRange]:
         return [
@@ -224,7 +253,7 @@ class Delivery:
             head = ready.get_first_range()
             if head.get_expiry() < self._context.now:
                 head.move_to(_AT_DESTINATION)
-            elif self._hand_over_submission(head):
+            elif self._hand_over_submission(head, service):
                 return True
         return False
 
@@ -267,12 +296,17 @@ class Delivery:
         assembly.charge += holding.charge
         return assembly
 
-    def _hand_over_expiring(self, bundle_range: BundleRange) -> None:
+    def _get_queue(self, service: int) -> _TimedQueue:
+        if service not in self._ready:
+            on_timeout = partial(self._hand_over_expiring, service)
+            self._ready[service] = _TimedQueue(self._context, on_timeout)
+        return self._ready[service]
+
+    def _hand_over_expiring(self, service: int, bundle_range: BundleRange) -> None:
         """Keep a submission for an active receiver, which only wall time has kept from asking."""
-        service: int = bundle_range.holding.header.destination_service
         is_ready = bundle_range.owner is self._ready[service]
         if is_ready and service in get_active_services(self._journal):
-            self._hand_over_submission(bundle_range)
+            self._hand_over_submission(bundle_range, service)
 
     def _release_submission(self, stream: int, sequence: int) -> None:
         assembly = self._assemblies.pop((stream, sequence), None)
@@ -281,7 +315,7 @@ class Delivery:
             for bundle_range in assembly.list_ranges():
                 self._custodian.release_range(bundle_range, RELEASED_DELIVERED)
 
-    def _hand_over_submission(self, head: BundleRange) -> bool:
+    def _hand_over_submission(self, head: BundleRange, service: int) -> bool:
         """Return False, and release it, if it repeats an external bundle that was handed over.
 
         A repetition of a submission that is damaged and unacknowledged is handed over too.
@@ -298,7 +332,7 @@ class Delivery:
             self._release_submission(holding.stream, head.first)
             return False
         register_external_bundle(self._journal, header, head.first)
-        mailbox = self.get_mailbox("bundles", holding.header.destination_service)
+        mailbox = self.get_mailbox("bundles", service)
         mailbox.append((holding.stream, head.first, self._context.now))
         return True
 

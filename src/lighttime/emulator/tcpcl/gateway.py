@@ -2,6 +2,7 @@
 
 import logging
 import os
+from collections.abc import Callable
 from hashlib import sha256
 from typing import Final
 
@@ -11,17 +12,25 @@ from lighttime.emulator.tcpcl.addressing import (
     FIRST_EXTERNAL_SERVICE,
     LISTENER_SERVICE,
     map_external_nodes,
+    map_shared_services,
 )
 from lighttime.emulator.tcpcl.messages import RefusalReason
 from lighttime.plan.constants import MILLISECOND, SECOND
 from lighttime.plan.model import Endpoint
-from lighttime.protocol.bp.decoder import NULL_ENDPOINT, BundleError, EndpointId, decode_bundle
+from lighttime.protocol.bp.decoder import (
+    NULL_ENDPOINT,
+    BundleError,
+    EndpointId,
+    decode_bundle,
+    decode_destination,
+)
 from lighttime.protocol.bp.encoder import (
     FLAG_ADMINISTRATIVE,
     FLAG_FRAGMENT,
     encode_external_bundle,
     make_sequence_number,
 )
+from lighttime.protocol.bp.header import Header
 from lighttime.protocol.bp.metadata import Metadata, decode_metadata, encode_metadata
 from lighttime.scenario.run_config import RunConfig
 
@@ -40,6 +49,7 @@ class Gateway:
         self._own_endpoint = Endpoint(node, LISTENER_SERVICE)
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
         self._external_nodes = map_external_nodes(run_config)
+        self.shared_services = map_shared_services(run_config)
         self._listener_count = sum(listener.node == node for listener in run_config.tcpcl_listeners)
         self._has_other_gateways = self._listener_count < len(run_config.tcpcl_listeners)
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
@@ -49,7 +59,7 @@ class Gateway:
         endpoint = self._external_nodes.get(peer_number)
         return endpoint.service if endpoint and endpoint.node == self._own_endpoint.node else None
 
-    def find_bundle_service(self, service: int, data: bytes) -> int:
+    def find_bundle_service(self, service: int, data: bytes | memoryview) -> int:
         """Return the mailbox that the bundle `data` from the mailbox `service` belongs in.
 
         Up to version 0.3.0, the n-th external nodes of all listeners of a node shared a mailbox.
@@ -57,10 +67,19 @@ class Gateway:
         if self._listener_count == 1:
             return service
         try:
-            number = decode_bundle(memoryview(data)).destination.node_number
+            number = decode_destination(memoryview(data)).node_number
         except BundleError:
             return service
         return self.find_mailbox_service(number) or service
+
+    def find_submission_service(
+        self, header: Header, read_payload: Callable[[], memoryview | None]
+    ) -> int:
+        """Like `find_bundle_service`, for the first fragment of a submission."""
+        service = header.destination_service
+        if destination := decode_metadata(header.metadata).destination:
+            return self.find_mailbox_service(destination[0]) or service
+        return self.find_bundle_service(service, read_payload() or b"")
 
     def import_bundle(self, data: memoryview) -> RefusalReason | None:
         """Submit an external node's bundle, or return why not. The caller finishes the request."""

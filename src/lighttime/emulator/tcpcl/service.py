@@ -106,6 +106,8 @@ class TcpclConnection:
         self._has_input_ended = False
         self._owner = MailboxOwner(True)
         self._mailbox_service: int | None = None
+        self._shared_service: int | None = None  # its mailbox up to version 0.3.0
+        self._foreign_number = 0  # the entry of that mailbox that is known to be another peer's
         self._sent_number = 0  # the mailbox entry in transfer, or 0
         self._pending_removal: Callable[[], None] | None = None  # waits while the node is down
         self._is_paused = False  # until the next tick, after a temporary refusal
@@ -137,6 +139,7 @@ class TcpclConnection:
         number = parse_node_number(peer.node_id.decode(errors="replace"))
         if number is not None:
             self._mailbox_service = self._service.gateway.find_mailbox_service(number)
+            self._shared_service = self._service.gateway.shared_services.get(number)
         self.forward_next_bundle()
 
     def store_bundle(self, data: memoryview) -> RefusalReason | None:
@@ -164,9 +167,12 @@ class TcpclConnection:
     def forward_next_bundle(self) -> None:
         port = self._port
         service = self._mailbox_service
-        if service is None or self._sent_number or self._is_paused or self._is_closing:
+        if service is None or self._is_closing:
             return
-        if port.begin_request() is not None:
+        if self._shared_service not in (None, service) and port.begin_request() is None:
+            self._sort_shared_mailbox()
+            port.finish_request(lambda: None)
+        if self._sent_number or self._is_paused or port.begin_request() is not None:
             return
         if self._pending_removal is not None:
             self._pending_removal()
@@ -176,6 +182,26 @@ class TcpclConnection:
             data = self._read_next_bundle(service)
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))
+
+    def _sort_shared_mailbox(self) -> None:
+        """Move the bundles of an earlier release to their peers. None is handed over for that."""
+        port, gateway, service = self._port, self._service.gateway, self._shared_service
+        assert service is not None
+        port.reassign_submissions(service, gateway.find_submission_service)
+        mailbox = port.get_mailbox("bundles", service)
+        while not port.is_mailbox_claimed("bundles", service):
+            number = mailbox.get_acknowledged_number() + 1
+            if number > mailbox.get_last_number() or number == self._foreign_number:
+                return
+            target_service = service
+            stream, sequence = mailbox.get_entry(number)[:2]
+            for fragment in port.list_fragments(stream, sequence)[:1]:
+                read_payload = partial(port.read_fragment, fragment, sequence)
+                target_service = gateway.find_submission_service(fragment[0], read_payload)
+            if target_service == service:
+                self._foreign_number = number
+            else:
+                self._move_entry(service, number, target_service)
 
     def _read_next_bundle(self, service: int) -> bytes | None:
         """Return the first bundle for the peer. Move those before it to other mailboxes."""

@@ -198,15 +198,26 @@ def _read_priority(block_data: memoryview) -> int:
         return NORMAL
 
 
-def decode_bundle(data: memoryview) -> DecodedBundle:
-    """Decode exactly one bundle, or raise BundleError. The result refers to `data`."""
-    reader = _Reader(data)
+def _open_primary_block(reader: _Reader) -> tuple[int | None, int, int]:
+    """Read up to the destination. Return the block's item count, flags and CRC type."""
     reader.require(reader.skip_byte(_INDEFINITE_ARRAY), "an indefinite-length array")
     item_count = reader.open_array()
     reader.require(reader.read_argument() == 7, "version 7")
-    flags = reader.read_argument()
+    return item_count, reader.read_argument(), reader.read_crc_type()
+
+
+def decode_destination(data: memoryview) -> EndpointId:
+    """Return the destination of the bundle that starts with `data`, or raise BundleError."""
+    reader = _Reader(data)
+    _open_primary_block(reader)
+    return reader.read_endpoint()
+
+
+def decode_bundle(data: memoryview) -> DecodedBundle:
+    """Decode exactly one bundle, or raise BundleError. The result refers to `data`."""
+    reader = _Reader(data)
+    item_count, flags, crc_type = _open_primary_block(reader)
     fragment_field_count = 2 if flags & FLAG_FRAGMENT else 0
-    crc_type = reader.read_crc_type()
     destination, source, report_to = [reader.read_endpoint() for _ in range(3)]
     reader.read_numbers(2, 2)  # creation time and sequence number
     lifetime_ms = reader.read_argument()
