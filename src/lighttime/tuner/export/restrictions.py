@@ -7,6 +7,7 @@ from msgspec import structs
 
 from lighttime.plan.constants import NORMAL, UNLIMITED
 from lighttime.plan.model import Plan
+from lighttime.plan.settings import FlowSettings
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.export import find_dominant_rows
 from lighttime.scenario.intervals import select_rows
@@ -27,15 +28,24 @@ def _remove_parallel_contacts(scenario: Scenario) -> Scenario:
     return replace(scenario, plan=replace(plan, contacts=select_rows(table, np.sort(kept_rows))))
 
 
-def _merge_queues(scenario: Scenario) -> Scenario:
-    """Give all flows one priority and the longest lifetime. Their deadlines remain."""
-    lifetime = max(flow.lifetime for flow in resolve_plan(scenario.plan, scenario.settings).flows)
+def merge_queues(scenario: Scenario) -> Scenario:
+    """Give all flows one priority and the longest lifetime. Their deadlines remain.
+
+    A setting that shortens a lifetime stays a setting, which the search can undo.
+    """
+    plan, settings = scenario.plan, scenario.settings
+    lifetime = max((flow.lifetime for flow in resolve_plan(plan, settings).flows), default=None)
+    if lifetime is None:
+        return scenario
     flows = [
-        structs.replace(flow.replace_lifetime(lifetime), priority=NORMAL)
-        for flow in scenario.plan.flows
+        structs.replace(flow.replace_lifetime(max(lifetime, flow.lifetime)), priority=NORMAL)
+        for flow in plan.flows
     ]
-    settings = structs.replace(scenario.settings, flows={})
-    return replace(scenario, plan=replace(scenario.plan, flows=flows), settings=settings)
+    overrides = {
+        key: FlowSettings(lifetime) for key, item in settings.flows.items() if item.lifetime
+    }
+    settings = structs.replace(settings, flows=overrides)
+    return replace(scenario, plan=replace(plan, flows=flows), settings=settings)
 
 
 def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
@@ -53,4 +63,4 @@ def restrict_scenario(scenario: Scenario, has_priorities: bool) -> Scenario:
     )
     settings = structs.replace(scenario.settings, nodes={})
     scenario = replace(scenario, plan=plan, settings=settings, revisions=[])
-    return scenario if has_priorities else _merge_queues(scenario)
+    return scenario if has_priorities else merge_queues(scenario)

@@ -21,6 +21,7 @@ from lighttime.tuner.export.hdtn import check_hdtn_input
 from lighttime.tuner.export.ion import check_ion_input, find_max_ion_bundle_size
 from lighttime.tuner.export.link_timing import clip_hdtn_passes, clip_ion_passes, model_ion_contacts
 from lighttime.tuner.export.model import compute_window_size
+from lighttime.tuner.export.restrictions import merge_queues
 from lighttime.tuner.search.keys import format_assignments
 from lighttime.tuner.search.proposals import HopClasses
 
@@ -122,7 +123,11 @@ def build_target_config(scenario: Scenario, settings: Settings, target: Target) 
     """Return the input of a trial, whose nodes know only what an export for `target` contains."""
     if target not in TARGET_MODELS:
         return build_run_config(scenario, settings, payload_mode="virtual")
-    plan, model = scenario.plan, TARGET_MODELS[target]
+    model = TARGET_MODELS[target]
+    if not model.has_priorities:  # a lifetime that `settings` changes applies to every flow
+        scenario = merge_queues(replace(scenario, settings=settings))
+        settings = scenario.settings
+    plan = scenario.plan
     actual, _ = resolve_unannounced_contacts(scenario, settings, target)
     planned, carried = (
         model.model_contacts(plan, settings, item) for item in (plan.contacts, actual)
