@@ -44,3 +44,44 @@ The test is `test_backlog_that_a_fault_caused_is_not_blamed_on_capacity`.
 The fix counts downtime and lost volume from the creation of the oldest bundle in that backlog. The
 fault must still have removed volume while the bundle itself waited. The measurement on 160 networks
 above predates this fix and was not repeated; the failed attempt there used a longer, fixed window.
+
+## Regression: the wrong downtime was named, or none
+
+An independent tester of the fixes after 4ee862d, answers part, found both.
+
+- **Symptom:** A restart of 1 s was the first cause, with 800 kB, after another node's downtime of 500 s
+  (`answers8-brief-crash-blamed-for-earlier-downtime`). With the receiver down for 700 s of a pass of
+  1,100 s, all 480 kB were blamed on capacity, also for an outage
+  (`answers8-partial-downtime-blamed-on-capacity`).
+- **Cause:** The test summed all downtimes in one window, but named a downtime from another. Both windows
+  began with the oldest undelivered bundle, although delivered bundles also carry a delay forward.
+- **Fix:** One rule, in `removed_volume.py`, replaces both windows. Going back from the expiry, the fault
+  with which the removed volume exceeds the older undelivered bytes is named. At each time up to the
+  bundle's arrival, the queue and the volume removed afterwards must also exceed them.
+- **Measurement:** On the 160 networks above, "named, but still lost + not named, but now delivered" for
+  downtime went from 321 + 193 to 332 + 168. Overflow and segment loss are unchanged. Another 400 plans had
+  steady flows over one or two hops, up to three crashes and up to two outages. A cell is the bundles blamed
+  "in excess of + short of" what a replay without that fault gains. The rule was developed on the first 200.
+
+  | Code | Downtime, first 200 | Outage, first 200 | Downtime, other 200 | Outage, other 200 |
+  |---|---|---|---|---|
+  | Before | 301 + 526 | 38 + 374 | 370 + 447 | 122 + 328 |
+  | Now | 231 + 307 | 39 + 344 | 400 + 406 | 128 + 255 |
+
+  Of the other 200, nine plans are better by over two bundles, and three worse. In one of those a second
+  hop also lacks volume, and in one a restart costs more than its volume; the third was not traced.
+- **Failed attempt:** Naming outages without their threshold of 25% blamed them in a plan that gains nothing
+  without them.
+- **Cost:** The diagnosis reads the STORE records of the next hops of a node that had a fault.
+- **Test:** `tests/report/test_downtime_causes.py`.
+
+## Open
+
+The rule counts the volume of one hop. Each case has an expected failure in that file. An exact answer
+needs a replay per fault, which `explain` does not make.
+
+- A downtime is named although a full relay or another hop would lose as much without it. In 20 of the 234
+  plans with losses, a run without the downtimes delivers no more; it was 16. Where the count rose, it is by at most two bundles.
+- A restart can cost more than the volume of its downtime: 240 kB for 8 kB. The rest is blamed on capacity.
+- Segment loss that ended before a bundle's arrival is not named for the backlog that it left. The rule has
+  not been tried on it.

@@ -21,10 +21,10 @@ from lighttime.analysis.explain.overload import (
     measure_hop_load,
 )
 from lighttime.analysis.explain.planned_routes import PlannedRoutes
+from lighttime.analysis.explain.removed_volume import QueuedBundle
 from lighttime.analysis.explain.shortfalls import (
     Shortfall,
     compute_lost_bits,
-    compute_volumes,
     find_shortfall,
 )
 from lighttime.analysis.explain.timers import TimerStorm, find_timer_storms
@@ -36,7 +36,6 @@ from lighttime.ledger import schema
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, NEVER
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.protocol.custody.budget import StorageBudget, find_largest_bundle
-from lighttime.scenario.run_config import Crash
 
 # Senders count their bytes in flight, so they stop before a node reaches its limit.
 _FULL_FRACTION: Final = 0.95
@@ -52,6 +51,18 @@ _DIRECT_FAILURES: Final = {
     Cause.HANDED_OVER: Failure.NOT_RECEIVED,
 }
 _CAPACITY_FAILURES: Final = (Failure.SHORT_CONTACT, Failure.NO_CAPACITY, Failure.UNCONFIRMED)
+
+
+def _diagnose_crash(queued: QueuedBundle) -> Diagnosis | None:
+    crash = queued.find_costly_crash()
+    return Diagnosis(Failure.NODE_DOWN, crash.node, start=crash.time) if crash else None
+
+
+def _diagnose_outages(queued: QueuedBundle) -> Diagnosis | None:
+    shortfall = queued.find_costly_outages()
+    return (
+        Diagnosis(Failure.SHORTFALL, queued.nodes[-1], shortfall=shortfall) if shortfall else None
+    )
 
 
 class FailureClassifier:
@@ -158,7 +169,7 @@ class FailureClassifier:
         if self.routes.find_arrival(bundle, node, visit.start) > end:
             visit = longest
         downtime = self.routes.find_stranding_downtime(bundle, visit, end)
-        if downtime and not self._exceeds_downtime(bundle, visit, end):
+        if downtime and (downtime := self._verify_downtime(downtime, bundle, visit, end)):
             return downtime
         is_unconfirmed = bundle.cause == Cause.UNCONFIRMED
         bundle = replace(bundle, node=visit.node)
@@ -187,19 +198,24 @@ class FailureClassifier:
         )
         if diagnosis.waiting_node >= 0:
             return diagnosis
-        if (
-            diagnosis.failure == Failure.SHORT_CONTACT and self._exceeds_outages(bundle, diagnosis)
-        ) or (
-            diagnosis.failure == Failure.NODE_DOWN and self._exceeds_downtime(bundle, visit, end)
-        ):
-            return Diagnosis(Failure.NO_CAPACITY, visit.node, visit.peer, visit.start, visit.end)
+        overload = Diagnosis(Failure.NO_CAPACITY, visit.node, visit.peer, visit.start, visit.end)
+        if diagnosis.failure == Failure.SHORT_CONTACT and self._exceeds_outages(bundle, diagnosis):
+            return overload
+        if diagnosis.failure == Failure.NODE_DOWN:
+            if not (downtime := self._verify_downtime(diagnosis, bundle, visit, end)):
+                return overload
+            diagnosis = downtime
         if diagnosis.failure == Failure.SHORT_CONTACT and self._is_overloaded(bundle, diagnosis):
-            diagnosis = Diagnosis(
-                Failure.NO_CAPACITY, visit.node, diagnosis.peer, visit.start, visit.end
-            )
+            diagnosis = replace(overload, peer=diagnosis.peer)
             has_link_failed = False
         if diagnosis.failure in _CAPACITY_FAILURES and not has_link_failed:
-            return self._find_shortfall(bundle, [visit, longest]) or diagnosis
+            queued = self._build_queued_bundle(bundle, [visit.node], visit.start, visit.end)
+            return (
+                self._find_shortfall(bundle, [visit, longest])
+                or _diagnose_crash(queued)
+                or _diagnose_outages(queued)
+                or diagnosis
+            )
         was_late = longest.end - longest.start > _LATE_FRACTION * (end - bundle.created)
         if has_link_failed and was_late and longest != visit:
             return self._find_shortfall(bundle, [longest]) or diagnosis
@@ -232,8 +248,10 @@ class FailureClassifier:
         at_relay = replace(bundle, node=relay)
         backlog = size - bundle.size - idle_size + count_bytes_ahead(self.run, at_relay, arrival)
         shortfall = self._find_node_shortfall(at_relay, arrival, end, backlog)
-        if not shortfall and (crash := self._find_costly_crash(at_relay, arrival, end, backlog)):
+        queued = self._build_queued_bundle(bundle, [visit.node, relay], arrival, end, idle_size)
+        if not shortfall and (crash := _diagnose_crash(queued)):
             return replace(crash, waiting_node=visit.node, full_relay=relay)
+        shortfall = shortfall or queued.find_costly_outages()
         failure = Failure.SHORTFALL if shortfall else Failure.NO_CAPACITY
         return Diagnosis(failure, relay, -1, arrival, end, shortfall, visit.node, relay)
 
@@ -247,44 +265,30 @@ class FailureClassifier:
         lost_bits = sum(compute_lost_bits(run, (node, peer), since, end) for peer in peers)
         return find_shortfall(run, node, peers, start, end, lost_bits > _BITS_PER_BYTE * backlog)
 
-    def _exceeds_downtime(self, bundle: UndeliveredBundle, visit: Visit, end: int) -> bool:
-        """Return whether older bundles would have filled the volume that was down or unused."""
+    def _verify_downtime(
+        self, downtime: Diagnosis, bundle: UndeliveredBundle, visit: Visit, end: int
+    ) -> Diagnosis | None:
+        """Return `downtime`, or the costly crash if `bundle` waited behind a backlog."""
         bundle = replace(bundle, node=visit.node)
         if len(self._select_records(bundle, schema.FORWARD)):
-            return False
+            return downtime
         peers = self._find_next_hops(visit.node, bundle.stream) or None
-        backlog: float = count_bytes_ahead(self.run, bundle, visit.start)
-        backlog -= self.routes.find_idle_hop(bundle, -1, visit.start, peers)[0]
-        return backlog > 0 and not self._find_costly_crash(bundle, visit.start, end, backlog)
+        idle_size = self.routes.find_idle_hop(bundle, -1, visit.start, peers)[0]
+        if count_bytes_ahead(self.run, bundle, visit.start) <= idle_size:
+            return downtime
+        queued = self._build_queued_bundle(bundle, [visit.node], visit.start, end, idle_size)
+        return _diagnose_crash(queued)
 
-    def _find_costly_crash(
-        self, bundle: UndeliveredBundle, start: int, end: int, backlog: float
-    ) -> Diagnosis | None:
-        """Return the downtime that took the most volume from the next hops of `bundle.node`.
-
-        All of them together must have taken more than the `backlog` bytes ahead of `bundle`,
-        since the oldest of those was created.
-        """
-        run, node = self.run, bundle.node
-        peers = self._find_next_hops(node, bundle.stream)
-
-        def compute_removed_bits(crash: Crash, since: int = start) -> float:
-            window = max(since, crash.time), min(end, crash.time + crash.downtime)
-            return sum(
-                compute_volumes(run, (node, peer), *window)[2]
-                for peer in peers
-                if crash.node in (node, peer) and window[0] < window[1]
-            )
-
-        crashes = run.run_config.crashes
-        backlog_start = find_backlog_start(run, bundle, start)
-        bits = sum(compute_removed_bits(crash, backlog_start) for crash in crashes)
-        if bits <= _BITS_PER_BYTE * max(0, backlog):
-            return None
-        worst = max(crashes, key=compute_removed_bits)
-        if not compute_removed_bits(worst):
-            return None  # no downtime took volume during `start:end`
-        return Diagnosis(Failure.NODE_DOWN, worst.node, start=worst.time)
+    def _build_queued_bundle(
+        self,
+        bundle: UndeliveredBundle,
+        nodes: list[int],
+        start: int,
+        end: int,
+        idle_size: float = 0,
+    ) -> QueuedBundle:
+        peers = self._find_next_hops(nodes[-1], bundle.stream)
+        return QueuedBundle(self.run, bundle, nodes, peers, start, end, idle_size)
 
     def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether older bundles would have filled the volume that the hop's outages took."""
