@@ -243,3 +243,23 @@ def test_neighbor_whose_pass_comes_first_does_not_take_all_credit(algorithm):
     run = run_scenario(contacts, flows, storage={"relay": 1_000_000}, settings=settings)
     assert run.sum_field(schema.DELIVER, stream=1) >= 12  # 1/8 of the relay
     assert run.sum_field(schema.DELIVER) >= 6 * 94
+
+
+@pytest.mark.parametrize("max_bundle_size", [10_000, 1_000_000])
+def test_submissions_that_fit_beside_a_granted_claim_do_not_wait_for_their_own(max_bundle_size):
+    """One claim takes four passes, so 145 claims would take seven weeks."""
+    contacts = []
+    for start in range(800, 10 * DAY_S, 2 * HOUR_S):
+        contacts += both_ways("a", "b", start, start + 840, 1e6, 1200)
+    run = run_scenario(
+        contacts,
+        [
+            make_flow("a", "b", count=4, size=300_000, retry=True),
+            make_flow("a", "b", count=140, size=30_000, retry=True),
+            make_flow("b", "a", size=750_000, start=600),
+        ],
+        storage={"a": 1_000_000, "b": 1_000_000},
+        settings=[f"max_bundle_size={max_bundle_size} B"],
+    )
+    assert count_exchanged(run)
+    assert run.sum_field(schema.DELIVER) == 145

@@ -9,7 +9,6 @@ def test_no_bulk_starts_while_expedited_bundles_are_rerouted_at_the_end_of_a_con
     assert check_seed(640_338, is_distant=True).failures == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/opposing-reassemblies-stall.md")
 def test_submission_of_most_of_a_store_is_delivered_against_opposing_traffic():
     assert check_seed(642_931, is_distant=True).failures == []
 

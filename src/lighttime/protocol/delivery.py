@@ -133,8 +133,8 @@ class Delivery:
             return []
         return find_present(ranges, first, end)
 
-    def can_reassemble(self, holding: Holding, sequence: int) -> bool:
-        """Return whether all missing fragments of the submission fit in the free storage.
+    def can_reassemble(self, holding: Holding, sequence: int, claimed_size: int) -> bool:
+        """Return whether all missing fragments of the submission fit beside `claimed_size` bytes.
 
         The submission that last received a fragment can then complete and free its storage.
         """
@@ -144,7 +144,7 @@ class Delivery:
             charge -= assembly.charge
         budget = self._custodian.budget
         is_expedited = holding.priority == EXPEDITED
-        return charge <= budget.measure_space(
+        return charge + claimed_size <= budget.measure_space(
             LOCAL_CLASS, is_expedited, charge, budget.get_stored_size()
         )
 

@@ -319,7 +319,6 @@ class BackPressure:
 
     def _discard_credit(self) -> None:
         """Send as on a one-way link, since no signal can replace the latest advertisement."""
-        self.credit.is_suspended = False
         self.credit.apply_advertisement(None)
         self._custodian.budget.full_peers.discard(self._span.peer)
         self._resume_classes()

@@ -22,7 +22,7 @@ class StorageCredit:
         self._in_flight: dict[int, int] = {}  # bytes by traffic class
         self._flight_size = 0  # of all classes
         self._borrowed_size = 0  # the part of that which needs the neighbor's shared space
-        self.is_suspended = False  # the space is for the bundles of a granted claim
+        self.claimed_size = 0  # of a granted claim; other bundles get only the credit beyond it
         self.growth = 0  # of the free storage, between the latest two advertisements
 
     def count_sendable(self, traffic_class: int, charge: int) -> int:
@@ -30,8 +30,6 @@ class StorageCredit:
         credit = self._advertised
         if credit is None:
             return UNLIMITED
-        if self.is_suspended:
-            return 0
         size = self._get_class_size(credit, traffic_class)
         free_size = credit.free_size - self._flight_size
         shared_size = min(size, credit.default_sizes[0])
@@ -39,7 +37,8 @@ class StorageCredit:
         size -= self._in_flight.get(traffic_class, 0)
         if free_size == self.capacity:
             size = max(size, charge)
-        return max(0, min(free_size, size - min(shared_size, borrowed_size))) // charge
+        size = min(free_size, size - min(shared_size, borrowed_size))
+        return max(0, size - self.claimed_size) // charge
 
     def is_limited(self) -> bool:
         return self._advertised is not None

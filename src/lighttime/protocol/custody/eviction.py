@@ -180,10 +180,13 @@ class Evictor(Timer):
         self._review_timer = CallbackTimer(self._renew_claims)
         self._duplicate_check_time = NEVER
 
-    def is_claimed_by_other(self, holding: Holding, sequence: int) -> bool:
-        """Return whether the free storage is granted to a submission with precedence."""
+    def get_claimed_size(self, holding: Holding, sequence: int) -> int:
+        """Return the storage that is granted to a submission with precedence over this one."""
         grant = self._grant
-        return grant is not None and grant.precedence < get_precedence(holding, sequence)
+        if grant is None or grant.precedence >= get_precedence(holding, sequence):
+            return 0
+        # The claim of an eviction names only its next bundle.
+        return self._budget.capacity if grant.depth else grant.size
 
     def receive_status(self, peer: EvictionPeer, status: StorageStatus, has_refused: bool) -> None:
         budget = self._budget

@@ -157,9 +157,8 @@ class BlockReception:
             if (
                 not needs_reassembly
                 or self._sender.may_use_headroom(holding, sequence)
-                or (
-                    services.delivery.can_reassemble(holding, sequence)
-                    and not services.evictor.is_claimed_by_other(holding, sequence)
+                or services.delivery.can_reassemble(
+                    holding, sequence, services.evictor.get_claimed_size(holding, sequence)
                 )
             ):
                 self._store_admissible(part, sequence, sequence + 1)
