@@ -139,15 +139,7 @@ def test_small_relay_forwards_many_times_its_storage_in_one_contact(
     assert run_and_audit(run_config).delivered >= expected
 
 
-@pytest.mark.parametrize(
-    "bulk_count",
-    [
-        200,
-        pytest.param(
-            10, marks=pytest.mark.xfail(strict=True, reason="9 of 18 arrive: the credit is stale")
-        ),
-    ],
-)
+@pytest.mark.parametrize("bulk_count", [200, 10])
 def test_short_outage_strands_no_bulk_bundle_behind_a_small_relay(bulk_count):
     """The relay cannot advertise storage between its second downlink and the last pass."""
     contacts = []

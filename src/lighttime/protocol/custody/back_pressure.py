@@ -1,5 +1,6 @@
 """Tracks the classes for which a neighbor has no storage, and the bundles that it has refused."""
 
+from collections.abc import Iterable
 from typing import Final
 
 from lighttime.ledger.schema import (
@@ -90,6 +91,8 @@ class BackPressure:
         self._query_timer = CallbackTimer(self._request_advertisement)
         self._retry_timer = CallbackTimer(self._retry_all_refused)
         self._preemption_timer = CallbackTimer(self._cancel_paused_blocks)
+        self._last_pass_timer = CallbackTimer(self._discard_credit_in_last_pass)
+        self._advertisement_time = 0  # when the latest advertisement left the neighbor
         self._blocked_since = NEVER  # a bundle did not fit, and none was accepted since
         self.refusal_count = 0
         self.is_overdue = False  # so it still was after the timeout and a planned round trip
@@ -117,6 +120,8 @@ class BackPressure:
         full.is_blocked = True
         full.queues[assignment.queue] = None
         self._forwarder.handle_full_neighbor(assignment)
+        if self._last_pass_timer.deadline == NEVER:
+            self._context.set_timer(self._last_pass_timer, self._context.now)
         self._await_credit(holding)
 
     def hold_refused(self, bundle_range: BundleRange) -> None:
@@ -141,6 +146,7 @@ class BackPressure:
         self._retry_all_refused()
         if self._blocked_since < NEVER:
             self._schedule_query()
+            self._context.advance_timer(self._last_pass_timer, self._context.now)
 
     def is_unreachable(self) -> bool:
         """Return whether the plan has no route for any further signal of the neighbor."""
@@ -207,9 +213,10 @@ class BackPressure:
 
     def handle_advertisement(self, has_progressed: bool) -> None:
         """React to a signal, after the credit has applied it."""
+        now = self._context.now
+        self._advertisement_time = now - self._span.round_trip.inbound.get_delay()
         if self._blocked_since == NEVER:
             return
-        now = self._context.now
         has_resumed = self._resume_classes()
         self._refused = {key: refused for key, refused in self._refused.items() if refused.size}
         for bundle_range in self.list_refused():
@@ -290,45 +297,90 @@ class BackPressure:
         timeout = 0 if self.is_unreachable() else self._get_timeout()
         self._context.advance_timer(self._query_timer, self._context.now + timeout)
 
+    def _list_expiries(self) -> list[tuple[int, int]]:
+        """Return the destination and the latest expiry of each class that lacks credit."""
+        classes: list[tuple[int, int]] = []
+        for key, full in self._full.items():
+            expiries = [queue.get_last_range().expiry for queue in full.queues if queue.size]
+            classes.append((get_class_destination(key), max(expiries, default=NEVER)))
+        return classes
+
     def _has_detour(self) -> bool:
         """Return whether a bundle that waits for the neighbor has a timely route without it."""
         now, peer, router = self._context.now, self._span.peer, self._forwarder.router
-        for key, full in self._full.items():
-            arrival = router.find_detour_arrival(now, get_class_destination(key), peer)
-            expiries = [queue.get_last_range().expiry for queue in full.queues if queue.size]
-            if arrival < max(expiries, default=NEVER):
-                return True
-        return False
+        return any(
+            router.find_detour_arrival(now, destination, peer) < expiry
+            for destination, expiry in self._list_expiries()
+        )
 
-    def _find_drain_time(self) -> int:
-        """Return when the neighbor has first had airtime to free storage after its last signal.
+    def _has_route(self, time: int) -> bool:
+        """Return whether a bundle that waits for the neighbor has a timely route at `time`."""
+        node, router = self._context.node, self._forwarder.router
+        return any(
+            router.find_earliest_arrival(node, destination, time)[0] < expiry
+            for destination, expiry in self._list_expiries()
+        )
 
-        Return 0 if it has no further contact, or is the destination of a waiting bundle.
+    def _find_drain_time(self, signal_time: int, links: Iterable[int]) -> int:
+        """Return when the neighbor has first had airtime on `links` after `signal_time`.
+
+        Return 0 if they have no further contact, or it is the destination of a waiting bundle.
         """
-        plan, peer = self._context.plan, self._span.peer
+        peer, time = self._span.peer, NEVER
         if any(get_class_destination(key) == peer for key in [*self._full, *self._refused]):
             return 0
-        last_end, time = self._span.round_trip.inbound.last_end, NEVER
-        for link in plan.get_outbound_links(peer):
-            cursor = ContactCursor(plan.contacts, link)
-            cursor.seek(last_end)
+        for link in links:
+            cursor = ContactCursor(self._context.plan.contacts, link)
+            cursor.seek(signal_time)
             if cursor.start < NEVER:
                 airtime = compute_airtime(self.credit.capacity, cursor.rate)
-                time = min(time, max(last_end, cursor.start) + min(airtime, ADVERTISEMENT_TIMEOUT))
+                start = max(signal_time, cursor.start)
+                time = min(time, start + min(airtime, ADVERTISEMENT_TIMEOUT))
         return time if time < NEVER else 0
 
+    def _list_onward_links(self) -> list[int]:
+        """Return the neighbor's links to its next hops for the classes without credit."""
+        now, plan = self._context.now, self._context.plan
+        peer, router = self._span.peer, self._forwarder.router
+        destinations = {get_class_destination(key) for key in self._full} - {peer}
+        hops = {router.find_earliest_arrival(peer, node, now)[1] for node in sorted(destinations)}
+        links = plan.get_outbound_links(peer)
+        return [link for link in links if plan.link_destination.item(link) in hops]
+
     def _discard_credit(self) -> None:
-        """Send as on a one-way link, since no signal can replace the latest advertisement."""
+        """Send as on a one-way link, since no signal can replace the advertisement in time."""
         self.credit.apply_advertisement(None)
         self._custodian.budget.full_peers.discard(self._span.peer)
         self._resume_classes()
         self._retry_all_refused()
 
+    def _discard_credit_in_last_pass(self) -> None:
+        """Discard outdated credit in the last pass in which any waiting bundle can leave."""
+        now, round_trip = self._context.now, self._span.round_trip
+        if not (self._full and self.credit.is_limited()) or self.is_unreachable():
+            return
+        time, end = round_trip.outbound.find_window(now)
+        delay = round_trip.inbound.get_delay()
+        return_start, return_end = round_trip.inbound.find_window(now - delay)
+        if time == now and return_start + delay < end:  # a signal can arrive during the pass
+            time = min(end, return_end + delay)
+        elif time == now and (
+            self._has_route(end) or self._has_detour() or not self._has_route(now)
+        ):
+            time = end
+        elif time == now:
+            time = self._find_drain_time(self._advertisement_time, self._list_onward_links())
+            if time <= now:
+                self._discard_credit()
+                return
+        self._context.set_timer(self._last_pass_timer, time)
+
     def _request_advertisement(self) -> None:
         context = self._context
         if self.is_unreachable():
             # A transfer that no signal can answer is final, so any better chance precedes it.
-            drain_time = self._find_drain_time()
+            links = context.plan.get_outbound_links(self._span.peer)
+            drain_time = self._find_drain_time(self._span.round_trip.inbound.last_end, links)
             if drain_time > context.now:
                 context.set_timer(self._query_timer, drain_time)
                 return
