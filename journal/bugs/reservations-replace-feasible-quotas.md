@@ -5,7 +5,7 @@
 - **Cause:** cbba272 replaced the flow's quotas of under 500 submissions whenever the flow filled a store, although
   they are infeasible only if its unconfirmed copies overfill one. This plan got reservations, which deferred 154
   bundles to the last pass, where they met [stale credit](stale-credit-blocks-reserved-pass.md).
-- **Fix:** Under 500 submissions, the quotas are replaced only if a store is overfilled.
+- **Fix:** Under 500 submissions of [one source](several-sources-without-quotas.md), the quotas are replaced only if a store is overfilled.
 - **Cost:** Plans whose byte share differs from dd7be1a's by over 2 points:
 
   | Random plans | Before: worse, better | After: worse, better |

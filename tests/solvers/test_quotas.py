@@ -102,3 +102,23 @@ def test_schedule_of_an_earlier_release_is_converted(last_fields):
         ]
     ).T
     assert count_delivered(run_config) >= 198
+
+
+def test_few_submissions_of_several_sources_that_overload_small_relays_get_quotas():
+    passes = [
+        *(("s0", "r0", 100), ("s0", "r1", 6100), ("s0", "r0", 6900)),
+        *(("s1", "r0", 4500), ("s1", "r1", 6100)),
+        *(("s2", "r0", 3300), ("s2", "r0", 5700), ("s3", "r0", 6100)),
+    ]
+    contacts = [
+        *both_ways("r0", "earth", 1079, 1679, 1e6, 1),
+        *both_ways("r0", "earth", 10_000, 12_500, 1e6, 1),
+        *both_ways("r1", "earth", 4179, 4779, 1e6, 600),
+        *both_ways("r1", "earth", 10_000, 10_600, 1e6, 600),
+    ]
+    for source, relay, start in passes:
+        contacts += both_ways(source, relay, start, start + 300)
+    flows = [make_flow(f"s{index}", "earth", count=60, size=10_000) for index in range(4)]
+    storage = {"r0": 534_022, "r1": 904_388}
+    run_config = make_run_config(contacts, flows, storage=storage, payload_mode="virtual")
+    assert count_delivered(run_config) >= 185  # of 240; 119 without quotas

@@ -65,8 +65,8 @@ def build_quota_tables(
 ) -> dict[str, IntArray]:
     """Return "forecast" and "quotas"; nothing without congestion.
 
-    If the flow's unconfirmed copies overfill a store, `build_reservations` is preferred if it
-    reserves all of few submissions.
+    Where the flow is replaced, `build_reservations` is preferred if it reserves all of few
+    submissions.
     """
     windows = search.windows
     commodities = group_flows_by_destination(plan)
@@ -103,8 +103,10 @@ def build_quota_tables(
     overfills_store = (copies > residual).any()
     drops_expiring = any(flow.start + flow.lifetime < plan.end for flow in truncated_flows)
     count = sum(flow.count_submissions(plan.end) for flow in plan.flows)
-    # For few submissions, a feasible flow leaves more slack for faults than its replacements do.
-    if overfills_store or (count >= MIN_SUBMISSION_COUNT and (fills_store or drops_expiring)):
+    has_one_source = len({flow.source.node for flow in plan.flows}) == 1
+    # For few submissions of one source, the flow leaves more slack for faults than a replacement.
+    prefers_flow = has_one_source and count < MIN_SUBMISSION_COUNT
+    if overfills_store or ((fills_store or drops_expiring) and not prefers_flow):
         tables = build_reservations() if count < MIN_SUBMISSION_COUNT else {}
         if tables and np.count_nonzero(tables["reservations"][_DEPTH] == 0) == count:
             return tables
@@ -119,7 +121,7 @@ def build_quota_tables(
             }
     if overfills_store or (fills_store and truncated_flows):
         return {}  # the flow omits the copies that await a custody signal, and has no slack
-    if not fills_store and len({flow.source.node for flow in plan.flows}) == 1:
+    if not fills_store and has_one_source:
         return {}  # that node's own bookings cover all contacts
     parts = []
     for destination, load in loads.items():
