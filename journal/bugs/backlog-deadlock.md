@@ -16,8 +16,8 @@
   other store can arrive. A bundle that is moved there frees space only for as long as it cannot return. The test
   that expected all 200 bundles of that plan failed only because its input exceeded the budget that the input buffers
   leave. It now has a budget that just fits, and checks that no bundle is stranded.
-- **Open:** If the stores together have space for fewer than two fragments, because one has nearly none for their
-  overhead, unequal fragments can split that space so that neither node has enough (the last of the 221). Expected to
-  fail: `test_backlogs_that_leave_space_for_under_two_fragments_drain`. A fix needs fragmentation in custody.
+- **Open:** If the stores together have space for fewer than two fragments, [some plans](backlogs-exchange-only-last-fragments.md) still deadlock
+  and are not refused, mostly because a small row could move. Evictions serve rows by precedence, not by size. Expected to
+  fail: `test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused`. A fix needs fragmentation in custody, or claims by size.
 - **Cost:** More fragments, only in such plans.
 - **Test:** The tests with `backlogs` in their names, in `tests/protocol/test_distant_congestion.py`.

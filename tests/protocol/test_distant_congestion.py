@@ -1,5 +1,7 @@
 """Flow control with minutes of light time, passes that are hours apart, and links that end."""
 
+from contextlib import suppress
+
 import pytest
 
 from lighttime.ledger import schema
@@ -190,10 +192,24 @@ def test_distant_network_with_nearly_full_backlogs_drains(seed):
     assert result.counts["submissions delivered"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/backlog-deadlock.md")
 def test_backlogs_that_leave_space_for_under_two_fragments_drain():
     run = run_unequal_backlogs([107_407] * 9, [99_200] * 10, 40_000, storage=1_000_000)
     assert run.sum_field(schema.DELIVER) == 19
+
+
+def test_backlogs_of_which_only_last_fragments_could_move_are_refused():
+    with pytest.raises(InputError, match="'a' can never leave: each row has a bundle of 4"):
+        run_unequal_backlogs([4185] * 21, [9160] * 10, 4000)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/backlog-deadlock.md")
+def test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused():
+    first_sizes = [5427, 13_368, 10_735, 8177, 15_864, 4628, 9507, 11_458, 12_817, 3708]
+    second_sizes = [8629, 7973, 4237, 7933, 3498, 3449, 7611, 6969]
+    second_sizes += [1514, 3249, 8667, 1579, 8312, 8586, 8537, 3754]
+    with suppress(InputError):
+        run = run_unequal_backlogs(first_sizes, second_sizes, 1_000_000)
+        assert run.sum_field(schema.DELIVER) == 26
 
 
 def test_bundles_are_not_evicted_to_a_neighbor_whose_link_ends():

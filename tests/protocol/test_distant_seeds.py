@@ -1,7 +1,5 @@
 """Seeds of `verification.fault_simulation --distant` that have shown bugs."""
 
-import pytest
-
 from verification.fault_simulation import check_seed
 
 
@@ -13,6 +11,7 @@ def test_submission_of_most_of_a_store_is_delivered_against_opposing_traffic():
     assert check_seed(642_931, is_distant=True).failures == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/backlogs-exchange-only-last-fragments.md")
 def test_backlogs_with_space_for_only_their_last_fragments_drain():
-    assert check_seed(647_108, is_distant=True).failures == []
+    result = check_seed(647_108, is_distant=True)
+    assert result.failures == []
+    assert result.counts["submissions delivered"] == 31

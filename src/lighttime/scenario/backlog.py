@@ -1,11 +1,11 @@
 """The checks of a backlog against the storage budgets."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from heapq import merge
-from itertools import repeat
+from itertools import chain, repeat
 
 import numpy as np
 from msgspec import structs
@@ -45,6 +45,8 @@ class _BacklogStorage:
         self.free_sizes: dict[int, int] = {}
         self.min_charges: dict[int, int] = {}
         self.max_charges: dict[int, int] = {}
+        self.min_row_charges: dict[int, int] = {}  # the least of the rows' largest bundles
+        self._fragments: dict[int, list[tuple[IntArray, IntArray]]] = defaultdict(list)
         for flow in plan.flows:
             node = flow.source.node
             if not (flow.is_backlog and flow.submissions) or node == flow.destination.node:
@@ -56,7 +58,10 @@ class _BacklogStorage:
             fragment_sizes, charges = _measure_fragments(plan, settings, flow, sizes)
             free_size = self.free_sizes.get(node, plan.nodes[node].bundle_capacity)
             self.free_sizes[node] = free_size - int(charges.sum())
-            largest = int(np.minimum(sizes, fragment_sizes).max()) + BUNDLE_STORAGE_OVERHEAD
+            self._fragments[node].append((sizes, fragment_sizes))
+            row_charges = np.minimum(sizes, fragment_sizes) + BUNDLE_STORAGE_OVERHEAD
+            largest, least = int(row_charges.max()), int(row_charges.min())
+            self.min_row_charges[node] = min(least, self.min_row_charges.get(node, least))
             smallest = int(((sizes - 1) % fragment_sizes + 1).min()) + BUNDLE_STORAGE_OVERHEAD
             self.max_charges[node] = max(largest, self.max_charges.get(node, 0))
             self.min_charges[node] = min(smallest, self.min_charges.get(node, smallest))
@@ -76,6 +81,18 @@ class _BacklogStorage:
             blocked -= unblocked
         return blocked
 
+    def find_undeliverable_nodes(self, nodes: set[int]) -> set[int]:
+        """Return those of `nodes` that are linked only to each other, if no row of theirs can move.
+
+        Each row then has a bundle that exceeds the free storage of all of them together.
+        """
+        closed = nodes & self.find_blocked_nodes(self.min_row_charges, range(len(self._plan.nodes)))
+        neighbors = {node: self._plan.get_neighbors(node) for node in closed}
+        while opened := {node for node in closed if not closed.issuperset(neighbors[node])}:
+            closed -= opened
+        free_size = sum(self.free_sizes[node] for node in closed)
+        return closed if all(self.min_row_charges[node] > free_size for node in closed) else set()
+
     def measure_exchange_space(self, nodes: set[int]) -> int:
         """Return the least free storage that one of `nodes` has together with a receiver."""
         return min(
@@ -83,6 +100,16 @@ class _BacklogStorage:
             for node in nodes
             for peer in nodes.intersection(self._list_receivers(node))
         )
+
+    def find_eviction_charge(self, node: int, size: int) -> int:
+        """Return the least charge such that the bundles of `node` up to it take `size` bytes."""
+        sizes, fragment_sizes = np.hstack(self._fragments[node])
+        counts, last_sizes = np.divmod(sizes - 1, fragment_sizes)
+        charges = np.append(np.minimum(sizes, fragment_sizes), last_sizes + 1)
+        charges += BUNDLE_STORAGE_OVERHEAD
+        order = charges.argsort()
+        totals = (charges * np.append(counts, np.ones_like(counts)))[order].cumsum()
+        return int(charges[order].take(totals.searchsorted(size), mode="clip"))
 
     def _list_receivers(self, node: int) -> list[int]:
         plan = self._plan
@@ -114,6 +141,27 @@ def _count_leading_rows(flows: list[Flow], size: int) -> Counter[str]:
     return counts
 
 
+def _find_first_claim(flows: list[Flow]) -> tuple[int, int]:
+    """Return the node and the size of the row that an eviction serves first."""
+    *_, node, size = min(
+        (-flow.priority, rows.times.item(0), index, flow.source.node, rows.sizes.item(0))
+        for index, flow in enumerate(flows)
+        if (rows := flow.submissions)
+    )
+    return node, size
+
+
+def _choose_candidate(default: Plan, candidates: Iterable[tuple[float, Plan]]) -> Plan:
+    """Return the first plan with space for two fragments, or else the most above one fragment."""
+    best_plan, best_ratio = default, 1.0
+    for ratio, candidate in candidates:
+        if ratio >= 2:
+            return candidate
+        if ratio > best_ratio:
+            best_plan, best_ratio = candidate, ratio
+    return best_plan
+
+
 def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings) -> Plan:
     """Return `plan` with small fragments for the first rows of backlogs that block each other.
 
@@ -123,29 +171,39 @@ def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings
     storage = _BacklogStorage(plan, settings)
     # The links of a third node without a backlog may end before an eviction can use them.
     blocked = storage.find_blocked_nodes(storage.max_charges, storage.flows)
-    max_charge = max([storage.max_charges[node] for node in blocked], default=0)
-    max_size = max_charge - BUNDLE_STORAGE_OVERHEAD
+    if not blocked:
+        return plan
+    max_size = max(storage.max_charges[node] for node in blocked) - BUNDLE_STORAGE_OVERHEAD
     row_counts: Counter[str] = Counter()
     for node in blocked:
         row_counts += _count_leading_rows(storage.flows[node], max_size)
-    best_plan, best_ratio = plan, 1.0
-    divisor = 2
-    while (size := -(-max_size // divisor)) >= MIN_FRAGMENT_SIZE and best_ratio < 2:
-        flows = [
-            structs.replace(flow, leading_row_count=count, leading_fragment_size=size)
-            if (count := row_counts[flow.name])
-            else flow
-            for flow in plan.flows
-        ]
-        candidate = replace(plan, flows=flows)
-        if check_backlog_storage(scenario, candidate, settings):
-            break
-        storage = _BacklogStorage(candidate, settings)
-        ratio = storage.measure_exchange_space(blocked) / (size + BUNDLE_STORAGE_OVERHEAD)
-        if ratio > best_ratio:
-            best_plan, best_ratio = candidate, ratio
-        divisor += 1 + divisor // 4
-    return best_plan
+    claimant, row_size = _find_first_claim([flow for flow in plan.flows if row_counts[flow.name]])
+
+    def list_candidates(nodes: set[int], whole_size: int) -> Iterator[tuple[float, Plan]]:
+        """Yield plans that fragment at `nodes`, each after its free storage per fragment."""
+        divisor = 2
+        while (size := -(-whole_size // divisor)) >= MIN_FRAGMENT_SIZE:
+            flows = [
+                structs.replace(flow, leading_row_count=count, leading_fragment_size=size)
+                if flow.source.node in nodes and (count := row_counts[flow.name])
+                else flow
+                for flow in plan.flows
+            ]
+            candidate = replace(plan, flows=flows)
+            if check_backlog_storage(scenario, candidate, settings):
+                return
+            storage = _BacklogStorage(candidate, settings)
+            charges = [storage.find_eviction_charge(node, row_size) for node in blocked - nodes]
+            charge = max([size + BUNDLE_STORAGE_OVERHEAD, *charges])
+            yield storage.measure_exchange_space(blocked) / charge, candidate
+            divisor += 1 + divisor // 4
+
+    best_plan = _choose_candidate(plan, list_candidates(blocked, max_size))
+    if not check_backlog_deadlock(scenario, best_plan, settings):
+        return best_plan
+    # Equal fragments of the first claim take less overhead, and none at its neighbors still less.
+    candidates = chain(list_candidates(blocked, row_size), list_candidates({claimant}, row_size))
+    return _choose_candidate(best_plan, candidates)
 
 
 def choose_backlog_fragments(scenario: Scenario, plan: Plan, settings: Settings) -> Plan:
@@ -173,22 +231,33 @@ def choose_backlog_fragments(scenario: Scenario, plan: Plan, settings: Settings)
 
 
 def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
-    """Return a problem for each node of a group in which no bundle could ever move or expire."""
+    """Return a problem for each node of a group in which no row could ever leave or expire."""
     storage = _BacklogStorage(plan, settings)
-    charges = {
-        node: charge if min(flow.first_expiry for flow in storage.flows[node]) >= plan.end else 0
-        for node, charge in storage.min_charges.items()
+    unexpiring = {
+        node
+        for node, flows in storage.flows.items()
+        if min(flow.first_expiry for flow in flows) >= plan.end
     }
+    charges = {node: charge * (node in unexpiring) for node, charge in storage.min_charges.items()}
+    causes = {
+        node: f"each row has a bundle of {describe_size(storage.min_row_charges[node])} or more, "
+        "and the backlogs leave this node and its neighbors less free storage in total"
+        for node in storage.find_undeliverable_nodes(unexpiring)
+    }
+    for node in storage.find_blocked_nodes(charges, range(len(plan.nodes))):
+        causes[node] = (
+            f"its smallest bundle needs {describe_size(charges[node])}, and the backlogs of its "
+            "neighbors leave them less free storage"
+        )
     problems = []
-    for node in sorted(storage.find_blocked_nodes(charges, range(len(plan.nodes)))):
+    for node, cause in sorted(causes.items()):
         flows = storage.flows[node]
         location = scenario.flow_locations.get(flows[0].name, scenario.name)
         if scenario.backlog_lines:
             location += f":{max(scenario.backlog_lines[flow.name].max() for flow in flows)}"
         problems.append(
-            f"{location}: the backlog at {plan.nodes[node].name!r} can never leave: its smallest "
-            f"bundle needs {describe_size(charges[node])}, and the backlogs of its neighbors leave "
-            "them less free storage; enlarge a store or remove rows"
+            f"{location}: the backlog at {plan.nodes[node].name!r} can never leave: {cause}; "
+            "enlarge a store or remove rows"
         )
     return problems
 
