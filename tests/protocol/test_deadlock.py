@@ -248,3 +248,14 @@ def test_fragments_leave_space_for_one_more_bundle(size, capacity):
 def test_storage_status_round_trip(credit, requests, stall, outages):
     status = StorageStatus(2, credit, requests, stall, outages)
     assert decode_status(encode_status(status)) == status
+
+
+def test_submission_that_blocks_an_expedited_one_is_overdue_after_the_expedited_timeout():
+    options = {"priority": EXPEDITED, "lifetime": 800}
+    summary, exchanged_count = run_scenario(
+        both_ways("a", "b", 100, 20_000),
+        [make_flow("a", "b", size=70_000, **options), make_flow("b", "a", size=80_000)],
+        storage={"a": 100_000, "b": 100_000},
+    )
+    assert summary.bundles.delivered == 2
+    assert exchanged_count

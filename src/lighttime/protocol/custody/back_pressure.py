@@ -234,7 +234,10 @@ class BackPressure:
             )
 
     def _get_timeout(self) -> int:
-        is_urgent = not self.is_overdue and self.has_expedited(ALL_LINK_TYPES)
+        # The bundles that wait here may take the storage that a neighbor's expedited ones need.
+        is_urgent = not self.is_overdue and (
+            self._custodian.budget.expedited_reserve > 0 or self.has_expedited(ALL_LINK_TYPES)
+        )
         return EXPEDITED_TIMEOUT if is_urgent else ADVERTISEMENT_TIMEOUT
 
     def _resume_classes(self) -> bool:
