@@ -4,11 +4,13 @@
   `replay-known-k16-feasible-plans-lose-data` (K16).
 - **Symptom:** Small seeds 70159, 70404, 70554 and 70844, and wide seed 70330, of
   `verification.feasible_plans` delivered only under `cgr` or `sabr`.
-- **Cause:** No node enforces the reserved storage. Bundles without a reservation fill a small store just before a
-  reserved submission needs it: a submission larger than any window, or a [second copy](../reservations.md).
-- **Fix:** Partial. After the best round, an unreserved submission may take several windows per hop, if no
-  other reservation uses them. Of 7,500 small plans, 8 more deliver everything and one, 70339, no longer does;
-  500 wide plans do not change.
+- **Cause:** Bundles without a reservation take the storage or airtime of a reserved submission, which no node enforces. They are a
+  submission that is larger than any window (the four small seeds), or a [second copy](../reservations.md) (70330).
+- **Fix:** Partial: the first kind. After the best round, an unreserved submission may take several windows per hop. Of 7,500 small plans,
+  8 more deliver everything and one, 70339, no longer does; 500 wide plans do not change.
+  It may also share those windows with reservations of at least its priority, because its order on the link is that of its last window,
+  so it takes only the airtime that they leave. That fixed 70844. Of 5,508 new plans with short passes, 7 more deliver everything and none fewer;
+  with 9% of their passes damaged, 20 deliver more, and one a submission fewer.
 - **Failed attempts:**
   - Spanning windows in every round fixed four small plans and broke 10 others of the same 1,000. A reservation does not
     enforce its airtime, so the large submission displaced those that shared its windows.
@@ -18,10 +20,27 @@
   - A relay that declines bundles which would take reserved storage fixed 70339, 70844, 70330 and three more wide seeds. It was
     removed, because it [blocked nearly empty relays](reserved-storage-blocks-relay.md) and lost far more. Declining only bundles of
     lower priority than the reservation fixed 70330, but not the small seeds, and still lost more than it saved.
-- **Open:** From seed 70,000, 3 of 1,000 small plans and 9 of 500 wide ones lose data. Small seeds 70339 and 70844, and wide seed 70330,
-  are expected failures. Small seed 70114, and wide seeds 70101, 70223, 70239, 70311 and 70332,
-  lost data at 8896c97 too, and do under `cgr` and `sabr`. The test has two of them as expected failures. In 70114 a block of one segment is
-  lost, and its checkpoint timer of about 30 s ends after the contact, although later blocks were reported. The others were not traced.
-  Seed 70223 loses two submissions since ef0a76b, and lost one before.
+  - Reserving paths on which no second copy would be sent, by trying later windows and by predicting the sender's decision: 1 of 500 new wide
+    plans better and 2 worse, and 10 and 20 of 300 damaged ones. It fixed no known seed.
+  - No second copy, before any evidence of loss, if the planner finds that it cannot arrive whole. Each variant fixes 70330, but
+    on new seeds it loses more with damaged passes than it saves without: part of a copy can replace part of a pass.
+
+    | The copy is withheld if | New wide plans | Better without faults | Better, worse with 9% of passes damaged |
+    |---|---|---|---|
+    | No path fits beside the reservations | 500, and 300 damaged | 4 | 1, 2 |
+    | No path fits on idle contacts and stores | 1,031 | 2 | 2, 5 |
+    | No path has the airtime for half of it | 1,772 | 1 | 1, 6 |
+    | It exceeds the maximum flow of the timely contacts | 849 | 0 | 0, 3 |
+- **Open:** From seed 70,000, 2 of 1,000 small plans and 9 of 500 wide ones lose data. Of the seeds below, `sabr` delivers 70339 and 70330, and `cgr` none.
+
+  | Seeds | Traced cause |
+  |---|---|
+  | Small 70339, wide 70330 | A contact ends before its reports can return, and the second copy fills a small store. |
+  | Wide 70223, 70332, 70311 | Second copies take reserved airtime. These deliver without them. |
+  | Wide 70239 | The link stays idle in a reserved contact, behind expedited bundles. Why those wait was not traced. |
+  | Wide 70101 | Not traced to its end. Part of a 12 MB submission leaves its path, and misses its last contact. |
+  | Small 70114 | A block of one segment is lost, and its checkpoint timer of about 30 s ends after the contact, although later blocks were reported. |
+
+  A sender cannot tell a late report from a lost pass, so any rule for second copies loses data in one of those cases.
 - **Cost:** Up to three more searches per plan.
-- **Test:** `tests/verification/test_spanning_reservations.py`, with five expected failures.
+- **Test:** `tests/verification/test_spanning_reservations.py`, with four expected failures.

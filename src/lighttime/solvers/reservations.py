@@ -44,8 +44,8 @@ def build_reservation_table(
 ) -> dict[str, IntArray]:
     """Return "reservations" if the cheapest routes conflict and other paths fit the submissions.
 
-    Its fields are node, stream, sequence number, earlier hops, next hop, release time, start of
-    the airtime, end of the contact, and arrival at the destination.
+    Its fields are node, stream, sequence number, earlier hops, next hop, release time, due time,
+    end of the contact, and arrival at the destination.
     """
     if search.windows.shape[1] > _MAX_WINDOW_COUNT or plan.policies:
         return {}
@@ -189,6 +189,6 @@ def _tabulate_paths(resources: Resources, paths: _Paths) -> IntArray:
                     time = transfer.start
                 store.add_charge(time, transfer.start, item.charge)
             key = transfer.sender, item.stream, item.sequence, depth
-            times = time, transfer.start, transfer.contact_end, path[-1].arrival
+            times = time, transfer.due_time, transfer.contact_end, path[-1].arrival
             rows.append((*key, transfer.receiver, *times))
     return np.array(sorted(rows), dtype=np.int64).T.copy()

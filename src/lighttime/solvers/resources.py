@@ -67,6 +67,9 @@ class Transfer(NamedTuple):
     latency: int
     arrival: int  # after the repairs
     signal_time: int  # when the custody signal is back at `sender`, or the submission expires
+    # The start within the last window. Links send in this order, so in its earlier windows a
+    # submission takes only the airtime that others leave.
+    due_time: int
 
 
 class Store:
@@ -119,8 +122,8 @@ class Resources:
             budget = StorageBudget(node.bundle_capacity)
             apply_forecast(budget, TrafficForecast(plan, settings.max_bundle_size, index, {}))
             self.stores.append(Store(index, budget))
-        # By sender and receiver: the airtime of bulk and normal submissions.
-        self._preemptible: dict[tuple[int, int], list[Interval]] = defaultdict(list)
+        # By sender and receiver: start, end and priority of bulk and normal submissions' airtime.
+        self._preemptible: dict[tuple[int, int], list[tuple[int, int, int]]] = defaultdict(list)
         self._is_transit = [node.transit for node in plan.nodes]
         self._windows: list[dict[int, list[Window]]] = [{} for _ in plan.nodes]
         windows = windows[:, windows[END].argsort(kind="stable")]
@@ -207,7 +210,9 @@ class Resources:
         )
         intervals += _list_airtime(windows, transfer.start, transfer.end, NEVER)
         if submission.priority != EXPEDITED:
-            self._preemptible[transfer.sender, transfer.receiver] += intervals
+            self._preemptible[transfer.sender, transfer.receiver] += [
+                (start, end, submission.priority) for start, end in intervals
+            ]
         for start, end in intervals:
             index = bisect_right(windows, (start, NEVER))
             parts = windows[index]._replace(end=start), windows[index]._replace(start=end)
@@ -228,12 +233,19 @@ class Resources:
         time = path[-1].first_departure + path[-1].latency if path else submission.time
         windows = self._windows[transfer.sender][transfer.receiver]
         time = max(time, windows[bisect_right(windows, (time, NEVER))].start)
-        preemptible = self._preemptible[transfer.sender, transfer.receiver]
-        if (time < storage_time and margins.needs_early_storage) or any(
-            time < end and start < transfer.end for start, end in preemptible
+        if (time < storage_time and margins.needs_early_storage) or self._preempts_airtime(
+            submission, (transfer.sender, transfer.receiver), time, transfer.end
         ):
             return None
         return transfer._replace(first_departure=min(max(time, storage_time), transfer.start))
+
+    def _preempts_airtime(
+        self, submission: Submission, hop: tuple[int, int], start: int, end: int
+    ) -> bool:
+        return any(
+            start < other_end and other_start < end and priority < submission.priority
+            for other_start, other_end, priority in self._preemptible[hop]
+        )
 
     def _find_transfer(
         self, submission: Submission, margins: Margins, sender: int, receiver: int, time: int
@@ -245,12 +257,10 @@ class Resources:
         if airtime is None:
             return None
         window, start, end = airtime
-        if start < window.start:
-            planned = _list_airtime(
-                self._windows[sender][receiver], start, window.contact_end, NEVER
-            )
-            if planned != _list_airtime(windows, start, window.contact_end, NEVER):
-                return None  # its bundles would compete with those of other reservations
+        if start < window.start and self._preempts_airtime(
+            submission, (sender, receiver), start, window.contact_end
+        ):
+            return None
         arrival = end + window.latency
         forward, backward = self._windows[sender][receiver], self._windows[receiver].get(sender, [])
         if margins.needs_prompt_report and (
@@ -268,7 +278,7 @@ class Resources:
         signal_time = _find_arrival(backward, arrival + self._settings.custody_signal_delay, 0)
         signal_time = min(signal_time, submission.deadline)
         times = start, start, end, window.contact_end, window.latency, arrival, signal_time
-        return Transfer(sender, receiver, *times)
+        return Transfer(sender, receiver, *times, max(start, window.start))
 
 
 def _find_window(windows: list[Window], time: int, size: int) -> Window | None:
