@@ -3,12 +3,14 @@
 import pytest
 
 from lighttime.ledger import schema
-from lighttime.plan.constants import EXPEDITED
+from lighttime.plan.constants import EXPEDITED, NORMAL, SECOND
 from lighttime.plan.settings import CustodySettings, LtpSettings, Settings
 from lighttime.protocol.ltp.parameters import HopParameters
+from lighttime.protocol.routing.graph import build_graph_tables
 from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import derive_hop_values
 from lighttime.solvers.derived_profiles import build_hop_profiles
+from lighttime.solvers.resources import Margins, Resources, Submission
 from lighttime.solvers.tables import _compute_goodput
 from lighttime.tuner.export.bundles import build_bundle_mix
 from lighttime.tuner.export.model import compute_window_size
@@ -76,7 +78,6 @@ def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
     assert forecast_traffic(plan, LARGE_SEGMENTS).peak_storage[1] == pytest.approx(expected_size)
 
 
-@pytest.mark.xfail(strict=True, reason="routing takes the loss rate per 1,400 B for any segment")
 def test_routing_rate_is_net_of_the_repairs_of_large_segments():
     flows = [make_flow("a", "b", size=1_000_000)]
     plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
@@ -96,3 +97,17 @@ def test_planned_loss_of_a_large_checkpoint_is_no_link_failure(seed):
     run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"], seed=seed)
     assert run.select_records(schema.TRANSMIT, use=schema.USE_CHECKPOINT_RESEND)
     assert run.sum_field(schema.DELIVER) == 100
+
+
+def test_routing_rate_of_small_bundles_is_independent_of_the_segment_size():
+    plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), [make_flow("a", "b")]).plan
+    assert _compute_goodput(plan, LARGE_SEGMENTS)[0] == pytest.approx(1e6 * 0.99, rel=0.01)
+
+
+def test_reservation_leaves_time_for_the_repairs_of_large_segments():
+    plan = make_scenario(both_ways("a", "b", 0, 10_000, 1e6, 60, 0.01)).plan
+    windows = build_graph_tables(plan, plan.contacts.rate)["windows"]
+    submission = Submission(0, 0, 0, 1, NORMAL, 0, plan.end, *[1_000_000] * 3, 0)
+    (transfer,) = Resources(plan, LARGE_SEGMENTS, windows).find_path(submission, Margins(), None)
+    round_count = transfer.arrival // (120 * SECOND)
+    assert 20 * SEGMENT_LOSS ** (round_count + 1) < Margins().failure_probability

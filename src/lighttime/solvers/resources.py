@@ -15,6 +15,7 @@ from lighttime.protocol.custody.budget import StorageBudget
 from lighttime.protocol.custody.classes import LOCAL_CLASS, SOURCE_CLASS
 from lighttime.protocol.custody.division import apply_forecast
 from lighttime.protocol.custody.forecast import TrafficForecast
+from lighttime.protocol.ltp.parameters import scale_loss
 from lighttime.protocol.routing.graph import BYTE_TIME, DELAY, END, FIRST_ROW, LINK, RATE, START
 
 _AIRTIME_FACTOR: Final = 1.25  # the excess is for reports, signals and repairs
@@ -268,13 +269,14 @@ class Resources:
         ):
             return None
         segment_size = self._settings.ltp.segment_size
-        loss_count = (submission.size // segment_size + 1) * window.loss
+        loss = scale_loss(window.loss, min(segment_size, submission.size))
+        loss_count = (submission.size // segment_size + 1) * loss
         while loss_count > margins.failure_probability and arrival <= submission.deadline:
             report_time = _find_arrival(backward, arrival, 0)
             repair_size = min(submission.size, int((1 + loss_count) * segment_size))
             arrival = _find_arrival(forward, report_time, repair_size)
             # A repair needs its report, its data and its checkpoint.
-            loss_count *= 1 - (1 - window.loss) ** 3
+            loss_count *= 1 - (1 - loss) * (1 - window.loss) ** 2
         signal_time = _find_arrival(backward, arrival + self._settings.custody_signal_delay, 0)
         signal_time = min(signal_time, submission.deadline)
         times = start, start, end, window.contact_end, window.latency, arrival, signal_time

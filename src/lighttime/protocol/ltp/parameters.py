@@ -29,6 +29,13 @@ def _override(value: int | None, default: _T) -> int | _T:
     return default if value is None else value
 
 
+def scale_loss(loss: float, segment_size: int) -> float:
+    """Return the loss rate of segments of `segment_size` bytes, at least the contact's `loss`."""
+    if segment_size <= REFERENCE_SEGMENT_SIZE:
+        return loss
+    return 1.0 - math.pow(1.0 - loss, segment_size / REFERENCE_SEGMENT_SIZE)
+
+
 class HopParameters:
     """Global settings with the overrides of the hop from `node` to `peer` applied."""
 
@@ -63,10 +70,7 @@ class HopParameters:
 
     def compute_segment_loss(self, size: int, loss: float) -> float:
         """Return the loss rate of the segments of `size` bytes, at least the contact's `loss`."""
-        segment_size = min(size, self.segment_size)
-        if segment_size <= REFERENCE_SEGMENT_SIZE:
-            return loss
-        return 1.0 - math.pow(1.0 - loss, segment_size / REFERENCE_SEGMENT_SIZE)
+        return scale_loss(loss, min(size, self.segment_size))
 
     def count_repetitions(self, size: int, loss: float) -> int:
         """Return how often `size` bytes are sent again without a report, at a contact's `loss`."""
