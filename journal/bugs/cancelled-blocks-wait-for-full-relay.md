@@ -6,8 +6,12 @@
 - **Cause:** The first relay cancels the lost blocks ([resent-checkpoints-fill-store.md](resent-checkpoints-fill-store.md)), so their
   bundles are routed again. The normal ones are assigned to the second relay, which the sender has already filled with bulk
   and which forwards nothing before the sender's last pass. They stay in that queue, while bulk takes the first relay.
-- **Since 4005af5:** The routes differ. All 11 normal bundles arrive, but only 17 bulk ones: 28 in all, against 34. The sender
-  forwards no bundle in its last pass to either relay. That was not traced, and may have another cause. The test checks both counts.
-- **Not tried:** Why routing does not account for the full relay was not traced. Without the cancellation, 9 normal bundles arrive,
-  but the bug that it fixed is worse.
+- **Since 4005af5:** All 11 normal bundles arrive, but only 17 bulk ones: 28 in all, against 34. Routing is not the cause. The first relay
+  keeps a share for the normal bundles, which the forecast routes through it, and cannot know that they took the other relay. Beside an unused share,
+  bulk [may fill only half of the store](../storage-rule.md). The sender learns that after its second pass. Its request raises the bulk's
+  share in the third, but the answer arrives when that last pass has ended.
+- **Failed attempts:**
+  - Sending without credit in the last pass: the relay declines the bundles, and 27 arrive.
+  - Letting a class exceed half of the store with storage that is in no share: 32 arrive. But of 150 similar plans, 30 then deliver fewer normal
+    bundles (at worst 4 against 10) and 15 more, because bulk has filled the relay, while the total rises by only 0.4%.
 - **Test:** `test_two_small_relays_are_filled_after_a_lost_pass` in `tests/protocol/test_lost_passes.py`, an expected failure.
