@@ -24,11 +24,12 @@
   | This fix against dd7be1a | 119 | 14 | 51% |
 
 - **Open:** Of the 14 below 0.3.0, seven flip with the seed or the link names, and one has bulk that waits for
-  expedited blocks. Two, with a congested next hop, were not traced. Five causes have expected failures:
-  - Near saturation, with lifetimes of a few blocks' airtime, a link that waits no longer shortens the queue, and the
-    other link then sends bundles that are already too late. No link skips such a bundle.
-  - The estimate ends at the neighbor. A loss-free link with a longer delay can make a bundle late on a later hop.
-  - An urgent acknowledgement preempts all links, which can then exchange their sessions, so that both are late.
+  expedited blocks. Two, with a congested next hop, were not traced. Four causes have expected failures:
+  - Near saturation, with lifetimes of a few blocks' airtime, a slow link adds nothing, since no whole block is timely on it. 109 of 149 bundles
+    arrive (57 before [saturated-link-sends-late-bundles.md](saturated-link-sends-late-bundles.md)), and 126 without that link.
+  - An urgent acknowledgement preempts all links, which can then exchange their sessions, so that both are late. An attempt preempted no link while
+    another was about to be free. It fixed this test and the one above, and of 1,500 plans made 23 better and 6 worse. It was not kept, because five
+    plans lost 10% to 45% of their deliveries over eight seeds, which was not explained.
   - The estimate does not count the bulk that waits for an expedited block. A risk of expiry well above 2% still selects a
     far slower link: with 6%, 155 bundles arrive, and 186 without that link.
   - For the same reason, the expected wait for a repair can select it: 20 of 120 bulk bundles arrive, and at least 90 with dd7be1a.
@@ -59,3 +60,22 @@
   and less bulk data: 7% of its bytes over six seeds, against 18% before and 10% with 0.3.0. They were not traced further.
 - **Test:** `test_small_risk_of_expiry_does_not_make_bulk_wait_for_a_slow_link` and
   `test_small_risk_of_expiry_does_not_displace_a_flow_from_its_only_link`.
+
+## The estimate ended at the neighbor
+
+- **Symptom:** A loss-free link with a longer delay took bundles that were then late on the next hop.
+- **Fix:** Under `balanced`, a block must reach the neighbor by its expiry less the delays of the route's later hops. `cgr` and `sabr` keep the expiry.
+- **Cost:** Of 500 plans near saturation, 2 gained over 5% of their offered bytes and one lost 9%. There, the fast link's repairs are now seen to
+  be too late, so expedited blocks take a slow loss-free link, and then expire in the queue of an overloaded next hop, which the estimate does not know.
+- **Test:** `test_link_choice_leaves_time_for_later_hops`.
+
+## A slow link took the block that a fast one was aggregating
+
+- **Found by:** the reproduction of [link-health-ignores-segment-size.md](link-health-ignores-segment-size.md).
+- **Symptom:** With an additional link of 300 bit/s and segments of 65 kB, 7 of 10 bundles arrived.
+- **Cause:** Aggregation ended when the waiting bundles filled a block of the asking link. A slow link has the smallest blocks, so it always started first, and
+  the fast link could take over only after a whole segment.
+- **Fix:** The block must be full for every open link that may carry it. Of 2,240 plans with parallel links, 3 gained over 5% and none lost that much.
+- **Failed attempt:** Ending aggregation for all links once it ends for one: 1 of 1,495 plans better, and 2 worse.
+- **Cost:** A slow link can idle for the rest of `ltp.aggregation_time`.
+- **Test:** `test_slow_link_does_not_take_a_block_that_the_fast_one_is_aggregating`.

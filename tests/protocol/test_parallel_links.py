@@ -189,7 +189,7 @@ def test_slow_link_relieves_a_saturated_one_of_part_of_each_block():
 
 @pytest.mark.parametrize(
     ("loss", "size", "lifetime"),
-    [(0.0001, 1_000_000, 270), pytest.param(0.001, 50_000, 170, marks=LOSES_DATA)],
+    [(0.0001, 1_000_000, 270), (0.001, 50_000, 170)],
 )
 def test_link_choice_leaves_time_for_later_hops(loss, size, lifetime):
     contacts = [
@@ -269,3 +269,11 @@ def test_risk_of_expiry_counts_the_higher_loss_of_large_segments():
     flow = make_flow("a", "b", count=30, size=250_000, interval=600, lifetime=300)
     run = replay_audited(contacts, [flow], settings=["ltp.segment_size=50000"])
     assert run.sum_field(schema.DELIVER) == 30
+
+
+def test_slow_link_does_not_take_a_block_that_the_fast_one_is_aggregating():
+    contacts = both_ways("a", "b", 0, 14_000, 300, 240, 0, "x")
+    contacts.append(("a", "b", 0, 14_000, 2e6, 240, 0, "ka"))
+    flow = make_flow("a", "b", count=10, size=64_000, interval=1000, lifetime=1500)
+    run = replay_audited(contacts, [flow], settings=["ltp.segment_size=65000"])
+    assert run.sum_field(schema.DELIVER) == 10

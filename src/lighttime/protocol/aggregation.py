@@ -49,6 +49,7 @@ class Aggregator:
         self._by_deadline = by_deadline
         self._expired = _ExpiredRanges(span)
         self.block_key = 0  # of the latest block
+        self.block_deadline = NEVER  # for the arrival of that block at the neighbor
 
     def get_ready_time(self, transmitter: Transmitter) -> int:
         ready_time = NEVER
@@ -68,13 +69,15 @@ class Aggregator:
                     key = min(key, found[0].deadline)
         return key
 
-    def find_next_range(self, priority: int, transmitter: Transmitter) -> BundleRange | None:
-        """Return the first range that `select_block` would take now."""
+    def find_next_range(
+        self, priority: int, transmitter: Transmitter
+    ) -> tuple[Assignment, BundleRange] | None:
+        """Return the first range that `select_block` would take now, with its assignment."""
         for heap in self._hop.heaps:
             if self._is_ready(heap, priority, transmitter):
                 found = self._find_next(heap)
                 if found is not None:
-                    return found[1]
+                    return found
         return None
 
     def select_block(self, priority: int, transmitter: Transmitter) -> list[BundleRange]:
@@ -108,9 +111,22 @@ class Aggregator:
             return_start, return_end = span.round_trip.inbound.find_window(now)
             if return_start == now:
                 return max(return_end, heap.flush_time)
-        if heap.flush_time > now and heap.added_size >= self._get_block_size(transmitter):
+        if heap.flush_time > now and self._is_block_full(heap, transmitter):
             return now
         return heap.flush_time
+
+    def _is_block_full(self, heap: AssignmentHeap, transmitter: Transmitter) -> bool:
+        """Return whether `heap` fills a block of `transmitter` and of each open parallel link.
+
+        A slow link would otherwise take the block while a better one waits for more bundles.
+        """
+        for link in self._span.transmitters:
+            if (
+                link is transmitter
+                or (link.type_bit & heap.link_mask and link.can_finish(self._context.now, 0))
+            ) and heap.added_size < self._get_block_size(link):
+                return False
+        return True
 
     def _get_block_size(self, transmitter: Transmitter) -> int:
         schedule = transmitter.radio.schedule
@@ -120,7 +136,11 @@ class Aggregator:
     def _find_next(self, heap: AssignmentHeap) -> tuple[Assignment, BundleRange] | None:
         """Return the most urgent range that is alive, and not known to lack credit."""
         now = self._context.now
-        while (found := heap.find_next(now)) is not None:
+        max_rate = 1
+        for transmitter in self._span.transmitters:
+            transmitter.radio.schedule.seek(now)
+            max_rate = max(max_rate, transmitter.radio.schedule.rate)
+        while (found := heap.find_next(now, max_rate)) is not None:
             assignment, bundle_range = found
             holding = bundle_range.holding
             if bundle_range.expiry < now:
@@ -184,6 +204,9 @@ class Aggregator:
                 continue
             if not selected:
                 self.block_key = assignment.deadline if self._by_deadline else 0
+                self.block_deadline = NEVER
+            deadline = assignment.get_hop_deadline(bundle_range)
+            self.block_deadline = min(self.block_deadline, deadline)
             if count < bundle_range.count:
                 bundle_range.split(count)
             assignment.take_range(now, bundle_range)

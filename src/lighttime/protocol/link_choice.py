@@ -62,13 +62,15 @@ class LinkChoice:
         sender = self._span.queue.find_sender(priority, transmitter.type_bit)
         if sender is not None and sender.key <= aggregator.get_queue_key(priority, transmitter):
             return NextBlock(sender.measure_unsent(), sender.expiry, sender.link_mask, queued_size)
-        head = aggregator.find_next_range(priority, transmitter)
-        if head is None:
+        found = aggregator.find_next_range(priority, transmitter)
+        if found is None:
             return None
+        assignment, head = found
         holding = head.holding
         # A fragment is useless without the later ones of its submission.
         size = head.encoded_size + max(0, holding.total_length - holding.offset - holding.length)
-        return NextBlock(size, head.expiry, holding.link_mask, max(0, queued_size - size))
+        deadline = assignment.get_hop_deadline(head)
+        return NextBlock(size, deadline, holding.link_mask, max(0, queued_size - size))
 
     def must_wait(self, priority: int) -> bool:
         """Return whether the next block at `priority` is left to a better link that is busy.

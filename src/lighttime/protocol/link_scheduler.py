@@ -248,7 +248,8 @@ class LinkScheduler:
         if ranges:
             decision = ranges[0].decision
             needs_storage = not isinstance(decision, ClaimDecision) or decision.needs_storage
-            self._transfers.start_transfer(ranges, self._aggregator.block_key, needs_storage)
+            key, deadline = self._aggregator.block_key, self._aggregator.block_deadline
+            self._transfers.start_transfer(ranges, key, deadline, needs_storage)
 
 
 def serve_parallel_links(links: list[LinkScheduler]) -> None:

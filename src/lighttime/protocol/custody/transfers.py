@@ -92,7 +92,9 @@ class Transfer(Timer):
         self.is_abandoned = False
         self.is_closed = False
 
-    def start(self, ranges: list[BundleRange], key: int, needs_storage: bool) -> None:
+    def start(
+        self, ranges: list[BundleRange], key: int, deadline: int, needs_storage: bool
+    ) -> None:
         """Transmit `ranges`, which share a priority and a link mask, as one block."""
         table = self._table
         entries: list[Entry] = []
@@ -125,9 +127,7 @@ class Transfer(Timer):
             charge = 0
             self._is_in_flight = False
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
-        expiry = NEVER
         for bundle_range in ranges:
-            expiry = min(expiry, bundle_range.expiry)
             bundle_range.attempt += 1
             bundle_range.decision = None
             bundle_range.move_to(self.ranges)
@@ -145,7 +145,7 @@ class Transfer(Timer):
             holding.link_mask,
             self,
         )
-        self.export.expiry = expiry
+        self.export.expiry = deadline
         if not table.span.can_answer(self.start_time) and table.span.policy.uses_probes:
             deadline = table.signals.find_signal_deadline(self.start_time)
             self.export.is_unconfirmable = deadline >= NEVER
@@ -438,14 +438,19 @@ class TransferTable:
         self._next_custody_id = FIRST_CUSTODY_ID * (self.context.incarnation + 1)
         self.update_first_open_id()
 
-    def start_transfer(self, ranges: list[BundleRange], key: int, needs_storage: bool) -> None:
-        """Send `ranges`. Unless `needs_storage`, the peer accepts only duplicates among them."""
+    def start_transfer(
+        self, ranges: list[BundleRange], key: int, deadline: int, needs_storage: bool
+    ) -> None:
+        """Send `ranges`, which should reach the peer by `deadline`.
+
+        Unless `needs_storage`, the peer accepts only duplicates among them.
+        """
         transfer = Transfer(self, self._next_custody_id)
         self.transfers.append(transfer)
         self._custody_ids.append(transfer.custody_id)
         for bundle_range in ranges:
             self._next_custody_id += bundle_range.count
-        transfer.start(ranges, key, needs_storage)
+        transfer.start(ranges, key, deadline, needs_storage)
 
     def remove_transfer(self, transfer: Transfer) -> None:
         self._closed_count += 1

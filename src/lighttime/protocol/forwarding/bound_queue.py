@@ -15,7 +15,7 @@ class ClaimDecision(Decision):
 
 
 class BoundAssignment(Assignment):
-    def find_range(self, now: int) -> BundleRange | None:
+    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
         queue = self.queue
         assert isinstance(queue, BoundQueue)
         while queue.size:

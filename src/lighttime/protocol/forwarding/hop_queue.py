@@ -66,13 +66,17 @@ class Assignment(Timer):
         """Return the last field of a QUEUE or ROUTE record."""
         return reason | self.basis << BASIS_SHIFT | self.queue.index << QUEUE_INDEX_SHIFT
 
-    def find_range(self, now: int) -> BundleRange | None:
-        """Return the range to send next, if there is one."""
+    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
+        """Return the range to send next, if any. `max_rate` is that of the hop's fastest link."""
         return self.queue.get_first_range()
 
     def get_key(self, bundle_range: BundleRange) -> int:
         """Return the rank of `bundle_range` on the link, among those of its priority."""
         return bundle_range.queue_key
+
+    def get_hop_deadline(self, bundle_range: BundleRange) -> int:
+        """Return an upper bound of the last useful arrival of `bundle_range` at `hop`."""
+        return bundle_range.expiry
 
     def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
         """Return how much later `bundle_range` could leave and still arrive as projected."""
@@ -93,12 +97,12 @@ class AssignmentHeap(Scheduler):
         self.flush_time = NEVER  # when aggregation ends
         self.added_size = 0  # bytes since it was last empty
 
-    def find_next(self, now: int) -> tuple[Assignment, BundleRange] | None:
+    def find_next(self, now: int, max_rate: int) -> tuple[Assignment, BundleRange] | None:
         """Return the range with the least key. Assignments that have none leave the heap."""
         while not self.is_empty():
             assignment = self.get_next_timer()
             assert isinstance(assignment, Assignment)
-            bundle_range = assignment.find_range(now)
+            bundle_range = assignment.find_range(now, max_rate)
             if bundle_range is None:
                 assignment.cancel()
                 continue

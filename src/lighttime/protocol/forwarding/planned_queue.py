@@ -6,6 +6,7 @@ from typing import Final
 
 from lighttime.ledger.schema import QUEUED_ADDITIONAL_HOP, QUEUED_RETRY
 from lighttime.plan.constants import EXPEDITED, HOUR, NEVER, SECOND
+from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
@@ -221,7 +222,7 @@ class RouteAssignment(Assignment):
             queue.schedule.returning.append(bundle_range)
         return visited >= 0
 
-    def find_range(self, now: int) -> BundleRange | None:
+    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
         queue, allocation = self._queue, self.allocation
         route = allocation.route
         if now < allocation.release_time:
@@ -236,6 +237,12 @@ class RouteAssignment(Assignment):
                 self._end_assignment(now)
                 break
             if bundle_range.holding.expand_ranges():
+                continue
+            size = bundle_range.encoded_size
+            airtime = min(compute_airtime(size, max_rate), route.hops[0].compute_airtime(size))
+            arrival = now + route.latency + airtime
+            if max(bundle_range.queue_key, min_expiry) < arrival:
+                min_expiry = arrival  # on a saturated link, late bundles would take all airtime
                 continue
             if not self.remove_returning(bundle_range):
                 return bundle_range
@@ -252,6 +259,10 @@ class RouteAssignment(Assignment):
         if expiry < allocation.fallback_arrival:
             key = min(key, allocation.departure_limit)
         return key + NEVER if allocation.is_excess else key
+
+    def get_hop_deadline(self, bundle_range: BundleRange) -> int:
+        route = self.allocation.route
+        return bundle_range.expiry - (route.latency - route.hops[0].latency)
 
     def measure_slack(self, now: int, bundle_range: BundleRange) -> int:
         route = self.allocation.route

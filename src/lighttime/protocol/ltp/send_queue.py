@@ -30,7 +30,7 @@ class DataSender(Timer):
         self.priority = priority
         self.key = key
         self.link_mask = link_mask
-        self.expiry = NEVER  # the earliest of its bundles
+        self.expiry = NEVER  # the earliest of its bundles, less the delays of later hops
         self.pending: list[DataTransmission] = []
         self.link: LinkHealth | None = None  # of its latest burst, if there are parallel links
 
