@@ -56,7 +56,8 @@ def make_parallel_run_config(slow_type="s-band", fast_start=0, priority=EXPEDITE
         make_flow("orbiter", "earth", count=60, size=64_000, start=101, interval=5, priority=BULK),
         make_flow("orbiter", "earth", size=1_000_000, start=100, lifetime=720, priority=priority),
     ]
-    return make_run_config(contacts, flows, payload_mode="virtual")
+    settings = ["ltp.aggregation_time=0s"]  # bulk is ready during the fast link's 4 s of airtime
+    return make_run_config(contacts, flows, settings=settings, payload_mode="virtual")
 
 
 def make_repair_run_config():
