@@ -10,7 +10,8 @@
   8 more deliver everything and one, 70339, no longer does; 500 wide plans do not change.
   It may also share those windows with reservations of at least its priority, because its order on the link is that of its last window,
   so it takes only the airtime that they leave. That fixed 70844. Of 5,508 new plans with short passes, 7 more deliver everything and none fewer;
-  with 9% of their passes damaged, 20 deliver more, and one a submission fewer.
+  with 9% of their passes damaged, 20 deliver more, and one a submission fewer. Of the 2,717 plans of the standard comparison, only 70844
+  delivers more, and only the damaged small seed 70464 less, by 0.8%. The losses with damage were not traced.
 - **Failed attempts:**
   - Spanning windows in every round fixed four small plans and broke 10 others of the same 1,000. A reservation does not
     enforce its airtime, so the large submission displaced those that shared its windows.
@@ -23,7 +24,8 @@
   - Reserving paths on which no second copy would be sent, by trying later windows and by predicting the sender's decision: 1 of 500 new wide
     plans better and 2 worse, and 10 and 20 of 300 damaged ones. It fixed no known seed.
   - No second copy, before any evidence of loss, if the planner finds that it cannot arrive whole. Each variant fixes 70330, but
-    on new seeds it loses more with damaged passes than it saves without: part of a copy can replace part of a pass.
+    on new seeds it loses data with damaged passes about as often as it saves data without, or more often. The first
+    row gains most, and lost an expedited submission. A copy can take several paths, and part of it can replace part of a pass.
 
     | The copy is withheld if | New wide plans | Better without faults | Better, worse with 9% of passes damaged |
     |---|---|---|---|
