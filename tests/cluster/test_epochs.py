@@ -98,3 +98,12 @@ def test_empty_host_begins_an_epoch_unless_the_others_are_active(is_active):
     layout = Layout("0" * 16, ["x", "y"], [0, 1], None, [A, B])
     statuses = [HostStatus(), HostStatus(epoch=0, is_active=is_active)]
     assert _can_continue_epoch(layout, statuses) == is_active
+
+
+@pytest.mark.parametrize("other_epoch", [0, 1])
+def test_confirmed_frame_counts_unless_a_later_epoch_has_begun_to_recompute(other_epoch):
+    returned_disk = HostInventory("b", 0, 0, {1: 0}, confirmed_epoch=0)
+    inventories = [HostInventory("a", 1, 0, {0: other_epoch}), returned_disk]
+    layout = replace(UNMIRRORED, epoch=1, required_epoch=0)
+    next_layout = plan_epoch(layout, [A, B], inventories, DETACHED)
+    assert next_layout.has_confirmed_frames == (other_epoch == 0)

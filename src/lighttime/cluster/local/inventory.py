@@ -34,12 +34,15 @@ def read_inventory(state: HostState) -> HostInventory:
     layout = assignment.layout
     name = layout.get_host_name(assignment.host)
     served_epoch = state.read_served_epoch()
-    replicas = list(_list_replicas(state, assignment))
+    replicas = sorted(_list_replicas(state, assignment), key=lambda replica: -replica[1].epoch)
     # Every host with a replica records the epoch before the clock starts.
-    has_confirmed_frames = served_epoch > NO_EPOCH and any(
-        frame.confirmed_sequence for directory, _ in replicas for frame in _read_frames(directory)
+    confirmed_epochs = (
+        identity.epoch
+        for directory, identity in (replicas if served_epoch > NO_EPOCH else [])
+        if any(frame.confirmed_sequence for frame in _read_frames(directory))
     )
-    inventory = HostInventory(name, layout.epoch, served_epoch, {}, {}, has_confirmed_frames)
+    confirmed_epoch = next(confirmed_epochs, NO_EPOCH)
+    inventory = HostInventory(name, layout.epoch, served_epoch, {}, {}, confirmed_epoch)
     for directory, identity in replicas:
         is_mirror = directory.parent == state.mirror_directory
         (inventory.mirrors if is_mirror else inventory.stores)[identity.node] = identity.epoch

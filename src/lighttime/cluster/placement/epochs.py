@@ -18,7 +18,7 @@ class HostInventory(msgspec.Struct, frozen=True):
     # By node: the last epoch in which the replica was complete.
     stores: dict[int, int] = {}
     mirrors: dict[int, int] = {}
-    has_confirmed_frames: bool = False  # a replica has a commit from while the clock ran
+    confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
 
 
 class LaunchRecord(NamedTuple):
@@ -62,6 +62,14 @@ def may_have_served(layout: Layout, inventories: list[HostInventory], record: La
     # Releases up to 0.3.0 started the clock without a record, once every node had a store.
     nodes = {node for item in inventories for node in (*item.stores, *item.mirrors)}
     return witnesses != names or len(nodes) == len(layout.node_names)
+
+
+def _is_newest_epoch_confirmed(inventories: list[HostInventory]) -> bool:
+    """An epoch that began without confirmed frames recomputes, which supersedes earlier ones."""
+    epochs = [
+        epoch for item in inventories for epoch in (*item.stores.values(), *item.mirrors.values())
+    ]
+    return any(item.confirmed_epoch >= max(epochs, default=0) for item in inventories)
 
 
 def plan_epoch(
@@ -112,8 +120,7 @@ def plan_epoch(
         fallback_epoch=fallback_epoch,
         has_identities=True,
         lacks_replicas=lacks_replicas,
-        has_confirmed_frames=layout.has_confirmed_frames
-        or any(item.has_confirmed_frames for item in inventories),
+        has_confirmed_frames=layout.has_confirmed_frames or _is_newest_epoch_confirmed(inventories),
     )
 
 
