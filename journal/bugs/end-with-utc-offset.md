@@ -4,7 +4,8 @@
 - **Symptom:** `2030-01-01,17:00-08:00,17:10-08:00` was read as 87,000 s. With an offset on only the start, 10 minutes
   became 130.
 - **Cause:** That end is 25:10 in UTC, and took the branch for `24:00`, which compares with the start's UTC time of day.
-- **Fix:** Both are compared in the end's own offset. A time of day without an offset beside one with an offset is refused.
-- **Failed attempts:** None.
+- **Fix:** Both are compared in the end's own offset. An offset on only one of them is refused.
+- **Failed attempt:** The first refusal missed dated starts, AM and PM, and `GMT +10:00`
+  (`changes9-one-sided-offset-still-misread`, by an independent tester of 2e48da9).
 - **Cost:** None measured.
 - **Test:** `test_time_of_day_with_an_offset_ends_its_contact`, `test_unclear_end_beside_an_offset_is_refused`.

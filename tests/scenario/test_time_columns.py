@@ -252,6 +252,9 @@ def test_time_of_day_with_an_offset_ends_its_contact(tmp_path, separator, start,
     [
         ("10:00+02:00,10:10", "only one of start and end has a UTC offset"),
         ("17:00,17:10-08:00", "only one of start and end has a UTC offset"),
+        ("2030-01-01 09:00,09:10-08:00", "only one of start and end has a UTC offset"),
+        ("09:00 AM-08:00,09:10 AM", "only one of start and end has a UTC offset"),
+        ("09:00 GMT +10:00,09:10", "only one of start and end has a UTC offset"),
         ("17:10-08:00,17:00-08:00", "start"),
     ],
 )
@@ -260,9 +263,10 @@ def test_unclear_end_beside_an_offset_is_refused(tmp_path, interval, message):
         load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
 
 
-def test_days_of_two_months_are_refused_if_the_newest_is_first(tmp_path):
+@pytest.mark.parametrize("days", [(2, 1, 31, 30), (2, 1, 31), (1, 31, 30)])
+def test_days_of_two_months_are_refused_if_the_newest_is_first(tmp_path, days):
     with pytest.raises(InputError, match="day numbers that restart are ambiguous"):
-        load_plan_text(tmp_path, format_day_plan("day", (2, 1, 31, 30)))
+        load_plan_text(tmp_path, format_day_plan("day", days))
 
 
 def test_days_of_two_years_are_refused(tmp_path):

@@ -18,7 +18,9 @@ _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
 _UTC_ZONE: Final = r"(?i)^((etc/)?(utc|gmt|z|zulu))?([+-]?0+([:.]0+)?)?$"
 _UTC_TIME_SUFFIX: Final = r"[T ]\d\d?:\d\d[\d:.]* ?([AP]M|Z|UTC|\+00:?00)?$"
 _CLOCK_OR_DATE: Final = r"^[^T+].*[-/:]\w|\w \d{4}$"
-_NONZERO_OFFSET: Final = r":\d\d(\.\d+)? ?(UTC|GMT)?[+-](0[1-9]|1\d)(:?\d\d)?$"
+_NONZERO_OFFSET: Final = (
+    r"(?i):\d\d([.,]\d+)?\s*([AP]M)?\s*(Z|UTC|GMT)?\s*[+-]((0[1-9]|1\d)(:?\d\d)?|00:?[1-5]\d)$"
+)
 _DAY_TITLE: Final = re.compile(
     r"((?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))(?i:sol|date|(week)?day|doy|m?jd)(?![a-z])"
 )
@@ -63,7 +65,8 @@ def _may_restart(days: IntArray, rows: pl.DataFrame, labels: list[str]) -> bool:
         is_next_group = (index.max().over(labels).cum_max().shift() < index) & ~follows_all_rows
         is_restart = has_fallen.over(labels) | (has_fallen & ~is_next_group)
     rows = rows.with_columns(day_number=days)
-    is_newest_first = np.sign(np.diff(days)).sum() < 0
+    steps = np.diff(days)
+    is_newest_first = (steps < 0).any() and np.sign(steps).sum() <= 0
     return any(
         ordered.with_row_index("row_index").select(is_restart.any()).item()
         for ordered in ([rows, rows.reverse()] if is_newest_first else [rows])
@@ -308,12 +311,13 @@ class TimeParser:
         return offsets
 
     def _reject_partial_offsets(self) -> None:
-        """Refuse a time of day without an offset beside a local time: it may share that offset."""
+        """Refuse an offset on only one of a start and its `end` time of day: it may be for both."""
         table = self._table
         start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
         for local, other in ((start, end), (end, start)):
-            is_partial = local.str.contains(_NONZERO_OFFSET) & other.str.contains(_TIME_OF_DAY)
-            is_partial &= ~other.str.contains(r"(?i)(Z|UTC|GMT|[+-][\d:]+)$")
+            is_partial = local.str.contains(_NONZERO_OFFSET) & end.str.contains(_TIME_OF_DAY)
+            is_partial &= other.str.contains(r"(?i)\d:\d\d[\d:.,]*\s*([AP]M)?$")
+            is_partial &= ~other.str.contains(r":\d\d[^:]*[+-]\d\d:\d\d$")
             table.reject_cells(
                 "end",
                 is_partial.fill_null(False).to_numpy() & table.is_valid,
