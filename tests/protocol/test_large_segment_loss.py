@@ -111,3 +111,11 @@ def test_reservation_leaves_time_for_the_repairs_of_large_segments():
     (transfer,) = Resources(plan, LARGE_SEGMENTS, windows).find_path(submission, Margins(), None)
     round_count = transfer.arrival // (120 * SECOND)
     assert 20 * SEGMENT_LOSS ** (round_count + 1) < Margins().failure_probability
+
+
+def test_outage_of_a_lossy_link_with_large_segments_is_detected_early():
+    actual = [("a", "b", 0, 6000, 16_000, 1, 0, "x"), ("b", "a", 0, 6000, 64_000, 1, 0, "x")]
+    contacts = [*actual, ("a", "b", 0, 6000, 2e6, 1, 0.01, "ka")]
+    flows = [make_flow("a", "b", count=25, size=64_000, interval=120, lifetime=104)]
+    run = replay_audited(contacts, flows, actual=actual, settings=["ltp.segment_size=65000"])
+    assert run.sum_field(schema.DELIVER) >= 23

@@ -25,9 +25,15 @@ class LinkHealth:
         self._loss_probability = 1.0  # of all timeouts since the latest answer
 
     def record_timeout(self, now: int, request_loss: float) -> None:
-        """Count the timeout of a request whose segment has the planned loss rate `request_loss`."""
-        self._loss_probability *= min(0.5, request_loss + self.loss)  # it or its answer was lost
-        if self._loss_probability <= MAX_LOSS_PROBABILITY:
+        """Count the timeout of a request whose segment has the planned loss rate `request_loss`.
+
+        That rate excuses only the first timeout: more would delay the detection of an outage.
+        """
+        is_explained = (
+            self._loss_probability == 1.0 and request_loss + self.loss > MAX_LOSS_PROBABILITY
+        )
+        self._loss_probability *= min(0.5, 2 * self.loss)  # the request or its answer was lost
+        if self._loss_probability <= MAX_LOSS_PROBABILITY and not is_explained:
             self.failure_time = now
 
     def record_request(self, departure: int) -> None:
