@@ -9,14 +9,15 @@ import pytest
 from lighttime.client import Client
 from lighttime.emulator.client_fragments import FragmentSizer
 from lighttime.plan.constants import NORMAL, SECOND
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Policy
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.model import LinkFault
 from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config_files import load_run_config
 from tests.support.archives import extract_archive
-from tests.support.cluster import wait_until
-from tests.support.live_run import PLAN_END, start_live_run
+from tests.support.cluster import TIMEOUT_S, wait_until
+from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
 from tests.support.scenarios import both_ways, make_run_config, make_scenario
 
 SIZE = 900_000
@@ -193,3 +194,13 @@ def test_small_passes_that_have_ended_do_not_count():
         header = make_header(10_000, origin, 10**6)
         size = sizer.limit_fragment_size(header, 10**6, header.origin, 2_600_000)
         assert (size < 5000) == is_reduced
+
+
+@pytest.mark.parametrize(("endpoint", "size"), [("rover", 988_000), ("earth", 998_000)])
+def test_submission_whose_fragments_fit_no_relay_is_refused(tmp_path, endpoint, size):
+    scenario = make_chain_scenario(storage={endpoint: 1_000_000, "relay": 100_000})
+    with start_live_run(tmp_path, scenario) as run, Client(run.directory) as client:
+        with pytest.raises(InputError, match="no path has relays that can store"):
+            client.submit("rover", "earth", bytes(size))
+        client.submit("rover", "earth", bytes(980_000))
+        assert len(client.open_receiver("earth").receive(TIMEOUT_S).payload) == 980_000

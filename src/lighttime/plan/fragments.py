@@ -44,6 +44,26 @@ def measure_links(plan: Plan) -> tuple[FloatArray, IntArray]:
     return totals, (sizes * (pass_counts > 0)).astype(np.int64)
 
 
+def _find_widest_paths(plan: Plan, source: int, link_limits: IntArray) -> IntArray:
+    """Return the largest minimum of `link_limits` on a path to each node, or 0 without a path."""
+    forwards = np.array([node.transit for node in plan.nodes])
+    forwards[source] = True
+    link_limits = link_limits * forwards[plan.link_source]
+    limits = np.zeros(len(plan.nodes), dtype=np.int64)
+    limits[source] = UNLIMITED
+    while True:
+        candidates = np.minimum(limits[plan.link_source], link_limits)
+        if (candidates <= limits[plan.link_destination]).all():
+            return limits
+        np.maximum.at(limits, plan.link_destination, candidates)
+
+
+def find_path_capacities(plan: Plan, source: int) -> IntArray:
+    """Return the largest charge that all nodes of some path to each node can store, or 0."""
+    capacities = np.array([node.bundle_capacity for node in plan.nodes])
+    return _find_widest_paths(plan, source, capacities[plan.link_destination])
+
+
 class _RouteLimits:
     """The largest fragments that suit the routes between two nodes of one plan."""
 
@@ -61,27 +81,13 @@ class _RouteLimits:
         if size <= max_size:
             return limit
         if source not in self._widest_paths:
-            self._widest_paths[source] = self._find_widest_paths(source)
+            self._widest_paths[source] = _find_widest_paths(self._plan, source, self._link_limits)
         widest = self._widest_paths[source].item(destination)
         return min(limit, widest) if 0 < MAX_UNFRAGMENTED_FACTOR * widest < size else limit
 
     @cached_property
     def _link_limits(self) -> IntArray:
         return measure_links(self._plan)[1]
-
-    def _find_widest_paths(self, source: int) -> IntArray:
-        """Return the largest fragment that suits some path to each node, or 0 without a path."""
-        plan = self._plan
-        forwards = np.array([node.transit for node in plan.nodes])
-        forwards[source] = True
-        link_limits = self._link_limits * forwards[plan.link_source]
-        limits = np.zeros(len(plan.nodes), dtype=np.int64)
-        limits[source] = UNLIMITED
-        while True:
-            candidates = np.minimum(limits[plan.link_source], link_limits)
-            if (candidates <= limits[plan.link_destination]).all():
-                return limits
-            np.maximum.at(limits, plan.link_destination, candidates)
 
 
 _ROUTE_LIMITS: Final[dict[int, _RouteLimits]] = {}  # by the identity of a live plan
