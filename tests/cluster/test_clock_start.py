@@ -1,4 +1,4 @@
-"""Failures of a node between the start of a paced run's clock and the node's next commit."""
+"""Failures around the start of a paced run's clock."""
 
 import os
 import signal
@@ -6,9 +6,16 @@ import signal
 import pytest
 
 from lighttime.client import Client
+from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.manifest import read_manifest
 from lighttime.scenario.writer import format_scenario, write_files
-from tests.support.cluster import get_node_pids, kill_process, read_summary, wait_for_status
+from tests.support.cluster import (
+    find_local_hosts,
+    get_node_pids,
+    kill_process,
+    read_summary,
+    wait_for_status,
+)
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 DELAYED_CLOCK = """
@@ -70,3 +77,37 @@ def test_host_loss_at_the_end_of_a_fast_forward_loses_no_bundle(testbed, start_w
     testbed.start_command("resume", "run", "--hosts", testbed.write_hosts_file(daemons))
     wait_for_status(testbed.directory / "run", "running")
     assert stop_run(testbed)["bundles"]["held"] == 52
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_power_loss_between_two_service_records(testbed, customize_python, is_stopped):
+    permission_path = testbed.directory / "start-clock"
+    customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
+    contacts = both_ways("a", "b", 0, 10**6, 1e6, 0) + both_ways("b", "c", 0, 10**6, 1e6, 30)
+    contacts += both_ways("c", "d", 0, 10**6, 1e6, 5)
+    flows = [make_flow(*pair, count=466, size=2000, interval=3) for pair in ("ad", "db")]
+    write_files(testbed.directory / "scenario", format_scenario(make_scenario(contacts, flows)))
+    daemons = {name: testbed.start_daemon(name) for name in "xy"}
+    options = "--hosts", testbed.write_hosts_file(daemons.values()), "--fast-forward", "1000 s"
+    launcher = testbed.start_command("run", "scenario", "--out", "run", "--speed", 200, *options)
+    run_directory = testbed.directory / "run"
+    wait_for_status(run_directory, "running")
+    launcher.kill()
+    layout = read_manifest(run_directory).layout
+    assert layout.node_hosts[1] != layout.node_hosts[2]
+    (host,) = find_local_hosts(daemons[layout.get_host_name(layout.node_hosts[2])].directory)
+    for daemon in daemons.values():
+        daemon.cut_power()
+    write_record(host.state.served_path, layout.epoch)
+    if is_stopped:
+        host.state.stop_path.touch()
+    permission_path.touch()
+    for name, daemon in daemons.items():
+        testbed.start_daemon(name, daemon.port)
+    testbed.expected_exception = "^FencedError"
+    launcher = testbed.start_command("resume", "run")
+    if not is_stopped:
+        wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 1100)
+        launcher.process.terminate()
+    launcher.wait_for_exit()
+    assert not any(node["unscripted_restarts"] for node in read_summary(run_directory)["nodes"])

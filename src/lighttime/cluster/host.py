@@ -21,6 +21,7 @@ class HostStatus(msgspec.Struct):
     is_supervisor_paused: bool = False
     is_mirror_server_paused: bool = False
     is_coordinator_paused: bool = False
+    has_served: bool = False  # it has recorded that the clock of `epoch` may start
     is_stopping: bool = False
     is_removed: bool = False  # a launcher has collected the results and deleted the stores
     # Paced runs, once started: wall nanoseconds since plan time 0, at `sample_time`. Hosts exchange

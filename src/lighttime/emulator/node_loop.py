@@ -67,7 +67,9 @@ class NodeLoop:
             self._status.write_status(node.now)
             sync.wait_for_input(SECOND)
         table, run_config = self._context.table, self._context.run_config
-        self._earliest_send_time = int(table.promised_times[node.index])
+        # A neighbor that is recomputed runs to the end of the fast-forward without these frames.
+        paced_time = run_config.fast_forward if self._context.has_left_fast_forward else 0
+        self._earliest_send_time = max(paced_time, int(table.promised_times[node.index]))
         for peer in run_config.plan.get_neighbors(node.index):
             peer_time = int(table.start_times[peer]) + 1 - run_config.settings.processing_delay
             if time := max(self._earliest_send_time, peer_time):

@@ -217,7 +217,9 @@ def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
         return False
     current = [status for status in statuses if status.epoch == layout.epoch]
     if len(current) == len(statuses):
-        return True
+        # Each host decides by its own record whether its nodes have left a fast-forward.
+        names = set(map(layout.get_host_name, layout.node_hosts))
+        return len({status.has_served for status in statuses if status.host_name in names}) < 2
     # A host of an unpaced run can lose its disk without the others restarting, if they still run.
     return (
         layout.speed is None

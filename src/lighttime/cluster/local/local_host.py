@@ -77,6 +77,7 @@ class LocalHost:
             is_active=state.active_path.exists(),
             nodes=state.read_statuses(assignment.get_nodes()),
             has_supervisor=supervisor_pid is not None,
+            has_served=state.read_served_epoch() == assignment.layout.epoch,
             is_stopping=state.stop_path.exists(),
             is_removed=state.removed_path.exists(),
             failure=state.read_failure(),
