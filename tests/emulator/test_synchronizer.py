@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import pytest
 
-from lighttime.emulator.checkpoints import Checkpoints
+from lighttime.emulator.checkpoints import Checkpoints, prepare_checkpoints
 from lighttime.emulator.context import PHASE_FINISHED
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.frame import Frame
@@ -19,9 +19,11 @@ from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.sync.frame_log import FrameLog, LostFramesError
 from lighttime.emulator.sync.table import HAS_INPUT, IS_CLOSING
 from lighttime.emulator.unpaced_loop import UnpacedLoop
-from lighttime.ledger.schema import REPAIR, ROW_WIDTH
+from lighttime.ledger.columns import view_rows
+from lighttime.ledger.schema import FAILURE, LOST_AT_RECEIVER, REGENERATE, REPAIR, ROW_WIDTH
 from lighttime.plan.constants import BULK, CONTROL, SECOND
 from lighttime.protocol.ltp.messages import Batch
+from lighttime.store.memory import MemoryStore
 from tests.support.local_nodes import run_until_output, start_local_nodes
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 
@@ -246,3 +248,30 @@ def test_crashed_node_does_not_wait_for_the_sync_of_a_neighbor_that_has_closed()
         loop.run_until_stop()
         loop.close()
         assert crashed.have_neighbors_synced()
+
+
+def test_closed_node_receives_no_frame_that_was_still_encoded():
+    with start_line() as host:
+        sender, receiver = host.syncs[0], host.syncs[1]
+        emit_frame(sender, 10_000)
+        sender.send_numbered_messages()
+        report_times(host, 9998, 0, 0)
+        receiver.node.close(0)
+        assert receiver.inbox.get_next_time() == 10_000 * SECOND
+        assert receiver.node.get_next_time() > 10_000 * SECOND  # its store can take no payload
+
+
+def test_failure_precedes_the_regenerations_that_a_checkpoint_has_not_committed():
+    """The store may have lost the failure record of the process that wrote the checkpoint."""
+    with start_line() as host:
+        shared_objects = prepare_checkpoints(host.run_config)
+        context, sync = replace(host.contexts[1], shared_objects=shared_objects), host.syncs[1]
+        sync.node.committer.replace_stored_records(LedgerPrefix())
+        sync.node.context.ledger.record_regeneration(0, 1000, -1, LOST_AT_RECEIVER)
+        sync.inbox.log.write_chunk(1)
+        Checkpoints(context).write_checkpoint(sync)
+        store = MemoryStore()
+        store.recover()
+        restored = Checkpoints(context).restore_node(store, sync.inbox.log)
+        restored.node.committer.write_commit(0, True)
+        assert view_rows(store.get_ledger_rows())[:, 1].tolist() == [FAILURE, REGENERATE]

@@ -29,6 +29,8 @@ from lighttime.emulator.state_pickle import (
 )
 from lighttime.emulator.sync.frame_log import FrameLog, LogPosition
 from lighttime.emulator.sync.synchronizer import SavedState, Synchronizer
+from lighttime.ledger.schema import FAILED_PROCESS
+from lighttime.ledger.writer import LedgerWriter
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory
 from lighttime.scenario.run_config import RunConfig
@@ -213,4 +215,8 @@ class Checkpoints:
         prefix = checkpoint.state[0].node.committer.ledger_prefix
         assert prefix is not None
         prefix.read_stored_rows(read_ledger_chunks(self._context.store_directory))
+        # The checkpoint can have uncommitted regenerations whose failure record the store has lost.
+        writer = LedgerWriter()
+        writer.record_failure(checkpoint.state[0].node.now, -1, FAILED_PROCESS)
+        prefix.leading_rows = writer.take_rows(1)
         return checkpoint

@@ -33,6 +33,7 @@ class LedgerPrefix:
         self._computed_hash = xxh3_64()
         self._stored_size = 0
         self._stored_digest = 0
+        self.leading_rows = b""  # host rows that precede the next computed ones
 
     def __reduce__(self) -> tuple[object, ...]:
         return LedgerPrefix, (self._computed_size, self._computed_hash.intdigest())
@@ -66,7 +67,8 @@ class LedgerPrefix:
             if self._computed_size == self._stored_size:
                 self._compare_digests()
         self._add_rows(rows)
-        return host_rows + rows if size > 0 else all_rows
+        leading_rows, self.leading_rows = self.leading_rows, b""
+        return leading_rows + (host_rows + rows if size > 0 else all_rows)
 
     def check_complete(self) -> None:
         if self._computed_size < self._stored_size:

@@ -59,6 +59,7 @@ class EmulatedNode(ChannelOutput):
         self.outbox: list[OutboundFrame] = []
         self.has_crashed = False
         self.has_started = False
+        self.is_closed = False
         self._is_successor = False  # it has the frames that were in flight at a scripted crash
         self.has_run = not state.is_new  # events up to `now` may have been processed
         self.lag = 0  # paced runs: wall nanoseconds by which the current event is late
@@ -226,6 +227,7 @@ class EmulatedNode(ChannelOutput):
             self._ledger.record_end(self.now, self._get_peak_storage())
             self.committer.write_commit(self.now, True)
         self.committer.store.close()
+        self.is_closed = True
 
     def emit_frame(self, peer: int, frame: Frame) -> None:
         if self.lag:

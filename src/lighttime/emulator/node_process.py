@@ -277,7 +277,8 @@ def run_node(context: NodeContext) -> None:
     )
     sync = _create_synchronizer(context, checkpoints)
     # The clock starts only after every node has run.
-    if was_started or sync.node.has_run or context.has_left_fast_forward:
+    has_failed = was_started or sync.node.has_run or context.has_left_fast_forward
+    if has_failed and checkpoints.restored_position is None:  # `restore_node` records it too
         sync.node.record_failure(-1, FAILED_PROCESS)
     if context.run_config.speed is not None:
         _wake_on_signal(sync.loop)

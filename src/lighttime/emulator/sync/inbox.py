@@ -35,6 +35,8 @@ class Inbox:
         """Return the time of the node's next event."""
         time = self.node.get_next_time()
         while time >= self._encoded_time and self._encoded:
+            if self.node.is_closed:  # its store can take no payload
+                return self._encoded_time
             _, _, descriptor, duplicate_count, loss_cause = heappop(self._encoded)
             self._encoded_time = self._encoded[0][0] if self._encoded else NEVER
             message = memoryview(descriptor)
