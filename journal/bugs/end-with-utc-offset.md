@@ -6,6 +6,7 @@
 - **Cause:** That end is 25:10 in UTC, and took the branch for `24:00`, which compares with the start's UTC time of day.
 - **Fix:** Both are compared in the end's own offset. An offset on only one of them is refused.
 - **Failed attempt:** The first refusal missed dated starts, AM and PM, and `GMT +10:00`
-  (`changes9-one-sided-offset-still-misread`, by an independent tester of 2e48da9).
+  (`changes9-one-sided-offset-still-misread`, by an independent tester of 2e48da9). The second missed a dated end
+  (`answers10-offset-on-dated-end-accepted-again`).
 - **Cost:** None measured.
 - **Test:** `test_time_of_day_with_an_offset_ends_its_contact`, `test_unclear_end_beside_an_offset_is_refused`.

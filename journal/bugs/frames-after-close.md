@@ -1,6 +1,7 @@
 # A closed node wrote a frame into its closed store
 
-- **Found by:** `verification.exact_recovery --stage stop`, seed 951147 (`examples/relay`, real payloads).
+- **Found by:** `verification.exact_recovery --stage stop`, seed 951147 (`examples/relay`, real payloads), and
+  `--stage fast-forward`, seed 951215.
 - **Symptom:** A recomputed node of a stopped run failed three times with "Bad file descriptor", and the run stayed incomplete.
 - **Cause:** Frames that are hours ahead stay encoded until they are the next event. The last status update asked for the
   next event after the close, which decoded such a frame and allocated storage for it.

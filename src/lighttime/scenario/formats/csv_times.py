@@ -311,11 +311,12 @@ class TimeParser:
         return offsets
 
     def _reject_partial_offsets(self) -> None:
-        """Refuse an offset on only one of a start and its `end` time of day: it may be for both."""
+        """Refuse an offset on only one of `start` and `end`, unless both cells have dates."""
         table = self._table
         start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
+        has_time_of_day = start.str.contains(_TIME_OF_DAY) | end.str.contains(_TIME_OF_DAY)
         for local, other in ((start, end), (end, start)):
-            is_partial = local.str.contains(_NONZERO_OFFSET) & end.str.contains(_TIME_OF_DAY)
+            is_partial = local.str.contains(_NONZERO_OFFSET) & has_time_of_day
             is_partial &= other.str.contains(r"(?i)\d:\d\d[\d:.,]*\s*([AP]M)?$")
             is_partial &= ~other.str.contains(r":\d\d[^:]*[+-]\d\d:\d\d$")
             table.reject_cells(
