@@ -17,13 +17,10 @@
 
 - **Parallel links:** 82e7eda scales the loss for the choice of a link ([parallel-link-estimate.md](parallel-link-estimate.md)).
   That made 15 of 370 plans with large segments better, and 6 worse (at worst 14 bundles against 62), which were not traced.
-- **Routing:** The rates of `balanced` scale the loss to the segments of the largest forecast bundle, and a reservation to those of
-  its submission. Of 800 random plans with segments of 4 to 65 kB and up to 5% loss, 38 are better and 17 worse by over 5% (at worst 20%),
-  and the mean delivery rises from 57.7% to 58.3%. Default segments are not affected.
-  - Seven of the 17 no longer get reservations, because at their true loss the submissions do not fit with the usual margins. A last
-    fallback with a smaller margin, or with the unscaled loss, only made other plans worse.
-  - In the four others that were traced, a hop loses 66% to 90% of its segments. Routes are sensitive to that rate, but count
-    at most two repairs, and such a hop needs ten or more. Six were not traced.
+- **Reservations** of `balanced` scale the loss to the segments of their submission. Some submissions then no longer fit with the usual margins.
+  A last fallback with a smaller margin, or with the unscaled loss, only made other plans worse.
+- **Still open:** The rates of `balanced` (an expected failure). Scaling them was undone; see
+  [scaled-rates-strand-small-bundles.md](scaled-rates-strand-small-bundles.md).
 - **Cost:** More repetitions, and smaller unrepairable blocks, with large segments. Digests of lossy one-way runs change.
 - **Test:** `tests/protocol/test_large_segment_loss.py`, and `test_repetitions_cover_the_higher_loss_of_large_segments` in
   `tests/protocol/test_one_way_links.py`.

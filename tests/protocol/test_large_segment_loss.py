@@ -3,7 +3,7 @@
 import pytest
 
 from lighttime.ledger import schema
-from lighttime.plan.constants import EXPEDITED, NORMAL, SECOND
+from lighttime.plan.constants import BULK, EXPEDITED, NORMAL, SECOND
 from lighttime.plan.settings import CustodySettings, LtpSettings, Settings
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.protocol.routing.graph import build_graph_tables
@@ -78,6 +78,7 @@ def test_forecast_of_blocks_under_repair_is_independent_of_the_segment_size():
     assert forecast_traffic(plan, LARGE_SEGMENTS).peak_storage[1] == pytest.approx(expected_size)
 
 
+@pytest.mark.xfail(strict=True, reason="routing takes the loss rate per 1,400 B for any segment")
 def test_routing_rate_is_net_of_the_repairs_of_large_segments():
     flows = [make_flow("a", "b", size=1_000_000)]
     plan = make_scenario(both_ways("a", "b", 0, 1000, 1e6, 60, 0.01), flows).plan
@@ -119,3 +120,18 @@ def test_outage_of_a_lossy_link_with_large_segments_is_detected_early():
     flows = [make_flow("a", "b", count=25, size=64_000, interval=120, lifetime=104)]
     run = replay_audited(contacts, flows, actual=actual, settings=["ltp.segment_size=65000"])
     assert run.sum_field(schema.DELIVER) >= 23
+
+
+@pytest.mark.parametrize(("loss", "size"), [(0.05, 10_000), (0.1, 2000)])
+def test_large_flow_leaves_small_expedited_bundles_a_route_on_a_lossy_link(loss, size):
+    contacts = []
+    for start in range(0, 6000, 1000):
+        contacts += [("a", "b", start, start + 100, 8000, 1, loss)]
+        contacts += [("b", "a", start, start + 110, 256_000, 1, 0)]
+    flows = [
+        make_flow("a", "b", count=4, size=size, start=1005, interval=1000, priority=EXPEDITED),
+        make_flow("a", "b", count=100, size=200, interval=50, priority=BULK),
+        make_flow("b", "a", size=100_000),
+    ]
+    run = replay_audited(contacts, flows, settings=["ltp.segment_size=65000"])
+    assert run.sum_field(schema.DELIVER, stream=0) == 4

@@ -8,8 +8,6 @@ from lighttime.plan.backlog import approximate_backlog
 from lighttime.plan.model import IntArray, Plan
 from lighttime.plan.settings import Settings
 from lighttime.protocol.aggregation import TYPICAL_HEADER_SIZE
-from lighttime.protocol.custody.budget import find_largest_bundle
-from lighttime.protocol.ltp.parameters import REFERENCE_SEGMENT_SIZE, scale_loss
 from lighttime.protocol.routing.graph import build_graph_tables
 from lighttime.protocol.routing.search import RouteSearch
 from lighttime.solvers.quotas import build_quota_tables
@@ -44,16 +42,9 @@ def build_routing_tables(plan: Plan, settings: Settings) -> dict[str, IntArray]:
 
 
 def _compute_goodput(plan: Plan, settings: Settings) -> IntArray:
-    """Return each contact's rate net of LTP headers and of repairs for the planned loss.
-
-    Small bundles may travel in blocks of their own, so the largest bounds a segment's loss rate.
-    """
-    segment_size, losses = settings.ltp.segment_size, plan.contacts.loss
-    if segment_size > REFERENCE_SEGMENT_SIZE:
-        size = min(segment_size, find_largest_bundle(plan, settings.max_bundle_size))
-        losses, indexes = np.unique(losses, return_inverse=True)
-        losses = np.array([scale_loss(loss, size) for loss in losses.tolist()])[indexes]
-    rates = 1 - losses
+    """Return each contact's rate net of LTP headers and of repairs for the planned loss."""
+    segment_size = settings.ltp.segment_size
+    rates = 1 - plan.contacts.loss
     rates *= segment_size / (segment_size + TYPICAL_HEADER_SIZE)
     rates *= plan.contacts.rate
     return np.ceil(rates.clip(min=1, out=rates), out=rates).astype(np.int64)
