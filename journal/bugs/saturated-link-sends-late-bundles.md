@@ -10,4 +10,5 @@
   80 gained over 5% of their offered bytes, and 3 lost that much. One of those is equal over eight seeds, and one is explained there. The third
   delivers 48% against 54% over eight seeds. It has two overloaded lossy routes with no time for repairs, and its plans give the relay fewer bundles; the reason was not found.
 - **Cost:** One rate per link is read for each range that a link examines. Speed was not measured.
+- **Later fix:** [unusable-link-disables-late-skip.md](unusable-link-disables-late-skip.md).
 - **Test:** `tests/protocol/test_saturated_links.py`.

@@ -14,3 +14,40 @@ def test_overloaded_link_delivers_its_capacity(priority):
     flow = make_flow("a", "b", size=1_000_000, priority=priority, **timing)
     run = replay_audited(both_ways("a", "b", 0, 2000, 1e6, 120), [flow])
     assert run.sum_field(schema.DELIVER) == run.sum_field(schema.FORWARD) >= 120  # 8 s each
+
+
+@pytest.mark.parametrize(("start", "end"), [(0, 110), (1900, 2000)])
+def test_closed_faster_link_makes_no_late_bundle_timely(start, end):
+    contacts = [
+        *both_ways("a", "b", 0, 2000, 1e6, 120, 0, "x"),
+        ("a", "b", start, end, 4e6, 120, 0, "ka"),
+    ]
+    flow = make_flow("a", "b", size=1_000_000, count=149, start=100, interval=6.705, lifetime=150)
+    assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 120
+
+
+def test_failed_faster_link_makes_no_late_bundle_timely():
+    actual = [("a", "b", 0, 8000, 16_000, 20, 0, "x"), ("b", "a", 0, 8000, 64_000, 20, 0, "x")]
+    contacts = [*actual, ("a", "b", 0, 8000, 2e6, 20, 0.00003, "ka")]
+    flows = [make_flow("a", "b", size=64_000, count=25, interval=30, lifetime=252)]
+    run = replay_audited(contacts, flows, actual=actual, settings=["ltp.segment_size=65000"])
+    assert run.sum_field(schema.DELIVER) >= 15
+
+
+def test_failed_link_carries_bundles_while_no_other_is_open():
+    others = [("a", "b", 0, 5, 16_000, 1, 0, "x"), ("b", "a", 0, 2000, 64_000, 1, 0, "x")]
+    contacts = [*others, ("a", "b", 0, 2000, 2e6, 1, 0, "ka")]
+    actual = [*others, ("a", "b", 300, 2000, 2e6, 1, 0, "ka")]
+    flows = [make_flow("a", "b", size=64_000, count=20, start=10, interval=30, lifetime=1000)]
+    assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER) == 20
+
+
+@pytest.mark.xfail(strict=True, reason="a slow link starts blocks that are late on it")
+def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one():
+    contacts = [
+        *both_ways("a", "b", 0, 2000, 1e6, 20, 0, "x"),
+        ("a", "b", 0, 2000, 64_000, 20, 0, "s"),
+    ]
+    flows = [make_flow("a", "b", size=30_000, count=1000, interval=0.1714, lifetime=40)]
+    expected_count = replay_audited(contacts[:2], flows).sum_field(schema.DELIVER)
+    assert replay_audited(contacts, flows).sum_field(schema.DELIVER) >= 0.92 * expected_count

@@ -11,6 +11,7 @@ from lighttime.protocol.forwarding.bound_queue import ClaimDecision
 from lighttime.protocol.forwarding.hop_queue import Assignment, AssignmentHeap, HopQueue
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.protocol.ltp.parameters import MAX_BLOCK_AIRTIME
+from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.ltp.span import Span
 from lighttime.protocol.ltp.transmitter import Transmitter
 
@@ -133,14 +134,19 @@ class Aggregator:
         can_repair = self._span.can_answer(self._context.now)
         return self._span.parameters.get_block_size(schedule.rate, schedule.loss, can_repair)
 
+    def _list_usable_radios(self, heap: AssignmentHeap) -> list[Radio]:
+        """Return the radios that `heap` permits, without failed ones while another is open."""
+        links = [link for link in self._span.transmitters if link.type_bit & heap.link_mask]
+        for other in links:
+            if not other.get_failure_time() and other.can_finish(self._context.now, 0):
+                return [link.radio for link in links if not link.get_failure_time()]
+        return [link.radio for link in links]
+
     def _find_next(self, heap: AssignmentHeap) -> tuple[Assignment, BundleRange] | None:
         """Return the most urgent range that is alive, and not known to lack credit."""
         now = self._context.now
-        max_rate = 1
-        for transmitter in self._span.transmitters:
-            transmitter.radio.schedule.seek(now)
-            max_rate = max(max_rate, transmitter.radio.schedule.rate)
-        while (found := heap.find_next(now, max_rate)) is not None:
+        radios = self._list_usable_radios(heap)
+        while (found := heap.find_next(now, radios)) is not None:
             assignment, bundle_range = found
             holding = bundle_range.holding
             if bundle_range.expiry < now:

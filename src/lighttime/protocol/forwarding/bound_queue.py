@@ -4,6 +4,7 @@ from lighttime.ledger.schema import STATE_QUEUED
 from lighttime.plan.constants import NEVER
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
+from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.interface import Decision
 
 
@@ -15,7 +16,7 @@ class ClaimDecision(Decision):
 
 
 class BoundAssignment(Assignment):
-    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
+    def find_range(self, now: int, radios: list[Radio]) -> BundleRange | None:
         queue = self.queue
         assert isinstance(queue, BoundQueue)
         while queue.size:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from lighttime.ledger.schema import BASIS_SHIFT, QUEUE_INDEX_SHIFT, STATE_QUEUED
 from lighttime.plan.constants import EXPEDITED, NEVER, UNLIMITED
 from lighttime.protocol.custody.holdings import BundleRange, Holding
+from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.queues import RangeQueue
 from lighttime.protocol.routing.interface import BASIS_UNKNOWN, NeighborState
 from lighttime.protocol.timers import Scheduler, Timer
@@ -66,8 +67,8 @@ class Assignment(Timer):
         """Return the last field of a QUEUE or ROUTE record."""
         return reason | self.basis << BASIS_SHIFT | self.queue.index << QUEUE_INDEX_SHIFT
 
-    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
-        """Return the range to send next, if any. `max_rate` is that of the hop's fastest link."""
+    def find_range(self, now: int, radios: list[Radio]) -> BundleRange | None:
+        """Return the range to send next, if any. `radios` are the hop's usable links."""
         return self.queue.get_first_range()
 
     def get_key(self, bundle_range: BundleRange) -> int:
@@ -97,12 +98,12 @@ class AssignmentHeap(Scheduler):
         self.flush_time = NEVER  # when aggregation ends
         self.added_size = 0  # bytes since it was last empty
 
-    def find_next(self, now: int, max_rate: int) -> tuple[Assignment, BundleRange] | None:
+    def find_next(self, now: int, radios: list[Radio]) -> tuple[Assignment, BundleRange] | None:
         """Return the range with the least key. Assignments that have none leave the heap."""
         while not self.is_empty():
             assignment = self.get_next_timer()
             assert isinstance(assignment, Assignment)
-            bundle_range = assignment.find_range(now, max_rate)
+            bundle_range = assignment.find_range(now, radios)
             if bundle_range is None:
                 assignment.cancel()
                 continue

@@ -10,6 +10,7 @@ from lighttime.plan.cursor import compute_airtime
 from lighttime.protocol.custody.holdings import BundleRange, Holding
 from lighttime.protocol.forwarding.forwarder import record_queueing
 from lighttime.protocol.forwarding.hop_queue import Assignment, ClassQueue, HopQueue
+from lighttime.protocol.ltp.radio import Radio
 from lighttime.protocol.routing.balanced import BalancedRouter
 from lighttime.protocol.routing.class_plan import Allocation, ClassPlan
 from lighttime.protocol.routing.interface import BASIS_CHEAPEST, BASIS_VISITED
@@ -222,7 +223,7 @@ class RouteAssignment(Assignment):
             queue.schedule.returning.append(bundle_range)
         return visited >= 0
 
-    def find_range(self, now: int, max_rate: int) -> BundleRange | None:
+    def find_range(self, now: int, radios: list[Radio]) -> BundleRange | None:
         queue, allocation = self._queue, self.allocation
         route = allocation.route
         if now < allocation.release_time:
@@ -238,9 +239,7 @@ class RouteAssignment(Assignment):
                 break
             if bundle_range.holding.expand_ranges():
                 continue
-            size = bundle_range.encoded_size
-            airtime = min(compute_airtime(size, max_rate), route.hops[0].compute_airtime(size))
-            arrival = now + route.latency + airtime
+            arrival = self._find_send_end(now, bundle_range.encoded_size, radios) + route.latency
             if max(bundle_range.queue_key, min_expiry) < arrival:
                 min_expiry = arrival  # on a saturated link, late bundles would take all airtime
                 continue
@@ -250,6 +249,18 @@ class RouteAssignment(Assignment):
                 self.hop.moving_mask |= queue.link_mask
                 self.hop.mark_changed()
         return None
+
+    def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
+        """Return the earliest time at which one of `radios` could have sent `size` bytes."""
+        hop, end = self.allocation.route.hops[0], NEVER
+        for radio in radios:
+            schedule = radio.schedule
+            schedule.seek(now)
+            airtime = compute_airtime(size, max(1, schedule.rate))
+            end = min(end, max(now, schedule.start) + airtime)
+            if radio.link == hop.link:  # the route's window may be a later, faster one
+                end = min(end, now + hop.compute_airtime(size))
+        return end
 
     def get_key(self, bundle_range: BundleRange) -> int:
         """Return an estimate of the bundle's last useful departure."""
