@@ -5,7 +5,8 @@
 - **Cause:** The routing rate of every contact had the segment loss of the plan's largest bundle. It fell to 9% or 0.75% of the link's rate, so no pass seemed to fit a command.
 - **Fix:** The scaling of the rates is undone; that of reservations stays. A size per link or class would not suffice: a single 60 kB bundle was also never sent,
   although its repairs fit in later passes.
-- **Comparison:** Against 4ee862d, of 600 plans with large segments and up to 10% loss, 25 are clearly better and 8 worse (not traced), and none fails the audit.
+- **Comparison:** Against 4ee862d, of 600 plans with large segments and up to 10% loss, 25 are clearly better and 8 worse, and none fails the audit.
+  The 8 come from the scaled reservations: 6 of them no longer get any. That scaling alone makes 21 of the 600 better and 10 worse.
   With the scaled rates, 96 of 1,141 were better, 104 were worse and 2 failed it. Two grids of 112 plans had 13 worse and 4 failed audits, and now have none.
 - **Cost:** `balanced` again overestimates the rate of a lossy link with large segments ([loss-ignores-segment-size.md](loss-ignores-segment-size.md)).
 - **Test:** `test_large_flow_leaves_small_expedited_bundles_a_route_on_a_lossy_link` in `tests/protocol/test_large_segment_loss.py`.
