@@ -4,6 +4,7 @@ import csv
 
 import pytest
 
+from lighttime.plan.backlog import convert_to_backlog
 from lighttime.plan.constants import EXPEDITED
 from lighttime.tuner.output.text import list_verdicts
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -56,3 +57,35 @@ def test_ion_sends_a_higher_priority_before_simultaneous_flows(tune):
     flows.append(make_tied_flow("alarms", 200, is_backlog=True, priority=EXPEDITED))
     result = tune(make_scenario(both_ways("a", "e", 0, 600, 20_000), flows), target="ion")
     assert result.get_exit_status() == 0
+
+
+def tune_staggered_flows(tune, target, is_backlog, start, lifetime=85):
+    """Each flow takes 25 s of a pass from 40 s. A backlog is 1,000 s old."""
+    flows = [make_tied_flow(name, 1000, False, start=start) for name in ("images", "spectra")]
+    options = {"submissions": [(-1000, 20_000)] * 10} if is_backlog else {}
+    lifetime += 1000 * is_backlog
+    flows.insert(0, make_flow("a", "e", name="alarms", size=200_000, lifetime=lifetime, **options))
+    scenario = make_scenario(
+        both_ways("a", "e", 40, 150, 64_000), flows, settings=["max_bundle_size=20kB"]
+    )
+    if is_backlog:
+        alarms = scenario.plan.flows[0]
+        scenario.plan.flows[0] = convert_to_backlog(alarms, alarms.source.node)
+    return tune(scenario, target=target, fixed_keys=["max_bundle_size"])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/export-assumes-order-between-flows.md")
+@pytest.mark.parametrize("target", ["ion", "hdtn"])
+@pytest.mark.parametrize(("is_backlog", "start"), [(True, 0), (True, 1), (False, 0.01)])
+def test_flow_must_be_on_time_behind_those_that_start_just_after_it(
+    tune, target, is_backlog, start
+):
+    result = tune_staggered_flows(tune, target, is_backlog, start)
+    assert (result.get_exit_status(), result.validation.has_passed) == (3, True)
+    assert "alarms misses" in list_verdicts(result)[0]
+
+
+@pytest.mark.parametrize("target", ["ion", "hdtn"])
+@pytest.mark.parametrize(("start", "lifetime"), [(30, 85), (0, 140)])
+def test_backlog_with_enough_lead_or_lifetime_passes(tune, target, start, lifetime):
+    assert tune_staggered_flows(tune, target, True, start, lifetime).get_exit_status() == 0
