@@ -82,6 +82,9 @@ needs a replay per fault, which `explain` does not make.
 
 - A downtime is named although a full relay or another hop would lose as much without it. In 20 of the 234
   plans with losses, a run without the downtimes delivers no more; it was 16. Where the count rose, it is by at most two bundles.
+- A sender's downtime of 5 s before a full relay of 500 kB removed 40 kB and cost nothing, but is blamed for 380 kB; 4ee862d blamed it for 40 kB.
+  An independent tester of 6baf42f found it in a plan with three flows. With one flow, as in the test, it is 260 kB, and was 420 kB.
+  The likely cause is that the time in which the full relay left the hop idle counts as volume that the older bundles could have had. No fix was tried.
 - A restart can cost more than the volume of its downtime: 240 kB for 8 kB. The rest is blamed on capacity.
 - Segment loss that ended before a bundle's arrival is not named for the backlog that it left. The rule has
   not been tried on it.

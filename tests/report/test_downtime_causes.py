@@ -88,6 +88,14 @@ def test_downtime_is_not_named_if_a_full_relay_loses_as_much_without_it(tmp_path
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
+def test_brief_crash_before_a_full_relay_is_blamed_for_no_more_than_it_removed(tmp_path):
+    contacts = [*both_ways("a", "r", 100, 515, 64_000, 1), *both_ways("r", "b", 100, 658, 2e5, 30)]
+    flows = [STEADY_FLOW | {"count": 200, "interval": 1, "lifetime": 200}]
+    options = {"storage": {"r": 500_000}, "crashes": [("a", 259, 5)]}  # removes 40 kB
+    assert measure_causes(tmp_path, contacts, flows, **options)["a was down"] <= 100_000
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
 def test_restart_is_blamed_for_the_transfers_that_it_interrupted(tmp_path):
     assert not measure_causes(tmp_path / "baseline", TWO_PASSES, [STEADY_FLOW]).total()
     sizes = measure_causes(tmp_path / "crash", TWO_PASSES, [STEADY_FLOW], crashes=[("a", 1100, 1)])
