@@ -74,7 +74,6 @@ def tune_staggered_flows(tune, target, is_backlog, start, lifetime=85):
     return tune(scenario, target=target, fixed_keys=["max_bundle_size"])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export-assumes-order-between-flows.md")
 @pytest.mark.parametrize("target", ["ion", "hdtn"])
 @pytest.mark.parametrize(("is_backlog", "start"), [(True, 0), (True, 1), (False, 0.01)])
 def test_flow_must_be_on_time_behind_those_that_start_just_after_it(
@@ -89,3 +88,9 @@ def test_flow_must_be_on_time_behind_those_that_start_just_after_it(
 @pytest.mark.parametrize(("start", "lifetime"), [(30, 85), (0, 140)])
 def test_backlog_with_enough_lead_or_lifetime_passes(tune, target, start, lifetime):
     assert tune_staggered_flows(tune, target, True, start, lifetime).get_exit_status() == 0
+
+
+def test_reordered_backlogs_survive_a_downtime_at_time_0(tune):
+    flows = [make_tied_flow(name, 1000, is_backlog=True) for name in ("images", "spectra")]
+    scenario = make_scenario(both_ways("a", "e", 40, 600, 64_000), flows, crashes=[("a", 0, 10)])
+    assert tune(scenario, target="ion").get_exit_status() == 0

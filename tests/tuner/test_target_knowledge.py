@@ -1,5 +1,6 @@
 """A trial for ION or HDTN knows only what the export contains."""
 
+import re
 from dataclasses import replace
 
 import pytest
@@ -38,7 +39,7 @@ def test_ion_loses_the_bundles_of_an_outage_that_outlasts_its_retries(tune, anno
     scenario = make_direct_scenario(*make_outage(10, 200, announced=announced))
     result = tune(scenario, target="ion")
     assert result.get_exit_status() == 3
-    assert "outlasts ION's retries" in list_verdicts(result)[0]
+    assert re.search(r"at about \d+ s outlasts ION's retries", list_verdicts(result)[0])
     assert 5 <= result.validation.outcomes[0].undelivered_count < 30
 
 

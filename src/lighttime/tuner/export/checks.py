@@ -7,7 +7,7 @@ from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.replay import ReplayLimits, measure_replay
-from lighttime.plan.constants import UNLIMITED
+from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration, format_count, format_size
 from lighttime.scenario.changes import Change, change_settings
@@ -22,7 +22,7 @@ from lighttime.tuner.export.ion_routes import IonRoutingModel
 from lighttime.tuner.export.model import ExportModel
 from lighttime.tuner.export.queue_model import TIMINGS
 from lighttime.tuner.export.storage import derive_budgets, describe_overflows, estimate_peaks
-from lighttime.tuner.export.submission_order import list_reordered_plans
+from lighttime.tuner.export.submission_order import MAX_SENDER_DELAY, list_reordered_plans
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import MeasuredChange
@@ -46,7 +46,8 @@ _ROUTING_FAILURES: Final = {
 _PIPELINE_CONDITION: Final = "bundles leave in order of arrival, as those in the pipeline do."
 _REORDERED_CONDITION: Final = (
     "the simultaneous submissions of several flows are queued in another order. Their senders run "
-    "in parallel. Submit the urgent ones earlier, or first in one flow with the others."
+    f"in parallel. Submit the urgent ones more than {describe_duration(MAX_SENDER_DELAY)} before "
+    "the others, or first in one flow with them."
 )
 
 
@@ -148,9 +149,9 @@ def _describe_cancellations(model: SampleModel, result: TuningResult) -> list[st
     plan, outages = run_config.plan, run_config.cancelling_outages
     return [
         f"NOT met: an outage of {plan.format_hop(outage.node, outage.peer)} at about "
-        f"{describe_plan_time(plan, max(0, outage.start))} outlasts ION's retries. ION cancels the "
-        "LTP sessions in it, and loses their anonymous bundles. If the outage is known in advance, "
-        "remove that time from the planned contacts."
+        f"{describe_plan_time(plan, max(0, outage.start) // SECOND * SECOND)} outlasts ION's "
+        "retries. ION cancels the LTP sessions in it, and loses their anonymous bundles. If the "
+        "outage is known in advance, remove that time from the planned contacts."
         for outage in sorted(outages, key=lambda item: item.start)[:1]
     ]
 
