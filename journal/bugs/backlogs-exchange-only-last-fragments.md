@@ -9,8 +9,8 @@
   Such a plan gets equal fragments of the row that is claimed first, at all nodes or only at the claimant, whose neighbor then evicts its last fragments.
   If that does not help either, it is refused. A plan that could deliver a row is unchanged.
 - **Failed attempt:** Using those fragments whenever they leave more space. Of 400 tight pairs of backlogs, 16 delivered more, but three that drained delivered nothing.
-- **Comparison:** Of 600 generated pairs with less than a few bundles of free storage, the 405 that drained still do. Of the 112 that were refused, three now drain and
-  two deadlock. Of the 83 that deadlocked, 26 are refused. A search over the fragment sizes of seven such plans found none that drains.
+- **Comparison:** Of 600 generated pairs with less than a few bundles of free storage, the 405 that drained still do. Of the 112 that were refused, three drained and
+  two deadlocked; all five are [refused again](refused-backlogs-deadlock.md). Of the 83 that deadlocked, 26 are refused. A search over the fragment sizes of seven such plans found none that drains.
 - **Open:** 59 of the 600 deadlock, 48 of them with unequal rows: see [backlog-deadlock.md](backlog-deadlock.md).
 - **Cost:** A scenario with such backlogs is refused, although its other flows might be delivered.
 - **Test:** The seed in `tests/protocol/test_distant_seeds.py`, `test_backlogs_that_leave_space_for_under_two_fragments_drain` and

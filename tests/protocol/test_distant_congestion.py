@@ -202,6 +202,11 @@ def test_backlogs_of_which_only_last_fragments_could_move_are_refused():
         run_unequal_backlogs([4185] * 21, [9160] * 10, 4000)
 
 
+def test_backlogs_that_cannot_move_in_their_first_choice_of_fragments_are_refused():
+    with pytest.raises(InputError, match="'a' can never leave: its smallest bundle"):
+        run_unequal_backlogs([7911] * 12, [7768] * 12, 1_000_000)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/backlog-deadlock.md")
 def test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused():
     first_sizes = [5427, 13_368, 10_735, 8177, 15_864, 4628, 9507, 11_458, 12_817, 3708]

@@ -81,11 +81,25 @@ class _BacklogStorage:
             blocked -= unblocked
         return blocked
 
-    def find_undeliverable_nodes(self, nodes: set[int]) -> set[int]:
-        """Return those of `nodes` that are linked only to each other, if no row of theirs can move.
+    def find_unexpiring_nodes(self) -> set[int]:
+        return {
+            node
+            for node, flows in self.flows.items()
+            if min(flow.first_expiry for flow in flows) >= self._plan.end
+        }
+
+    def find_deadlocked_nodes(self) -> set[int]:
+        """Return the nodes at which no bundle can move or expire."""
+        nodes = self.find_unexpiring_nodes()
+        charges = {node: charge * (node in nodes) for node, charge in self.min_charges.items()}
+        return self.find_blocked_nodes(charges, range(len(self._plan.nodes)))
+
+    def find_undeliverable_nodes(self) -> set[int]:
+        """Return unexpiring nodes that are linked only to each other, if no row of theirs can move.
 
         Each row then has a bundle that exceeds the free storage of all of them together.
         """
+        nodes = self.find_unexpiring_nodes()
         closed = nodes & self.find_blocked_nodes(self.min_row_charges, range(len(self._plan.nodes)))
         neighbors = {node: self._plan.get_neighbors(node) for node in closed}
         while opened := {node for node in closed if not closed.issuperset(neighbors[node])}:
@@ -199,7 +213,9 @@ def fragment_blocked_backlogs(scenario: Scenario, plan: Plan, settings: Settings
             divisor += 1 + divisor // 4
 
     best_plan = _choose_candidate(plan, list_candidates(blocked, max_size))
-    if not check_backlog_deadlock(scenario, best_plan, settings):
+    best_storage = _BacklogStorage(best_plan, settings)
+    # The remaining candidates can deadlock undetected, so deadlocked nodes remain refused.
+    if best_storage.find_deadlocked_nodes() or not best_storage.find_undeliverable_nodes():
         return best_plan
     # Equal fragments of the first claim take less overhead, and none at its neighbors still less.
     candidates = chain(list_candidates(blocked, row_size), list_candidates({claimant}, row_size))
@@ -233,21 +249,15 @@ def choose_backlog_fragments(scenario: Scenario, plan: Plan, settings: Settings)
 def check_backlog_deadlock(scenario: Scenario, plan: Plan, settings: Settings) -> list[str]:
     """Return a problem for each node of a group in which no row could ever leave or expire."""
     storage = _BacklogStorage(plan, settings)
-    unexpiring = {
-        node
-        for node, flows in storage.flows.items()
-        if min(flow.first_expiry for flow in flows) >= plan.end
-    }
-    charges = {node: charge * (node in unexpiring) for node, charge in storage.min_charges.items()}
     causes = {
         node: f"each row has a bundle of {describe_size(storage.min_row_charges[node])} or more, "
         "and the backlogs leave this node and its neighbors less free storage in total"
-        for node in storage.find_undeliverable_nodes(unexpiring)
+        for node in storage.find_undeliverable_nodes()
     }
-    for node in storage.find_blocked_nodes(charges, range(len(plan.nodes))):
+    for node in storage.find_deadlocked_nodes():
         causes[node] = (
-            f"its smallest bundle needs {describe_size(charges[node])}, and the backlogs of its "
-            "neighbors leave them less free storage"
+            f"its smallest bundle needs {describe_size(storage.min_charges[node])}, and the "
+            "backlogs of its neighbors leave them less free storage"
         )
     problems = []
     for node, cause in sorted(causes.items()):
