@@ -22,6 +22,7 @@ from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.path_bound import compute_path_bound
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
+from tests.support.scenarios import both_ways, make_flow, make_run_config
 
 CONTACTS = """from,to,start,end,rate_bps,delay,type
 rover,relay,100,200,1000000,1,uhf
@@ -296,8 +297,24 @@ def test_submissions_that_await_a_retry_are_not_in_custody(load_backlog, tmp_pat
     )
     run = replay_scenario(load_backlog(tables=tables), tmp_path / "run")
     rows, _, omitted_count, *_ = find_backlog(run, 500 * SECOND)
-    assert (len(rows), omitted_count) == (13, 7)
+    assert (len(rows), omitted_count) == (12, 8)
     build_run_config(load_backlog(rows.write_csv(), "start = 500", tables))
+    scenario = load_backlog(tables=tables.replace("retry = true", ""))
+    assert replay_scenario(scenario, tmp_path / "no-retry").summary.bundles.accepted == len(rows)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "row_counts"), [((2168, 4466), [40, 20]), ((99_000, 4466), [1, 18])]
+)
+def test_retry_submissions_leave_headroom_unless_first(tmp_path, sizes, row_counts):
+    flows = [
+        make_flow(*pair, size=size, count=60, interval=0.1, retry=True)
+        for pair, size in zip(("ab", "ba"), sizes, strict=True)
+    ]
+    contacts = both_ways("a", "b", 1000, 20_000)
+    config = make_run_config(contacts, flows, storage={"a": 100_000, "b": 100_000})
+    rows = find_backlog(create_run(tmp_path / "run", config), 500 * SECOND).rows
+    assert [(rows["node"] == node).sum() for node in "ab"] == row_counts
 
 
 def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_path, capsys):

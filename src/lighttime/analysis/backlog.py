@@ -21,7 +21,8 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
 from lighttime.plan.submissions import attach_submissions
-from lighttime.scenario.backlog import measure_charges
+from lighttime.protocol.custody.budget import MAX_HEADROOM_DIVISOR
+from lighttime.scenario.backlog import measure_charges, measure_largest_charges
 from lighttime.scenario.backlog_table import tabulate_backlog
 
 _SUBMISSION_KEY: Final = ("stream", "sequence")
@@ -188,20 +189,30 @@ def _get_flow(run: FinishedRun, parts: pl.DataFrame) -> Flow:
 
 
 def _omit_excess_rows(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
-    """Omit the latest unrecorded `retry` submissions, then reports, beyond a node's budget."""
+    """Omit the latest unrecorded `retry` submissions, then reports, beyond a node's budget.
+
+    As in admission, such a submission leaves headroom for a bundle, except a source's first.
+    """
     plan, settings = run.plan, run.run_config.settings
     retry_streams = [index for index, flow in enumerate(plan.flows) if flow.retry]
     if parts.is_empty() or not (retry_streams or parts["is_report"].any()):
         return parts
-    parts = pl.concat(
-        group.with_columns(
-            charge=measure_charges(plan, settings, _get_flow(run, group), group["size"].to_numpy())
+
+    def add_charges(group: pl.DataFrame) -> pl.DataFrame:
+        flow, sizes = _get_flow(run, group), group["size"].to_numpy()
+        return group.with_columns(
+            charge=measure_charges(plan, settings, flow, sizes),
+            bundle_charge=measure_largest_charges(plan, settings, flow, sizes),
         )
-        for group in parts.partition_by("stream", "node")
-    )
+
+    parts = pl.concat(map(add_charges, parts.partition_by("stream", "node")))
     is_certain = pl.col("is_recorded") | ~pl.col("stream").is_in(retry_streams)
     capacities = pl.lit(pl.Series([node.bundle_capacity for node in plan.nodes]))
-    has_storage = pl.col("charge").cum_sum().over("node") <= capacities.gather(pl.col("node"))
+    capacity = capacities.gather(pl.col("node"))
+    is_first = (pl.col("node") == pl.col("source")).cum_sum().over("node") == 1
+    headroom = pl.min_horizontal("bundle_charge", capacity // MAX_HEADROOM_DIVISOR)
+    limit = pl.when(is_certain | is_first).then(capacity).otherwise(capacity - headroom)
+    has_storage = pl.col("charge").cum_sum().over("node") <= limit
     parts = parts.sort(~is_certain, "is_report", "created", *_SUBMISSION_KEY)
     return parts.filter(is_certain & ~pl.col("is_report") | has_storage)
 

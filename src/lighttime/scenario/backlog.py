@@ -36,6 +36,14 @@ def measure_charges(plan: Plan, settings: Settings, flow: Flow, sizes: IntArray)
     return _measure_fragments(plan, settings, flow, sizes)[1]
 
 
+def measure_largest_charges(
+    plan: Plan, settings: Settings, flow: Flow, sizes: IntArray
+) -> IntArray:
+    """Return the charge of the largest bundle of each submission of `flow` with these `sizes`."""
+    fragment_sizes, _ = _measure_fragments(plan, settings, flow, sizes)
+    return np.minimum(sizes, fragment_sizes) + BUNDLE_STORAGE_OVERHEAD
+
+
 class _BacklogStorage:
     """The free storage of each node with a backlog for other nodes, and its bundles' charges."""
 
