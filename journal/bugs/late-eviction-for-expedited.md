@@ -6,4 +6,5 @@
   that a neighbor's expedited bundles needed still waited 15 minutes. Both seeds also lost time to [granted claims](opposing-reassemblies-stall.md).
 - **Fix:** A node uses the expedited timeout also while it keeps storage for a neighbor's expedited bundles. Both seeds deliver as in 0.3.0.
 - **Cost:** More queries meanwhile, at most one per round trip. Of 500 `--congested` seeds, 8 deliver more and none less; 55 end over 1.5 times sooner, and two that much later.
+  Some plans with slow links [deliver less](expedited-timeout-delivers-less.md).
 - **Test:** `test_submission_that_blocks_an_expedited_one_is_overdue_after_the_expedited_timeout`.

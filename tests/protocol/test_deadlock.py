@@ -259,3 +259,22 @@ def test_submission_that_blocks_an_expedited_one_is_overdue_after_the_expedited_
     )
     assert summary.bundles.delivered == 2
     assert exchanged_count
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/expedited-timeout-delivers-less.md")
+def test_expedited_flow_is_delivered_against_opposing_traffic_on_slow_links():
+    delays = {"ab": 1, "bc": 60, "cd": 5}
+    urgent = {"priority": EXPEDITED, "interval": 0.01, "retry": True}
+    summary, _ = run_scenario(
+        [row for pair, delay in delays.items() for row in both_ways(*pair, 300, 8000, 4000, delay)],
+        [
+            make_flow("a", "d", size=15_000, count=13, start=91, lifetime=2000, **urgent),
+            make_flow(
+                "d", "a", size=45_000, count=4, start=114, interval=100, lifetime=2000, retry=True
+            ),
+            make_flow("c", "a", size=30_000, count=2, start=36, interval=0.01, lifetime=1000),
+            make_flow("b", "d", size=5000, count=16, start=60, lifetime=1000, **urgent),
+        ],
+        storage=dict.fromkeys("abcd", 100_000),
+    )
+    assert summary.flows[0].bundles.delivered == 13
