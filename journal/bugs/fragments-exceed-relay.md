@@ -3,8 +3,12 @@
 - **Found by:** an independent tester of 2e48da9, changes part (`changes9-file-fragments-exceed-relay`). Also in 0.3.0.
 - **Symptom:** 988 kB from a 1 MB source through a 100 kB relay were accepted, never left, and blocked later files.
 - **Cause:** Each fragment costs 256 B, so the endpoint had space only for fragments of 110 kB. No size suits both stores.
-- **Fix:** The source refuses a client's submission if paths exist, and each has a store that is smaller than a fragment.
+- **Fix:** A client's fragments are reduced to what the relays of some path can store. If the endpoints lack space for
+  those, the client and the node refuse the submission.
   A flow of that size is still accepted and expires, and `check` warns of it.
-- **Failed attempts:** None.
-- **Cost:** One search of the link graph at a node's first submission.
-- **Test:** `test_submission_whose_fragments_fit_no_relay_is_refused`.
+- **Failed attempt:** Refusing, at the node only, any size that no path could store. A flow without a route made that size
+  needlessly large, and `send` learned of the refusal after it had sent other files
+  (`recovery11-refusal-depends-on-unrelated-flow`, `recovery11-send-check-misses-relay-refusal`, by an independent tester).
+- **Cost:** One search of the link graph at the first submission of a node or client.
+- **Test:** `test_submission_whose_fragments_fit_no_relay_is_refused`,
+  `test_fragments_fit_in_the_relay_although_a_flow_has_no_route`.

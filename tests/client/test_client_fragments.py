@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lighttime.client import Client
+from lighttime.client import Client, Submission
 from lighttime.emulator.client_fragments import FragmentSizer
 from lighttime.plan.constants import NORMAL, SECOND
 from lighttime.plan.errors import InputError
@@ -18,7 +18,7 @@ from lighttime.scenario.run_config_files import load_run_config
 from tests.support.archives import extract_archive
 from tests.support.cluster import TIMEOUT_S, wait_until
 from tests.support.live_run import PLAN_END, make_chain_scenario, start_live_run
-from tests.support.scenarios import both_ways, make_run_config, make_scenario
+from tests.support.scenarios import both_ways, make_flow, make_run_config, make_scenario
 
 SIZE = 900_000
 PASS_VOLUME = 480_000
@@ -200,7 +200,22 @@ def test_small_passes_that_have_ended_do_not_count():
 def test_submission_whose_fragments_fit_no_relay_is_refused(tmp_path, endpoint, size):
     scenario = make_chain_scenario(storage={endpoint: 1_000_000, "relay": 100_000})
     with start_live_run(tmp_path, scenario) as run, Client(run.directory) as client:
-        with pytest.raises(InputError, match="no path has relays that can store"):
+        with pytest.raises(InputError, match="too large for the relays of every path"):
             client.submit("rover", "earth", bytes(size))
+        with pytest.raises(InputError, match="too large for the relays of every path"):
+            client.check_submission("rover", Submission("earth", b""), size)
         client.submit("rover", "earth", bytes(980_000))
         assert len(client.open_receiver("earth").receive(TIMEOUT_S).payload) == 980_000
+
+
+def test_fragments_fit_in_the_relay_although_a_flow_has_no_route(tmp_path):
+    def make_contacts(end):
+        return both_ways("rover", "relay", 0, end, 1e8) + both_ways("relay", "earth", 0, end, 1e8)
+
+    flow = make_flow("rover", "earth", size=900_000, start=PLAN_END - 1000)
+    options = {"storage": {"relay": 100_000}, "end": PLAN_END, "actual": make_contacts(PLAN_END)}
+    updates = [(5000, make_contacts(PLAN_END))]
+    scenario = make_scenario(make_contacts(0.001), [flow], plan_updates=updates, **options)
+    with start_live_run(tmp_path, scenario) as run, Client(run.directory) as client:
+        client.submit("rover", "earth:9", bytes(500_000))
+        assert len(client.open_receiver("earth:9").receive(TIMEOUT_S).payload) == 500_000

@@ -109,7 +109,9 @@ class Converter:
         if len(name) > MAX_NAME_SIZE:
             raise InputError(f"name must have at most {MAX_NAME_SIZE} bytes, not {len(name)}")
         destination, external = self.find_destination(submission.destination)
-        if problem := describe_oversized_payload(self._run_config, destination.node, size):
+        if problem := describe_oversized_payload(
+            self._run_config, source.node, destination.node, size
+        ):
             raise InputError(problem)
         report_to = (
             source if submission.report_to is None else self.find_endpoint(submission.report_to)

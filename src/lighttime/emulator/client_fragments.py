@@ -5,7 +5,12 @@ from itertools import count, islice, tee
 from typing import Final, NamedTuple
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
-from lighttime.plan.fragments import MIN_FRAGMENT_SIZE, compute_charge, get_endpoint_capacity
+from lighttime.plan.fragments import (
+    MAX_FRAGMENT_COUNT,
+    MIN_FRAGMENT_SIZE,
+    compute_charge,
+    get_endpoint_capacity,
+)
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.routing.graph import (
     BYTE_TIME,
@@ -26,7 +31,6 @@ from lighttime.scenario.run_config import PlanRevision, RunConfig
 _OVERHEAD_DIVISOR: Final = 8
 # Fragments get 1/n of a size that has a route, so that a pass carries several.
 _SIZE_DIVISOR: Final = 4
-_MAX_FRAGMENT_COUNT: Final = 1 << 17  # each takes memory
 # Each of the first passes for the planned size costs a route search, and then each link does.
 _MAX_LARGE_PASS_COUNT: Final = 16
 _MAX_LARGE_SEARCH_COUNT: Final = 32  # passes that take more searches count as sufficient
@@ -105,7 +109,7 @@ class FragmentSizer:
             size = self._find_routable_size(header, size, now)
         if not size:
             return planned_size
-        min_size = max(MIN_FRAGMENT_SIZE, header.total_length // _MAX_FRAGMENT_COUNT)
+        min_size = max(MIN_FRAGMENT_SIZE, header.total_length // MAX_FRAGMENT_COUNT)
         size = max(min_size, size // _SIZE_DIVISOR)
         capacity = get_endpoint_capacity(self._run_config.plan, header.source, header.destination)
         while size < planned_size and compute_charge(header.total_length, size) > capacity:

@@ -13,7 +13,7 @@ from msgspec import Meta
 from xxhash import xxh3_64
 
 from lighttime.plan.constants import BULK, EXPEDITED, NEVER
-from lighttime.plan.fragments import compute_charge
+from lighttime.plan.fragments import compute_charge, limit_to_relays
 from lighttime.plan.units import describe_size
 from lighttime.scenario.run_config import RunConfig
 
@@ -218,15 +218,23 @@ def create_digest(offer: Offer) -> xxh3_64:
     return xxh3_64(msgspec.msgpack.encode(offer))
 
 
-def describe_oversized_payload(run_config: RunConfig, destination: int, size: int) -> str:
-    """Say why the node `destination` can never store a payload of `size` bytes, or return ""."""
-    node = run_config.plan.nodes[destination]
-    if compute_charge(size, run_config.settings.max_bundle_size) <= node.bundle_capacity:
-        return ""
-    return (
-        f"node {node.name} cannot reassemble a payload of {size} bytes in its storage of "
-        f"{describe_size(node.bundle_capacity)}"
-    )
+def describe_oversized_payload(
+    run_config: RunConfig, source: int, destination: int, size: int
+) -> str:
+    """Say why the node `destination` can never get a payload of `size` bytes, or return ""."""
+    plan, max_bundle_size = run_config.plan, run_config.settings.max_bundle_size
+    node = plan.nodes[destination]
+    if compute_charge(size, max_bundle_size) > node.bundle_capacity:
+        return (
+            f"node {node.name} cannot reassemble a payload of {size} bytes in its storage of "
+            f"{describe_size(node.bundle_capacity)}"
+        )
+    if not limit_to_relays(plan, source, destination, size, max_bundle_size):
+        return (
+            f"a payload of {size} bytes fits in the storage of its source and destination only as "
+            "fragments that are too large for the relays of every path"
+        )
+    return ""
 
 
 def encode_message(message: Message) -> bytes:

@@ -19,8 +19,8 @@ from lighttime.emulator.client_upload import StagedBatch, StagedSubmission
 from lighttime.emulator.context import STATUS_WALL_ORIGIN, NodeContext
 from lighttime.emulator.node_loop import NodeLoop
 from lighttime.ledger.schema import CLIENT_STREAM, QUEUED_NEW, REFUSED_STORAGE, STATE_NO_ROUTE
-from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, SECOND
-from lighttime.plan.fragments import find_path_capacities
+from lighttime.plan.constants import SECOND
+from lighttime.plan.fragments import limit_to_relays
 from lighttime.plan.units import describe_size
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header, copy_header, fragment_header, make_stream
@@ -64,7 +64,6 @@ class ClientSubmissions:
         self._node_name = self._plan.nodes[context.node].name
         self._last_creation_time = -1
         self._fragment_sizer = FragmentSizer(context.run_config, context.node)
-        self._path_capacities: list[int] = []  # by destination, once needed
         self._uploads: dict[object, StagedSubmission] = {}  # by connection
         self._used_streams: set[int] = set()
         # The expiries that wait for an admission time, which comes first, with their agent.
@@ -138,7 +137,8 @@ class ClientSubmissions:
             decode_metadata(offer.metadata)
         except ValueError as error:
             return Failure("invalid", str(error))
-        text = describe_oversized_payload(self._context.run_config, offer.destination, offer.size)
+        run_config, source = self._context.run_config, self._context.node
+        text = describe_oversized_payload(run_config, source, offer.destination, offer.size)
         return Failure("invalid", text) if text else None
 
     def _submit_offer(
@@ -156,7 +156,7 @@ class ClientSubmissions:
         if result is not None:
             return result
         fragments = self._build_fragments(offer, self._allocate_creation_time())
-        result = self._check_space(fragments) or self._check_relays(fragments[0])
+        result = self._check_space(fragments)
         if result is not None:
             return result
         header = fragments[0]
@@ -182,8 +182,7 @@ class ClientSubmissions:
             if failure := failure or self._check_offer(offer):
                 return failure
             fragments = self._build_fragments(offer, self._allocate_creation_time())
-            failure = self._check_space(fragments) or self._check_relays(fragments[0])
-            if failure := failure or self._check_disk(offer.size):
+            if failure := self._check_space(fragments) or self._check_disk(offer.size):
                 return failure
         self.close_upload(connection)
         self._uploads[connection] = StagedSubmission(node.payloads, offer, fragments)
@@ -246,19 +245,6 @@ class ClientSubmissions:
             return Accepted(stream, sequence, created, True)
         text = "the idempotency key was already used with another payload or other options"
         return Failure("key_conflict", text)
-
-    def _check_relays(self, fragment: Header) -> Failure | None:
-        """Refuse a submission whose fragments, which its endpoints keep large, fit in no relay."""
-        if not self._path_capacities:
-            self._path_capacities = find_path_capacities(self._plan, fragment.source).tolist()
-        charge = fragment.length + BUNDLE_STORAGE_OVERHEAD
-        if not 0 < self._path_capacities[fragment.destination] < charge:
-            return None
-        return Failure(
-            "invalid",
-            f"a payload of {fragment.total_length} bytes needs fragments of {fragment.length} "
-            "bytes, and no path has relays that can store one",
-        )
 
     def _check_space(self, fragments: list[Header]) -> Failure | None:
         """Refuse a submission that the node's storage budget does not admit."""
@@ -348,8 +334,9 @@ class ClientSubmissions:
         size = node.agent.admission.choose_fragment_size(header)
         budget = node.agent.custodian.budget
         stored_size = budget.get_stored_size() - budget.class_usage.get(LOCAL_CLASS, 0)
+        size = self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
         return fragment_header(
-            header, self._fragment_sizer.limit_fragment_size(header, size, node.now, stored_size)
+            header, limit_to_relays(self._plan, source, offer.destination, offer.size, size)
         )
 
     def _allocate_creation_time(self) -> int:

@@ -14,6 +14,7 @@ from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
 
 MIN_STORED_BUNDLES: Final = 8
 MIN_FRAGMENT_SIZE: Final = 2 * BUNDLE_STORAGE_OVERHEAD
+MAX_FRAGMENT_COUNT: Final = 1 << 17  # of a client's submission; each takes memory
 _MIN_BUNDLES_PER_PASS: Final = 8
 # Bundles up to this multiple of a route's fragment size are not fragmented for the route.
 MAX_UNFRAGMENTED_FACTOR: Final = 4
@@ -58,18 +59,13 @@ def _find_widest_paths(plan: Plan, source: int, link_limits: IntArray) -> IntArr
         np.maximum.at(limits, plan.link_destination, candidates)
 
 
-def find_path_capacities(plan: Plan, source: int) -> IntArray:
-    """Return the largest charge that all nodes of some path to each node can store, or 0."""
-    capacities = np.array([node.bundle_capacity for node in plan.nodes])
-    return _find_widest_paths(plan, source, capacities[plan.link_destination])
-
-
 class _RouteLimits:
     """The largest fragments that suit the routes between two nodes of one plan."""
 
     def __init__(self, plan: Plan) -> None:
         self._plan = weakref.proxy(plan)
         self._widest_paths: dict[int, IntArray] = {}  # by source
+        self._path_capacities: dict[int, IntArray] = {}  # by source
         self._forecast: dict[tuple[int, int], tuple[int, int]] = {}  # (largest submission, limit)
         for flow in plan.flows:
             pair = flow.bundle_source.node, flow.destination.node
@@ -84,6 +80,14 @@ class _RouteLimits:
             self._widest_paths[source] = _find_widest_paths(self._plan, source, self._link_limits)
         widest = self._widest_paths[source].item(destination)
         return min(limit, widest) if 0 < MAX_UNFRAGMENTED_FACTOR * widest < size else limit
+
+    def find_path_capacity(self, source: int, destination: int) -> int:
+        """Return the largest charge that all nodes of some path can store, or 0 without a path."""
+        if source not in self._path_capacities:
+            plan = self._plan
+            limits = np.array([node.bundle_capacity for node in plan.nodes])[plan.link_destination]
+            self._path_capacities[source] = _find_widest_paths(plan, source, limits)
+        return int(self._path_capacities[source][destination])
 
     @cached_property
     def _link_limits(self) -> IntArray:
@@ -107,6 +111,24 @@ def compute_charge(size: int, fragment_size: int) -> int:
 
 def get_endpoint_capacity(plan: Plan, source: int, destination: int) -> int:
     return min(plan.nodes[source].bundle_capacity, plan.nodes[destination].bundle_capacity)
+
+
+def limit_to_relays(
+    plan: Plan, source: int, destination: int, size: int, fragment_size: int
+) -> int:
+    """Reduce a `fragment_size` that the relays of no path can store.
+
+    Return 0 if the endpoints lack space for the overhead of fragments that small.
+    """
+    path_capacity = _get_route_limits(plan).find_path_capacity(source, destination)
+    max_size = path_capacity - BUNDLE_STORAGE_OVERHEAD
+    capacity = get_endpoint_capacity(plan, source, destination)
+    min_size = max(MIN_FRAGMENT_SIZE, size // MAX_FRAGMENT_COUNT)
+    is_too_large = min_size <= max_size < min(size, fragment_size)
+    if not is_too_large or compute_charge(size, fragment_size) > capacity:
+        return fragment_size
+    sizes = max(min_size, max_size // MIN_STORED_BUNDLES), max_size
+    return next((item for item in sizes if compute_charge(size, item) <= capacity), 0)
 
 
 def measure_fragments(
