@@ -8,8 +8,10 @@
   repeated transmissions from before the end of the fast-forward, or closed without the coordinator.
 - **Fix:** `resume` begins a new epoch if the records of the hosts with nodes differ, and
   [decides for all](host-loss-at-fast-forward-end.md). A node that has left a fast-forward sends nothing before its end,
-  which covers daemons that restart under a live launcher. A stop in that state can still fail after 90 s; `resume` then
-  completes it.
+  which covers daemons that restart under a live launcher.
+- **Open:** A live launcher begins no epoch, so its stop in that state fails after 90 s. `resume` then completes it.
+  Expected to fail: `test_live_launcher_completes_a_stop_between_two_service_records`.
 - **Failed attempts:** None.
 - **Cost:** One more read per status request.
-- **Test:** `test_power_loss_between_two_service_records`.
+- **Test:** `test_power_loss_between_two_service_records`,
+  `test_recovered_node_sends_nothing_into_a_recomputed_fast_forward`.

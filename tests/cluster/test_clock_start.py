@@ -8,12 +8,14 @@ import pytest
 from lighttime.client import Client
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.manifest import read_manifest
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import (
     find_local_hosts,
     get_node_pids,
     kill_process,
     read_summary,
+    wait_for_phase,
     wait_for_status,
 )
 from tests.support.scenarios import both_ways, make_flow, make_scenario
@@ -22,10 +24,14 @@ DELAYED_CLOCK = """
 import os
 from lighttime.cluster.launch.deployment import Deployment
 synchronize_pace = Deployment.synchronize_pace
-def synchronize_if_permitted(*arguments, **options):
-    if os.path.exists({path!r}):
-        synchronize_pace(*arguments, **options)
+def synchronize_if_permitted(self, *arguments, **options):
+    if self.layout.epoch or os.path.exists({path!r}):
+        synchronize_pace(self, *arguments, **options)
 Deployment.synchronize_pace = synchronize_if_permitted
+"""
+SHORT_CLOSE_TIMEOUT = """
+from lighttime.cluster.launch import monitor
+monitor.CLOSE_TIMEOUT_S = 15.0
 """
 
 
@@ -79,35 +85,72 @@ def test_host_loss_at_the_end_of_a_fast_forward_loses_no_bundle(testbed, start_w
     assert stop_run(testbed)["bundles"]["held"] == 52
 
 
+@pytest.fixture
+def cut_power_between_records(testbed, customize_python):
+    """Return a function that leaves only the host of node c with its service record.
+
+    It returns the paused launcher. The clock of epoch 0 needs the file `start-clock`.
+    """
+
+    def cut_power(is_stopped, customization=""):
+        path = testbed.directory / "start-clock"
+        customize_python(DELAYED_CLOCK.format(path=str(path)) + customization)
+        testbed.expected_exception = "^FencedError"
+        contacts = both_ways("a", "b", 0, 10**6, 1e6, 0) + both_ways("b", "c", 0, 10**6, 1e6, 30)
+        contacts += both_ways("c", "d", 0, 10**6, 1e6, 5)
+        flows = [make_flow(*pair, count=466, size=2000, interval=3) for pair in ("ad", "db")]
+        write_files(testbed.directory / "scenario", format_scenario(make_scenario(contacts, flows)))
+        daemons = {name: testbed.start_daemon(name) for name in "xy"}
+        options = "--hosts", testbed.write_hosts_file(daemons.values()), "--fast-forward", "1000 s"
+        launcher = testbed.start_command(
+            "run", "scenario", "--out", "run", "--speed", 200, *options
+        )
+        wait_for_status(testbed.directory / "run", "running")
+        launcher.process.send_signal(signal.SIGSTOP)
+        layout = read_manifest(testbed.directory / "run").layout
+        assert layout.node_hosts[1] != layout.node_hosts[2]
+        (host,) = find_local_hosts(daemons[layout.get_host_name(layout.node_hosts[2])].directory)
+        for daemon in daemons.values():
+            daemon.cut_power()
+        write_record(host.state.served_path, layout.epoch)
+        if is_stopped:
+            host.state.stop_path.touch()
+        for name, daemon in daemons.items():
+            testbed.start_daemon(name, daemon.port)
+        wait_for_phase(host, PHASE_CLOSED if is_stopped else PHASE_RUNNING)
+        return launcher
+
+    return cut_power
+
+
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_power_loss_between_two_service_records(testbed, customize_python, is_stopped):
-    permission_path = testbed.directory / "start-clock"
-    customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
-    contacts = both_ways("a", "b", 0, 10**6, 1e6, 0) + both_ways("b", "c", 0, 10**6, 1e6, 30)
-    contacts += both_ways("c", "d", 0, 10**6, 1e6, 5)
-    flows = [make_flow(*pair, count=466, size=2000, interval=3) for pair in ("ad", "db")]
-    write_files(testbed.directory / "scenario", format_scenario(make_scenario(contacts, flows)))
-    daemons = {name: testbed.start_daemon(name) for name in "xy"}
-    options = "--hosts", testbed.write_hosts_file(daemons.values()), "--fast-forward", "1000 s"
-    launcher = testbed.start_command("run", "scenario", "--out", "run", "--speed", 200, *options)
+def test_power_loss_between_two_service_records(testbed, cut_power_between_records, is_stopped):
+    cut_power_between_records(is_stopped).kill()
     run_directory = testbed.directory / "run"
-    wait_for_status(run_directory, "running")
-    launcher.kill()
-    layout = read_manifest(run_directory).layout
-    assert layout.node_hosts[1] != layout.node_hosts[2]
-    (host,) = find_local_hosts(daemons[layout.get_host_name(layout.node_hosts[2])].directory)
-    for daemon in daemons.values():
-        daemon.cut_power()
-    write_record(host.state.served_path, layout.epoch)
-    if is_stopped:
-        host.state.stop_path.touch()
-    permission_path.touch()
-    for name, daemon in daemons.items():
-        testbed.start_daemon(name, daemon.port)
-    testbed.expected_exception = "^FencedError"
     launcher = testbed.start_command("resume", "run")
     if not is_stopped:
         wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 1100)
-        launcher.process.terminate()
+        testbed.run_command("stop", "run")
     launcher.wait_for_exit()
+    assert read_manifest(run_directory).layout.epoch == 1
     assert not any(node["unscripted_restarts"] for node in read_summary(run_directory)["nodes"])
+
+
+def test_recovered_node_sends_nothing_into_a_recomputed_fast_forward(
+    testbed, cut_power_between_records
+):
+    launcher = cut_power_between_records(False)
+    (testbed.directory / "start-clock").touch()
+    launcher.process.send_signal(signal.SIGCONT)
+    wait_for_status(testbed.directory / "run", "running", lambda status: status.plan_time_s > 1100)
+    launcher.process.terminate()
+    launcher.wait_for_exit()
+    assert not testbed.take_exceptions()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/partial-service-record.md")
+def test_live_launcher_completes_a_stop_between_two_service_records(cut_power_between_records):
+    launcher = cut_power_between_records(True, SHORT_CLOSE_TIMEOUT)
+    launcher.process.terminate()
+    launcher.process.send_signal(signal.SIGCONT)
+    launcher.wait_for_exit()
