@@ -5,10 +5,12 @@
   During an outage of the faster link, 3 of 25 arrived. 4ee862d delivered 23, because it detected the outage one timeout sooner
   ([link-health-ignores-segment-size.md](link-health-ignores-segment-size.md)); with longer flows, it delivered as few as 5 of 100.
 - **Cause:** The [skip of late bundles](saturated-link-sends-late-bundles.md) used the highest rate of all links, even of closed, failed or forbidden ones.
-- **Fix:** It uses the earliest end of transmission over the permitted links, including the wait for a contact. A failed link does not count while a working one is open.
-  The three cases deliver 126, 126 and 18.
-- **Comparison:** Of 1,337 plans, most with parallel links, 37 are clearly better than before and 2 worse. Each of those loses one of 10 bundles around an outage; they were not traced. No audit failed.
-- **Cost:** While only the failed link could deliver a queue's bundles in time, the queue is replanned every second, and bulk waits if they are expedited.
-  For each bundle, that lasts less than its airtime on the working link. Two short lists are built for each range that a link examines. Speed was not measured.
-- **Not undone:** The later detection of an outage still costs 3 to 5 of 25 bundles in 3 of 508 plans. Undoing it, before this fix, made 5 of 830 plans better and 4 worse.
+- **Fix:** It uses the earliest end of transmission over the permitted links, including the wait for a contact. The two plans with a closed link deliver 126.
+  Of 2,090 plans, 20 are clearly better than before and 1 is worse.
+- **Failed attempt:** Ignoring a failed link while a working one is open (14506ca) delivered 18 of the 25. But skipped bundles count as no traffic, so the link was not
+  tried again: 0 of 20 arrived in its next pass instead of 19, and 57 of 367 plans with a lost pass were worse (`links12-lost-pass-wastes-next-pass` and
+  `links12-late-skip-delays-link-recovery`, by an independent tester). It was undone. Not tried: counting skipped bundles as traffic for the link's pings.
+- **Open:** The case with an outage. `test_failed_faster_link_makes_no_late_bundle_timely` is an expected failure.
+- **Cost:** One short list is built for each range that a link examines. Speed was not measured.
+- **Not undone:** The later detection of an outage. Undoing it, before this fix, made 5 of 830 plans better and 4 worse.
 - **Test:** `tests/protocol/test_saturated_links.py`.

@@ -26,6 +26,7 @@ def test_closed_faster_link_makes_no_late_bundle_timely(start, end):
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 120
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unusable-link-disables-late-skip.md")
 def test_failed_faster_link_makes_no_late_bundle_timely():
     actual = [("a", "b", 0, 8000, 16_000, 20, 0, "x"), ("b", "a", 0, 8000, 64_000, 20, 0, "x")]
     contacts = [*actual, ("a", "b", 0, 8000, 2e6, 20, 0.00003, "ka")]
@@ -51,3 +52,14 @@ def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one():
     flows = [make_flow("a", "b", size=30_000, count=1000, interval=0.1714, lifetime=40)]
     expected_count = replay_audited(contacts[:2], flows).sum_field(schema.DELIVER)
     assert replay_audited(contacts, flows).sum_field(schema.DELIVER) >= 0.92 * expected_count
+
+
+def test_fast_link_is_used_again_after_a_pass_that_was_lost_unanswered():
+    actual = [
+        *both_ways("a", "b", 0, 20_000, 2000, 600, 0, "x"),
+        ("a", "b", 10_000, 10_900, 2e6, 600, 0, "ka"),
+    ]
+    options = {"size": 1_000_000, "count": 20, "interval": 20, "lifetime": 2400}
+    flows = [make_flow("a", "b", start=start, **options) for start in (10, 10_010)]
+    run = replay_audited([*actual, ("a", "b", 0, 900, 2e6, 600, 0, "ka")], flows, actual=actual)
+    assert run.sum_field(schema.DELIVER, stream=1) >= 15

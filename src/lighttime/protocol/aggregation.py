@@ -135,12 +135,8 @@ class Aggregator:
         return self._span.parameters.get_block_size(schedule.rate, schedule.loss, can_repair)
 
     def _list_usable_radios(self, heap: AssignmentHeap) -> list[Radio]:
-        """Return the radios that `heap` permits, without failed ones while another is open."""
-        links = [link for link in self._span.transmitters if link.type_bit & heap.link_mask]
-        for other in links:
-            if not other.get_failure_time() and other.can_finish(self._context.now, 0):
-                return [link.radio for link in links if not link.get_failure_time()]
-        return [link.radio for link in links]
+        """Return the radios that `heap` permits. A failed link counts, or it gets no traffic."""
+        return [link.radio for link in self._span.transmitters if link.type_bit & heap.link_mask]
 
     def _find_next(self, heap: AssignmentHeap) -> tuple[Assignment, BundleRange] | None:
         """Return the most urgent range that is alive, and not known to lack credit."""
