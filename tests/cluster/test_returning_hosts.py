@@ -318,6 +318,7 @@ def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_
 def test_run_continues_after_a_launcher_of_an_earlier_release_rewrote_its_manifest(cluster):
     cluster.start_run("ab")
     cluster.move_run("a")
+    cluster.submit_bundle("second")  # the state `running` precedes the start of the clock
     cluster.launcher.kill()
     path = cluster.run_directory / "run.json"
     record = json.loads(path.read_text())
@@ -328,6 +329,7 @@ def test_run_continues_after_a_launcher_of_an_earlier_release_rewrote_its_manife
     cluster.move_run("ab")
     layout = read_manifest(cluster.run_directory).layout
     assert layout.required_epoch == 1
+    cluster.submit_bundle("third")
     cluster.launcher.kill()
     record = json.loads(path.read_text())
     del record["layout"]["has_identities"]
