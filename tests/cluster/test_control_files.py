@@ -6,8 +6,6 @@ from lighttime.cluster.manifest import read_manifest
 from tests.support.cluster import read_summary, wait_until
 from tests.support.live_run import LiveRun, make_chain_scenario
 
-pytestmark = pytest.mark.xfail(strict=True, reason="control files do not wait for disk space")
-
 # Each process fails once to create or replace each of the files.
 BRIEFLY_FULL_DISK = """
 import collections, errno, os, re, sys
@@ -80,7 +78,6 @@ def test_run_names_a_disk_that_stays_full_and_resumes(testbed, fill_disk, host_n
     if name == "collector.json":
         run.wait_for_nodes("rover")
         run.command.process.terminate()
-    run.command.process.wait(20)
     assert "the disk at /" in run.command.wait_for_exit(1)
     marker_path.unlink()
     testbed.run_command("stop", "run")

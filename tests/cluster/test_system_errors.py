@@ -11,8 +11,8 @@ import pytest
 
 from lighttime.analysis.audit.evidence_file import EvidenceWriter
 from lighttime.analysis.audit.run_directory import StoreExporter
+from lighttime.cluster import errors
 from lighttime.cluster.launch import launcher
-from lighttime.cluster.local import results
 from lighttime.emulator.capture.pcap_file import CaptureFile
 from lighttime.store import file_io
 from tests.support.cluster import TIMEOUT_S, find_local_hosts, read_summary, wait_for_status
@@ -138,7 +138,7 @@ def test_capture_waits_for_disk_space(tmp_path, monkeypatch):
 def test_export_and_audit_wait_for_disk_space(
     testbed, scenario_directory, expected_digest, monkeypatch, capsys
 ):
-    monkeypatch.setattr(results, "_DISK_FULL_RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr(errors, "_DISK_FULL_RETRY_INTERVAL_S", 0)
     directory = testbed.directory / "run"
     with monkeypatch.context() as patch:
         patch.setattr(file_io, "DISK_FULL_TIMEOUT_SECONDS", 0)

@@ -1,13 +1,16 @@
 """`RUN/run.json`: the durable decisions about a run, shared by all its launchers."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final, Literal
 
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.errors import RunError as RunError
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Layout, Origin
@@ -15,10 +18,6 @@ from lighttime.plan.directory_pin import pin_directory
 from lighttime.plan.errors import InputError
 
 MANIFEST_NAME: Final = "run.json"
-
-
-class RunError(RuntimeError):
-    """The run cannot continue. Its stores are kept, so it can be resumed after a repair."""
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -75,7 +74,21 @@ def open_run(run_directory: Path, run_id: str | None) -> Iterator[tuple[Path, Ma
 def update_manifest(
     run_directory: Path, epoch: int | None = None, run_id: str | None = None, **changes: object
 ) -> Manifest:
-    """Apply `changes`, unless `epoch` is given and has been superseded."""
+    """Apply `changes`, unless `epoch` is given and has been superseded. Wait for disk space."""
+    return retry_on_full_disk(
+        run_directory, partial(_apply_changes, run_directory, epoch, run_id, changes)
+    )
+
+
+def record_run_failure(run_directory: Path, layout: Layout, reason: str) -> None:
+    """Make one attempt, because a disk that has stayed full may be `reason`."""
+    with suppress(OSError):
+        _apply_changes(run_directory, layout.epoch, layout.run_id, {"failure": reason})
+
+
+def _apply_changes(
+    run_directory: Path, epoch: int | None, run_id: str | None, changes: dict[str, object]
+) -> Manifest:
     with (
         pin_directory(run_directory) as directory,
         hold_file_lock(get_lock_path(directory, "manifest")),

@@ -42,8 +42,9 @@ def describe_disk(fd: int) -> str:
 
 
 def _describe_path_disk(path: Path) -> str:
-    mount_point = next(parent for parent in path.parents if parent.is_mount())
-    disk = os.statvfs(next(parent for parent in path.parents if parent.exists()))
+    paths = (path, *path.parents)
+    mount_point = next(filter(Path.is_mount, paths))
+    disk = os.statvfs(next(filter(Path.exists, paths)))
     free_size = describe_size(disk.f_bavail * disk.f_frsize)
     return f"the disk at {mount_point} on host {os.uname().nodename} ({free_size} free for {path})"
 

@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Self, TypeVar
 
+from lighttime.cluster.errors import DiskFullTimeoutError
 from lighttime.cluster.host import Host, HostStatus
-from lighttime.cluster.local.host_state import NodeStatus
+from lighttime.cluster.local.host_state import NodeStatus, compute_initial_elapsed_time
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest, RunError
 from lighttime.cluster.placement.layout import Layout
@@ -85,6 +86,8 @@ class Deployment:
             retry_log = self._retry_logs.setdefault(request, RetryLog(request))
             try:
                 operation(index, host)
+            except DiskFullTimeoutError:
+                raise
             except (OSError, RunError) as error:
                 retry_log.record_failure(error)
             else:
@@ -152,7 +155,7 @@ class Deployment:
             or not self._record_service(current)
         ):
             return
-        initial_time = int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)
+        initial_time = compute_initial_elapsed_time(nodes, speed)
 
         def set_elapsed_time(index: int, host: Host) -> None:
             if index in outdated:

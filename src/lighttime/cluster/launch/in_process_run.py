@@ -6,12 +6,12 @@ from pathlib import Path
 from threading import Event
 from typing import Final
 
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.interrupts import defer_interrupts
 from lighttime.cluster.launch.monitor import StatusCallback
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState, NodeStatus
-from lighttime.cluster.local.results import retry_on_full_disk
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.emulator.capture.recorder import capture_simulation
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING

@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,6 +18,7 @@ from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.analysis.summary import Summary
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
 from lighttime.cluster.launch import provisioning
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
@@ -34,7 +35,7 @@ from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine
-from lighttime.cluster.local.results import describe_result_damage, retry_on_full_disk
+from lighttime.cluster.local.results import describe_result_damage
 from lighttime.cluster.manifest import (
     MANIFEST_NAME,
     Manifest,
@@ -132,10 +133,23 @@ class Launcher:
 
     def stop_run(self) -> None:
         """End the run at its current plan time."""
-        if not self._read_manifest().closed_nodes:
-            update_manifest(self.run_directory, run_id=self._run_id, is_stopping=True)
         self._stop_requested.set()
+        if not self._read_manifest().closed_nodes:
+            with self._report_unrecorded_stop():
+                update_manifest(self.run_directory, run_id=self._run_id, is_stopping=True)
         self._attach_to_run(None)
+
+    @contextlib.contextmanager
+    def _report_unrecorded_stop(self) -> Iterator[None]:
+        """`resume` continues a run whose stop is not in `run.json`, so the error must say that."""
+        try:
+            yield
+        except DiskFullTimeoutError as error:
+            if self._stop_requested.is_set() and not self._read_manifest().is_stopping:
+                raise RunError(
+                    f"{error}; the stop is not recorded, so use `lighttime stop` to end it"
+                ) from error
+            raise
 
     def _read_manifest(self) -> Manifest:
         manifest = read_manifest(self.run_directory, self._run_id)
@@ -209,7 +223,7 @@ class Launcher:
     ) -> None:
         monitor = None
         directory, manifest = resources.enter_context(open_run(self.run_directory, self._run_id))
-        with request_stop_on_signal(self._stop_requested):
+        with request_stop_on_signal(self._stop_requested), self._report_unrecorded_stop():
             if manifest.in_process:
                 self._simulate_run(directory)
             elif not manifest.is_audited:
@@ -223,7 +237,8 @@ class Launcher:
         frame_directory = HostState(directory, manifest.layout.run_id).frame_directory
         with ThreadPoolExecutor(1) as executor:  # deleting a week's frame logs takes seconds
             executor.submit(shutil.rmtree, frame_directory, ignore_errors=True)
-            write_record(directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True))
+            path, endpoints = directory / ENDPOINTS_FILE_NAME, Endpoints(has_ended=True)
+            retry_on_full_disk(directory, partial(write_record, path, endpoints))
             are_stores_unneeded = self._audit_run(directory)
         if are_stores_unneeded and monitor is not None:
             monitor.deployment.remove_run()

@@ -1,6 +1,5 @@
 """Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
 
-import contextlib
 import secrets
 import time
 from collections.abc import Callable
@@ -10,27 +9,27 @@ from typing import Final
 
 from lighttime.client.endpoints import ACKNOWLEDGED_DIRECTORY_NAME, UNKNOWN_MARKER_NAME
 from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
-from lighttime.cluster.local.results import describe_result_damage, retry_on_full_disk
+from lighttime.cluster.local.results import describe_result_damage
 from lighttime.cluster.manifest import (
-    MANIFEST_NAME,
     Manifest,
     RunError,
     get_lock_path,
     open_run,
     read_manifest,
+    record_run_failure,
     update_manifest,
 )
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
-from lighttime.store.errors import DiskFullError
-from lighttime.store.file_io import create_directory, create_entry
+from lighttime.store.file_io import create_directory
 from lighttime.transport.retry_log import RetryLog
 
 STOP_TIMEOUT_S: Final = 20.0  # how long a requested stop waits for a silent host
@@ -85,13 +84,8 @@ class Monitor:
                 time.sleep(delay + _POLL_INTERVAL_PER_NODE_S * len(layout.node_names))
         except (RunError, KeyboardInterrupt) as error:
             self._kill_nodes()
-            with contextlib.suppress(OSError):  # a full disk must not replace `error`
-                update_manifest(
-                    self._run_directory,
-                    self.deployment.layout.epoch,
-                    self._run_id,
-                    failure=str(error) or "the run was aborted before its nodes had closed",
-                )
+            reason = str(error) or "the run was aborted before its nodes had closed"
+            record_run_failure(self._run_directory, self.deployment.layout, reason)
             raise
         self._kill_nodes()
 
@@ -154,13 +148,7 @@ class Monitor:
             changes["has_finished"] = phase >= PHASE_FINISHED and manifest.layout.speed is None
         if not changes:
             return manifest
-        try:
-            return create_entry(
-                self._run_directory / MANIFEST_NAME,
-                lambda path: update_manifest(path.parent, None, self._run_id, **changes),
-            )
-        except DiskFullError as error:
-            raise RunError(str(error)) from error
+        return update_manifest(self._run_directory, None, self._run_id, **changes)
 
     def _direct_hosts(self, manifest: Manifest, statuses: list[HostStatus]) -> None:
         def direct_host(index: int, host: Host) -> None:

@@ -9,6 +9,7 @@ import msgspec
 
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
 from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.launch.preflight import PreflightResult, ResourceModel, check_resources
@@ -276,7 +277,7 @@ def deploy_run(
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
         deployment.map_hosts(install_assignment)
         update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
-        _write_endpoints(directory, manifest)
+        retry_on_full_disk(directory, lambda: _write_endpoints(directory, manifest))
         deployment.map_hosts(lambda _, host: host.start_nodes())
     except OSError as error:
         raise RunError(f"cannot start the nodes: {error}") from error

@@ -51,6 +51,11 @@ class NodeStatus(msgspec.Struct, array_like=True):
     creation_time: int = 0  # the latest of the bundles that the node recovered
 
 
+def compute_initial_elapsed_time(nodes: list[NodeStatus], speed: float) -> int:
+    """Return the wall nanoseconds at which the clock of a paced run starts or continues."""
+    return int(max(max(node.plan_time, node.creation_time) for node in nodes) / speed)
+
+
 class StatusTable:
     """The status rows of all nodes, in a file that the host's processes map."""
 

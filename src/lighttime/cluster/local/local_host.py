@@ -6,12 +6,14 @@ import signal
 import subprocess
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import adopt_replicas, read_inventory
@@ -118,37 +120,40 @@ class LocalHost:
         return collect_stacks(self.state)
 
     def install_assignment(self, assignment: Assignment) -> None:
-        state = self.state
         with self.lock:
-            installed = state.read_assignment()
-            if installed == assignment:
-                return
-            if installed is not None and installed.layout.epoch >= assignment.layout.epoch:
-                raise RunError(
-                    f"{state.directory} already belongs to host {installed.host} in epoch "
-                    f"{installed.layout.epoch} of the run"
-                )
-            self.kill_nodes(assignment.layout.epoch)
-            if installed is not None:
-                adopt_replicas(state, installed)
-                if state.served_path.exists():  # if damaged, it stands for `installed`
-                    write_record(state.served_path, state.read_served_epoch())
-            progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
-            state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
-            state.write_snapshot(progress)
-            state.failure_path.unlink(missing_ok=True)
-            for directory in (state.control_directory, state.log_directory):
-                directory.mkdir(exist_ok=True)
-            sync_tree(state.input_directory)
-            sync_path(state.directory / "..")
-            write_record(state.assignment_path, assignment)
+            retry_on_full_disk(self.state.directory, partial(self._write_assignment, assignment))
+
+    def _write_assignment(self, assignment: Assignment) -> None:
+        state = self.state
+        installed = state.read_assignment()
+        if installed == assignment:
+            return
+        if installed is not None and installed.layout.epoch >= assignment.layout.epoch:
+            raise RunError(
+                f"{state.directory} already belongs to host {installed.host} in epoch "
+                f"{installed.layout.epoch} of the run"
+            )
+        self.kill_nodes(assignment.layout.epoch)
+        if installed is not None:
+            adopt_replicas(state, installed)
+            if state.served_path.exists():  # if damaged, it stands for `installed`
+                write_record(state.served_path, state.read_served_epoch())
+        progress = state.restore_progress(map(NodeStatus, assignment.get_nodes()))
+        state.snapshot_path.unlink(missing_ok=True)  # a full disk must leave no closed phase
+        state.write_snapshot(progress)
+        state.failure_path.unlink(missing_ok=True)
+        for directory in (state.control_directory, state.log_directory):
+            directory.mkdir(exist_ok=True)
+        sync_tree(state.input_directory)
+        sync_path(state.directory / "..")
+        write_record(state.assignment_path, assignment)
 
     def start_nodes(self, *, reopen: bool = False) -> None:
         with self.lock:
             status = self.get_status()
             if not status.is_active:
                 if {node.phase for node in status.nodes} != {PHASE_CLOSED}:
-                    write_record(self.state.active_path, True)
+                    self._activate_run()
                 elif reopen:
                     self.reopen_nodes()
             self.kill_other_release()
@@ -185,7 +190,8 @@ class LocalHost:
                     pipe.write(msgspec.msgpack.encode(request))
 
     def record_service(self, epoch: int) -> None:
-        self._write_served_epoch(epoch, PHASE_RUNNING)
+        write_epoch = partial(self._write_served_epoch, epoch, PHASE_RUNNING)
+        retry_on_full_disk(self.state.directory, write_epoch)
 
     def _write_served_epoch(self, epoch: int, min_phase: int) -> None:
         state = self.state
@@ -220,20 +226,24 @@ class LocalHost:
                 return
             self._write_served_epoch(epoch, PHASE_STARTING)
             nodes = assignment.get_nodes()
-            for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete on every host
-                table.get_row(node)[STATUS_WALL_ORIGIN] = origin
+            with hold_file_lock(state.startup_lock_path):  # another process may have set it since
+                origin = min(origin, table.get_row(0)[STATUS_WALL_ORIGIN] or origin)
+                for node in (*reversed(nodes), 0):  # row 0 marks the origin as complete
+                    table.get_row(node)[STATUS_WALL_ORIGIN] = origin
             for node in nodes:
                 if table.get_row(node)[STATUS_PHASE] != PHASE_STARTING:
                     state.get_node_lock(node).signal_holder(signal.SIGUSR1)
 
     def stop_nodes(self, *, has_finished: bool) -> None:
         if has_finished:
-            self.state.finished_path.touch()
-            sync_path(self.state.control_directory)
-        self.state.stop_path.touch()
-        sync_path(self.state.control_directory)
+            self._create_marker(self.state.finished_path)
+        self._create_marker(self.state.stop_path)
         for signal_number in (signal.SIGCONT, signal.SIGUSR1):
             self.state.supervisor_lock.signal_holder(signal_number)
+
+    def _create_marker(self, path: Path) -> None:
+        retry_on_full_disk(self.state.directory, path.touch)
+        sync_path(path.parent)
 
     def kill_nodes(self, epoch: int) -> None:
         with self.lock:
@@ -262,7 +272,12 @@ class LocalHost:
             self.state.write_snapshot(
                 [msgspec.structs.replace(status, phase=PHASE_STARTING) for status in statuses]
             )
-            write_record(self.state.active_path, True)
+            self._activate_run()
+
+    def _activate_run(self) -> None:
+        """The caller holds `lock` during the wait, so that a later `kill_nodes` takes effect."""
+        state = self.state
+        retry_on_full_disk(state.directory, partial(write_record, state.active_path, True))
 
     def follow_stores(self, run_directory: Path) -> None:
         """Begin the work of `collect_results` while the nodes run."""

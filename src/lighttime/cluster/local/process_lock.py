@@ -11,11 +11,17 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
+from lighttime.cluster.errors import retry_on_full_disk
+
 _FLOCK: Final = struct.Struct("hhqqi4x")  # struct flock: type, whence, start, length, pid
 _POLL_INTERVAL_S: Final = 0.005
 _SUPERVISOR_MODULE_NAME: Final = (
     b"lighttime.cluster.local.supervisor"  # its forks keep its arguments
 )
+
+
+def _open_lock_file(path: Path, mode: int) -> int:
+    return retry_on_full_disk(path.parent, lambda: os.open(path, os.O_RDWR | os.O_CREAT, mode))
 
 
 class ProcessLock:
@@ -31,7 +37,7 @@ class ProcessLock:
 
     def acquire(self) -> bool:
         """Lock until the calling process group exits; return False if the lock is held."""
-        descriptor = os.open(self.path, os.O_RDWR | os.O_CREAT, 0o600)
+        descriptor = _open_lock_file(self.path, 0o600)
         request = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, os.getpgrp(), 0)
         try:
             fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, request)
@@ -116,7 +122,7 @@ def is_process_paused(pid: int | None) -> bool:
 @contextlib.contextmanager
 def hold_file_lock(path: Path, *, shared: bool = False) -> Iterator[None]:
     """Wait for a lock on `path`, and hold it for the duration of the block."""
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+    descriptor = _open_lock_file(path, 0o644)
     try:
         request = _FLOCK.pack(fcntl.F_RDLCK if shared else fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0)
         fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, request)

@@ -1,45 +1,14 @@
 """Exports the ledgers of one host's closed stores, and a remote host's client bundles."""
 
-import errno
-import os
-import time
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Final, TypeVar
 
 from lighttime.analysis.audit.run_directory import StoreExporter, describe_ledger_damage
 from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.errors import RunError, retry_on_full_disk
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.layout import Assignment, Layout
-from lighttime.store import file_io
 from lighttime.store.errors import CorruptStoreError, StoreError
-
-ResultT = TypeVar("ResultT")
-
-_DISK_FULL_RETRY_INTERVAL_S: Final = 0.5
-
-
-def retry_on_full_disk(directory: Path, operation: Callable[[], ResultT]) -> ResultT:
-    """Return `operation()`, which writes below `directory`; if the disk stays full, name it.
-
-    Unlike `file_io.wait_for_space`, this has a deadline, because one attempt can take minutes.
-    """
-    deadline = None
-    while True:
-        try:
-            return operation()
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
-            deadline = deadline or time.monotonic() + file_io.DISK_FULL_TIMEOUT_SECONDS
-            if time.monotonic() >= deadline:
-                descriptor = os.open(directory, os.O_RDONLY)
-                disk = file_io.describe_disk(descriptor)
-                os.close(descriptor)
-                raise RunError(f"{disk} is full; free some space and resume the run") from error
-        time.sleep(_DISK_FULL_RETRY_INTERVAL_S)
 
 
 def _require_assignment(state: HostState) -> Assignment:

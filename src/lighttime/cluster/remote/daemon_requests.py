@@ -13,6 +13,7 @@ from typing import Final
 import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
+from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
 from lighttime.cluster.local.inventory import read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -54,7 +55,8 @@ class _Session:
             value = future.result()
         except (OSError, InputError, RunError) as error:
             error_text = str(error) or repr(error)
-        reply = messages.Reply(msgspec.Raw(msgspec.msgpack.encode(value)), error_text)
+        is_disk_full = isinstance(future.exception(), DiskFullTimeoutError)
+        reply = messages.Reply(msgspec.Raw(msgspec.msgpack.encode(value)), error_text, is_disk_full)
         self.connection.send(msgspec.msgpack.encode(reply))
         return not error_text
 
@@ -190,13 +192,13 @@ class RequestServer:
             check_stores_exist(state)
             if isinstance(request, messages.CollectHeldBundles):
                 return list_held_files(state, request.nodes)
-            return list_result_files(state)
+            return retry_on_full_disk(state.directory, partial(list_result_files, state))
 
     def _claim_mailboxes(self, host: LocalHost, collector_id: str) -> bool:
         path = host.state.control_directory / "collector.json"
         with hold_file_lock(host.state.control_directory / EXPORT_LOCK_NAME):
             if not path.exists():
-                write_record(path, collector_id)
+                retry_on_full_disk(path.parent, partial(write_record, path, collector_id))
             return read_record(path, str) == collector_id != messages.LATE_COLLECTOR_ID
 
     def _remove_run(self, host: LocalHost) -> None:

@@ -170,6 +170,7 @@ AnyRequest = (
 class Reply(msgspec.Struct, frozen=True):
     value: msgspec.Raw
     error: str = ""
+    is_disk_full: bool = False  # `error` is that of a `DiskFullTimeoutError`
 
 
 class _FileTrailer(msgspec.Struct, frozen=True, array_like=True):

@@ -9,6 +9,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.cluster.errors import DiskFullTimeoutError
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.inventory import ReplicaVersion
@@ -64,7 +65,8 @@ class DaemonClient:
                 pass
             reply = msgspec.msgpack.decode(message, type=messages.Reply)
         if reply.error:
-            raise RunError(f"host {self.entry.name}: {reply.error}")
+            error_type = DiskFullTimeoutError if reply.is_disk_full else RunError
+            raise error_type(f"host {self.entry.name}: {reply.error}")
         return reply.value
 
     def download_files(self, directory: Path, subdirectories: tuple[str, ...] = ()) -> None:
