@@ -6,8 +6,6 @@ from lighttime.client import Client
 from tests.support.cluster import find_local_hosts, wait_for_status
 from tests.support.live_run import LiveRun, make_chain_scenario
 
-pytestmark = pytest.mark.xfail(strict=True, reason="only a launcher starts the clock")
-
 LAUNCHER_WITHOUT_CLOCK = """
 from lighttime.cluster.launch.deployment import Deployment
 Deployment.synchronize_pace = lambda *arguments, **options: None

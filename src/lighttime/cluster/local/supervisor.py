@@ -22,11 +22,19 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from lighttime.cluster.local.host_state import STATUS_ERROR_COUNT, HostState, StatusTable
+from lighttime.cluster.errors import DiskFullTimeoutError, RunError
+from lighttime.cluster.local.host_state import (
+    STATUS_ERROR_COUNT,
+    HostState,
+    StatusTable,
+    compute_initial_elapsed_time,
+)
+from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.parallel_fork import fork_processes
 from lighttime.cluster.local.process_lock import (
     ProcessLock,
     hold_file_lock,
+    is_file_locked,
     is_process_alive,
     kill_holders,
 )
@@ -34,16 +42,19 @@ from lighttime.cluster.local.resources import raise_soft_limits
 from lighttime.cluster.local.services import HostServices
 from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.local.subprocesses import SupervisorRequest
+from lighttime.cluster.manifest import get_lock_path
 from lighttime.cluster.placement.layout import Assignment
 from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
+    PHASE_RUNNING,
     PHASE_STARTING,
     STATUS_PHASE,
     STATUS_PID,
     STATUS_PROGRESS_TIME,
     STATUS_STEP_COUNT,
     STATUS_STOP,
+    STATUS_WALL_ORIGIN,
     STATUS_WIDTH,
 )
 from lighttime.emulator.ledger_prefix import LedgerMismatchError
@@ -166,6 +177,7 @@ class Supervisor:
                 self._fork_children(list(filter(self._prepare_restart, absent)))
                 if self._has_run_reached(PHASE_CLOSED):
                     break
+                self._start_clock()
                 if time.monotonic() >= snapshot_time:
                     snapshot_time = time.monotonic() + _SNAPSHOT_INTERVAL_S
                     self._write_snapshot()
@@ -198,6 +210,26 @@ class Supervisor:
 
     def _have_nodes_reached(self, phase: int) -> bool:
         return all(node.row[STATUS_PHASE] >= phase for node in self._nodes)
+
+    def _start_clock(self) -> None:
+        """On one machine, do that part of `Deployment.synchronize_pace` if no launcher does."""
+        state, layout = self._state, self._layout
+        if (
+            layout.speed is None
+            or self._table.get_row(0)[STATUS_WALL_ORIGIN]
+            or not self._has_run_reached(PHASE_RUNNING)
+            or is_file_locked(get_lock_path(state.directory, "launcher"))
+        ):
+            return
+        host = LocalHost(state.directory, state.run_id)
+        elapsed_time = compute_initial_elapsed_time(host.get_status().nodes, layout.speed)
+        try:
+            host.record_service(layout.epoch)
+            host.set_elapsed_time(layout.epoch, elapsed_time)
+        except DiskFullTimeoutError as error:
+            state.record_failure(str(error))
+        except RunError as error:  # a node has died, or the run has been deactivated
+            _logger.info("the clock has not started: %s", error)
 
     def _is_stop_due(self) -> bool:
         if not self._state.stop_path.exists():
