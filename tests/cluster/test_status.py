@@ -27,10 +27,10 @@ HOSTS = [HostEntry("127.0.0.1", name=name) for name in "ab"]
 LAYOUT = Layout("0" * 16, ["rover", "station"], [0, 1], hosts=HOSTS, mirror_hosts=[1, 0])
 MANIFEST = Manifest(LAYOUT, HOUR, "real", has_started=True)
 LOCK_HOLDER = """
-import signal, sys
+import pathlib, signal, sys
 from lighttime.cluster.local.process_lock import ProcessLock
 signal.signal(signal.SIGUSR1, signal.SIG_IGN)
-print(all(ProcessLock(path).acquire() for path in sys.argv[1:]), flush=True)
+print(all(ProcessLock(pathlib.Path(path)).acquire() for path in sys.argv[1:]), flush=True)
 sys.stdin.read()
 """
 
