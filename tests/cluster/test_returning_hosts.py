@@ -139,6 +139,15 @@ def cluster(testbed):
     return Cluster(testbed)
 
 
+def is_rejoined(daemon):
+    (host,) = find_local_hosts(daemon.directory)
+    wait_until(
+        lambda: (status := host.get_status()).has_supervisor or not status.is_active,
+        "the daemon has decided",
+    )
+    return host.get_status().is_active
+
+
 def test_nodes_do_not_move_back_to_an_outdated_store(cluster):
     cluster.start_run("ab")
     cluster.daemons["a"].cut_power()
@@ -191,6 +200,20 @@ def test_disk_of_an_earlier_epoch_starts_no_node(cluster):
     cluster.replace_disk("a", snapshot)
     (host,) = find_local_hosts(cluster.daemons["a"].directory)
     wait_until(lambda: not host.get_status().is_active, "the outdated host is inactive")
+    cluster.check_bundles()
+
+
+@pytest.mark.xfail(strict=True, reason="a sole host cannot tell a backup from a reboot")
+def test_restored_sole_host_starts_no_node_after_another_has_joined(cluster):
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    backup = cluster.copy_disk("a", "backup")
+    cluster.start_daemons("c")
+    cluster.move_run("ac")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.replace_disk("a", backup)
+    assert not is_rejoined(cluster.daemons["a"])
     cluster.check_bundles()
 
 
@@ -281,12 +304,7 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
         path.write_text(json.dumps(record))
     shutil.rmtree(tmp_path / "b")
     cluster.daemons["a"] = cluster.testbed.start_daemon("a", ports["a"])
-    (host,) = find_local_hosts(tmp_path / "a")
-    wait_until(
-        lambda: (status := host.get_status()).has_supervisor or not status.is_active,
-        "the daemon has decided",
-    )
-    assert not host.get_status().is_active
+    assert not is_rejoined(cluster.daemons["a"])
     cluster.move_run("a")
     cluster.submit_bundle("late")
     cluster.launcher.kill()
@@ -294,6 +312,36 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
     cluster.start_daemons("a")
     wait_for_status(cluster.run_directory, "running")
     cluster.check_bundles()
+
+
+@pytest.mark.xfail(strict=True, reason="the stop marker of a host with only mirrors counts")
+@pytest.mark.parametrize("release", RELEASES)
+def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, tmp_path, release):
+    ports = cluster.unpack_run(f"{release}-paced")
+    # Gather the stores on host a and the mirrors on host b.
+    (node_directory,), (mirror_directory,) = (tmp_path.glob(f"{name}/runs/*") for name in "ab")
+    (mirror_directory / "nodes/earth").rename(node_directory / "nodes/earth")
+    (node_directory / "mirrors/1").rename(mirror_directory / "mirrors/1")
+    for path in tmp_path.glob("[ab]/runs/*/control/assignment.json"):
+        record = json.loads(path.read_text())
+        record["layout"].update(node_hosts=[0, 0], mirror_hosts=[1, 1])
+        path.write_text(json.dumps(record))
+    (mirror_directory / "control/stop").touch()
+    backup = shutil.copytree(tmp_path / "a", tmp_path / "backup")
+    for name, port in ports.items():
+        cluster.daemons[name] = cluster.testbed.start_daemon(name, port)
+    options = ("--run-id", node_directory.name, "--hosts", cluster.write_hosts_file("ab"))
+    marker_path = cluster.run_directory / "acknowledged/unknown"
+    shutil.rmtree(cluster.run_directory)
+    cluster.testbed.run_command("resume", "run", *options)
+    assert not marker_path.exists()
+
+    # The closed mirrors are now the only evidence of a collection.
+    shutil.rmtree(cluster.run_directory)
+    (mirror_directory / "control/collector.json").unlink()
+    cluster.replace_disk("a", backup)
+    cluster.testbed.run_command("resume", "run", *options)
+    assert marker_path.exists()
 
 
 def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_path):
