@@ -314,7 +314,6 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
     cluster.check_bundles()
 
 
-@pytest.mark.xfail(strict=True, reason="the stop marker of a host with only mirrors counts")
 @pytest.mark.parametrize("release", RELEASES)
 def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, tmp_path, release):
     ports = cluster.unpack_run(f"{release}-paced")
