@@ -9,9 +9,10 @@
 - **Fix:** `resume` begins a new epoch if the records of the hosts with nodes differ, and
   [decides for all](host-loss-at-fast-forward-end.md). A node that has left a fast-forward sends nothing before its end,
   which covers daemons that restart under a live launcher.
-- **Open:** A live launcher begins no epoch, so its stop in that state fails after 90 s. `resume` then completes it.
-  Expected to fail: `test_live_launcher_completes_a_stop_between_two_service_records`.
+  A live launcher's stop in that state failed after 90 s. Once the stop has stalled, it now begins an epoch as `resume`
+  does. The records also differ for an instant in every start, so it does not act earlier.
 - **Failed attempts:** None.
-- **Cost:** One more read per status request.
+- **Cost:** One more read per status request. Such a stop takes 5 s and a recomputation longer.
 - **Test:** `test_power_loss_between_two_service_records`,
-  `test_recovered_node_sends_nothing_into_a_recomputed_fast_forward`.
+  `test_recovered_node_sends_nothing_into_a_recomputed_fast_forward`,
+  `test_live_launcher_completes_a_stop_between_two_service_records`.

@@ -148,7 +148,6 @@ def test_recovered_node_sends_nothing_into_a_recomputed_fast_forward(
     assert not testbed.take_exceptions()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/partial-service-record.md")
 def test_live_launcher_completes_a_stop_between_two_service_records(cut_power_between_records):
     launcher = cut_power_between_records(True, SHORT_CLOSE_TIMEOUT)
     launcher.process.terminate()

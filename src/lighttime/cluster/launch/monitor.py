@@ -12,6 +12,7 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
+from lighttime.cluster.launch.provisioning import deploy_run, has_partial_service, renew_epoch
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -27,6 +28,7 @@ from lighttime.cluster.manifest import (
 )
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_CLOSED, PHASE_FINISHED, PHASE_RUNNING
+from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import sync_tree
 from lighttime.plan.units import format_count
 from lighttime.store.file_io import create_directory
@@ -121,6 +123,14 @@ class Monitor:
         self._direct_hosts(manifest, statuses)
         self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
+        if (
+            manifest.is_stopping
+            and self._is_stalled()
+            and all(status.epoch == layout.epoch for status in statuses)
+            and has_partial_service(layout, statuses)
+        ):
+            self._renew_epoch(directory)
+            return False
         self._report_status(manifest, statuses, is_inspected)
         self._check_close_timeout(nodes)
         if is_inspected and _are_nodes_closed(nodes):
@@ -192,6 +202,20 @@ class Monitor:
             latest = read_manifest(directory, self._run_id)
             if latest.layout.epoch == layout.epoch and not (latest.failure or latest.closed_nodes):
                 self.deployment.notify_hosts(reopen_host)
+
+    def _renew_epoch(self, directory: Path) -> None:
+        """Act as `resume`: recomputed nodes wait for frames that closed, paced ones never send."""
+        with hold_file_lock(get_lock_path(directory, "deployment")):
+            manifest = read_manifest(directory, self._run_id)
+            if manifest.layout.epoch != self.deployment.layout.epoch or manifest.failure:
+                return
+            try:
+                manifest = renew_epoch(directory, manifest, None)
+            except (OSError, InputError) as error:
+                raise RunError(f"cannot begin a new epoch to close the nodes: {error}") from error
+            self.deployment.close()
+            self.deployment = Deployment.open(self._host_directory, manifest)
+            deploy_run(self._run_directory, directory, manifest, self.deployment)
 
     def _record_progress(
         self, directory: Path, statuses: list[HostStatus], nodes: list[NodeStatus]

@@ -213,14 +213,18 @@ def _has_damaged_input(host: Host) -> bool:
     return isinstance(host, RemoteHost) and host.has_damaged_input()
 
 
+def has_partial_service(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Each host decides by its own record whether its nodes have left a fast-forward."""
+    names = set(map(layout.get_host_name, layout.node_hosts))
+    return len({status.has_served for status in statuses if status.host_name in names}) > 1
+
+
 def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
     if layout.lacks_witnesses() or any(status.failure for status in statuses):
         return False
     current = [status for status in statuses if status.epoch == layout.epoch]
     if len(current) == len(statuses):
-        # Each host decides by its own record whether its nodes have left a fast-forward.
-        names = set(map(layout.get_host_name, layout.node_hosts))
-        return len({status.has_served for status in statuses if status.host_name in names}) < 2
+        return not has_partial_service(layout, statuses)
     # A host of an unpaced run can lose its disk without the others restarting, if they still run.
     return (
         layout.speed is None
