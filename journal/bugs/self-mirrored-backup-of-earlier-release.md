@@ -8,7 +8,6 @@
   record no former ones.
 - **Fix:** With such a layout, the daemon waits for `resume`, whose run directory knows the current epoch. That `resume`
   begins a new epoch, after which the daemon rejoins by itself again.
-- **Remaining:** A sole host cannot know of hosts that joined after its backup, because that disk equals one after a
-  reboot. Storage rule 6 then keeps both histories and reports them.
+- **Remaining:** [Hosts that joined after the backup](restored-sole-host.md).
 - **Cost:** One `resume` after the upgrade of such a run.
 - **Test:** `tests/cluster/test_returning_hosts.py`, `test_self_mirrored_host_of_an_earlier_release_waits_for_resume`.

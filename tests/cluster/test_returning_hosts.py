@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from lighttime.client import Client
+from lighttime.cluster.local.process_lock import is_process_paused
 from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.archives import extract_archive
@@ -203,17 +204,48 @@ def test_disk_of_an_earlier_epoch_starts_no_node(cluster):
     cluster.check_bundles()
 
 
-@pytest.mark.xfail(strict=True, reason="a sole host cannot tell a backup from a reboot")
-def test_restored_sole_host_starts_no_node_after_another_has_joined(cluster):
+EQUALS_REBOOT = pytest.mark.xfail(strict=True, reason="journal/bugs/restored-sole-host.md")
+
+
+@pytest.mark.parametrize("is_disk_image", [False, pytest.param(True, marks=EQUALS_REBOOT)])
+def test_restored_sole_host_starts_no_node_after_another_has_joined(cluster, is_disk_image):
     cluster.start_run("ab")
     cluster.move_run("a")
     backup = cluster.copy_disk("a", "backup")
+    if is_disk_image:  # an image also preserves the ctime of each file
+        find_local_hosts(backup)[0].state.record_assignment_ctime()
     cluster.start_daemons("c")
     cluster.move_run("ac")
     cluster.submit_bundle("late")
     cluster.launcher.kill()
     cluster.replace_disk("a", backup)
     assert not is_rejoined(cluster.daemons["a"])
+    cluster.check_bundles()
+
+
+def test_resume_confirms_the_epoch_of_a_sole_host_that_is_restored_under_its_daemon(
+    cluster, tmp_path
+):
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    cluster.submit_bundle("second")
+    cluster.launcher.kill()
+    (directory,) = tmp_path.glob("a/runs/*")
+    backup = shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    daemon = cluster.daemons["a"].command.process
+    daemon.send_signal(signal.SIGSTOP)  # it stops watching a run whose directory is absent
+    wait_until(lambda: is_process_paused(daemon.pid), "the daemon is paused")
+    directory.rename(tmp_path / "original")
+    backup.rename(directory)
+    daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: not (directory / "control/active").exists(), "the copy is inactive")
+    cluster.start_resume("")
+    wait_for_status(cluster.run_directory, "running")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    cluster.start_daemons("a")
+    assert is_rejoined(cluster.daemons["a"])
     cluster.check_bundles()
 
 

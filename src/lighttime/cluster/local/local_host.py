@@ -122,6 +122,8 @@ class LocalHost:
     def install_assignment(self, assignment: Assignment) -> None:
         with self.lock:
             retry_on_full_disk(self.state.directory, partial(self._write_assignment, assignment))
+            if assignment.layout.is_self_mirrored() and self.state.may_be_restored():
+                retry_on_full_disk(self.state.directory, self.state.record_assignment_ctime)
 
     def _write_assignment(self, assignment: Assignment) -> None:
         state = self.state

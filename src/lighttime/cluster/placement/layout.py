@@ -60,9 +60,12 @@ class Layout(msgspec.Struct, frozen=True):
     def list_replica_hosts(self) -> list[int]:
         return sorted({*self.node_hosts, *self.mirror_hosts})
 
+    def is_self_mirrored(self) -> bool:
+        return len(self.hosts) == 1 and bool(self.mirror_hosts)
+
     def lacks_witnesses(self) -> bool:
         """Return whether its only host mirrors itself, and no former hosts were recorded."""
-        return len(self.hosts) == 1 and bool(self.mirror_hosts) and not self.has_identities
+        return self.is_self_mirrored() and not self.has_identities
 
     def get_previous_mirrors(self, node: int) -> list[int]:
         return self.previous_mirror_hosts[node] if self.previous_mirror_hosts else []

@@ -133,14 +133,14 @@ class RunRegistry:
 
     def _maintain_run(self, run_id: str) -> None:
         peer_check_time = 0.0
-        is_confirmed = False
+        confirmed_host = None  # `find_run` returns another object for a restored directory
         while self._is_active(run_id):
             try:
                 host = self.find_run(run_id)
                 assert host is not None
-                if not is_confirmed:
+                if host is not confirmed_host:
                     self._confirm_assignment(host)
-                    is_confirmed = True
+                    confirmed_host = host
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
@@ -172,13 +172,16 @@ class RunRegistry:
         if assignment is None or host.state.supervisor_lock.get_holder() is not None:
             return
         layout = assignment.layout
-        if layout.lacks_witnesses():
-            _logger.warning(
-                "run %s: no other host can confirm that epoch %d is current; waiting for `resume`",
-                *(layout.run_id, layout.epoch),
-            )
-            host.kill_nodes(layout.epoch)
-            return
+        with host.lock:  # a launcher may be installing the assignment
+            # Hosts that joined after the backup of a sole host are unknown to it.
+            if layout.is_self_mirrored() and host.state.may_be_restored():
+                _logger.warning(
+                    "run %s: no other host can confirm that epoch %d is current; waiting for "
+                    "`resume`",
+                    *(layout.run_id, layout.epoch),
+                )
+                host.kill_nodes(layout.epoch)
+                return
         known = msgspec.structs.replace(layout, hosts=[*layout.hosts, *layout.former_hosts])
         with contextlib.closing(Deployment.connect(known, self._key)) as deployment:
             statuses = deployment.poll_hosts()
