@@ -75,16 +75,45 @@ An independent tester of the fixes after 4ee862d, answers part, found both.
 - **Cost:** The diagnosis reads the STORE records of the next hops of a node that had a fault.
 - **Test:** `tests/report/test_downtime_causes.py`.
 
+## Volume rules named causes that a replay contradicts
+
+The measurements above found three of these, and an independent tester of 6baf42f the second.
+
+- **Symptom:** A downtime was named although a full relay or another hop loses as much without it. A
+  sender's downtime of 5 s before a full relay cost nothing, but was blamed for 260 kB. Capacity was
+  blamed for the 240 kB that a restart of 1 s cost, and for the backlog of segment loss that had ended.
+- **Cause:** The rules count the volume of one hop. What a fault costs also depends on storage, on later
+  hops and on the protocol's state.
+- **Fix:** `fault_replays.py` replays the run with one more downtime or lossy hop removed each time.
+  `tested_causes.py` names a fault for as many bundles of a flow as its removal gains. A bundle that the rules
+  wrongly blame on it is diagnosed in the last replay.
+- **Measurement:** Both generators above, on the same seeds and on unseen ones. No rule was chosen on any
+  of them. A cell is "before, after".
+
+  | Two sources and a relay | Downtime | Segment loss | Overflow | Total |
+  |---|---|---|---|---|
+  | First 80 | 207, 33 | 779, 338 | 587, 592 | 1,573, 963 |
+  | Second 80 | 291, 37 | 761, 444 | 559, 575 | 1,611, 1,056 |
+  | Unseen 80 | 416, 67 | 850, 446 | 610, 666 | 1,876, 1,179 |
+
+  | Steady flows | Downtime | Outage | Total |
+  |---|---|---|---|
+  | First 200 | 549, 44 | 380, 325 | 929, 369 |
+  | Second 200 | 747, 122 | 351, 456 | 1,098, 578 |
+  | Unseen 200 | 444, 10 | 331, 369 | 775, 379 |
+
+  Of the first 400 steady plans, 64 are better by over two bundles, and one is worse. Outages and overflows
+  are not replayed, and their counts rose in most sets. In the three unseen plans with more excess for outages, an outage
+  is now named for bundles that were wrongly blamed on a downtime. Both checks remove one kind of fault at a
+  time, so they count any answer as wrong for a bundle that each of two faults would lose.
+- **Failed attempt:** Always taking the last replay's cause named an overflow where a larger relay delivers
+  nothing more, because its downlink is down. That bundle keeps both causes.
+- **Cost:** Up to a quarter of `--budget`, which the advice then lacks, for a run with undelivered bundles and
+  a downtime or over 1% of loss. The result is not cached, so each `explain` repeats it.
+- **Test:** `tests/report/test_downtime_causes.py` and `test_fault_replays.py`.
+
 ## Open
 
-The rule counts the volume of one hop. Each case has an expected failure in that file. An exact answer
-needs a replay per fault, which `explain` does not make.
-
-- A downtime is named although a full relay or another hop would lose as much without it. In 20 of the 234
-  plans with losses, a run without the downtimes delivers no more; it was 16. Where the count rose, it is by at most two bundles.
-- A sender's downtime of 5 s before a full relay of 500 kB removed 40 kB and cost nothing, but is blamed for 380 kB; 4ee862d blamed it for 40 kB.
-  An independent tester of 6baf42f found it in a plan with three flows. With one flow, as in the test, it is 260 kB, and was 420 kB.
-  The likely cause is that the time in which the full relay left the hop idle counts as volume that the older bundles could have had. No fix was tried.
-- A restart can cost more than the volume of its downtime: 240 kB for 8 kB. The rest is blamed on capacity.
-- Segment loss that ended before a bundle's arrival is not named for the backlog that it left. The rule has
-  not been tried on it.
+The four symptoms remain where the replays are skipped: with `--budget 0`, in a run too large for its
+budget, and in one that a replay does not reproduce. The `estimated` variants of four tests in
+`test_downtime_causes.py` are expected failures. An outage or an overflow is still an estimate in every run.

@@ -4,7 +4,7 @@ from functools import cached_property
 from pathlib import Path
 
 from lighttime.analysis.recorded_run import RecordedRun
-from lighttime.analysis.summary import SUMMARY_FILE_NAME, read_summary
+from lighttime.analysis.summary import SUMMARY_FILE_NAME, Summary, read_summary
 from lighttime.ledger.reader import Ledger, open_ledger
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
@@ -24,8 +24,11 @@ class FinishedRun(RecordedRun):
                 f"{directory}: the run has no {SUMMARY_FILE_NAME}; wait until it ends, or use "
                 "`lighttime stop` or `lighttime resume`"
             )
-        self.summary = read_summary(directory)
+        self._set_summary(read_summary(directory))
         super().__init__(directory, round(self.summary.end_time_s * SECOND))
+
+    def _set_summary(self, summary: Summary) -> None:
+        self.summary = summary
         # By stream. The flows of one class share an entry.
         self.flow_summaries = {
             stream: flow for flow in self.summary.flows for stream in flow.streams

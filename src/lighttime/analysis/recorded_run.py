@@ -19,6 +19,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.units import describe_duration
 from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
+from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 
 _NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
@@ -31,9 +32,9 @@ def convert_frame(frame: pl.DataFrame) -> Table:
 class RecordedRun:
     """A run whose records reach the plan time `end_time`. A subclass supplies them."""
 
-    def __init__(self, directory: Path, end_time: int) -> None:
+    def __init__(self, directory: Path, end_time: int, run_config: RunConfig | None = None) -> None:
         self.directory = directory
-        self.run_config = load_run_config(directory / "input")
+        self.run_config = run_config or load_run_config(directory / "input")
         self.plan = self.run_config.plan
         self.end_time = end_time
         self._records: dict[tuple[int, int], Table] = {}

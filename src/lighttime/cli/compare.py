@@ -7,6 +7,7 @@ import typer
 
 from lighttime.cli.remedies import (
     DEFAULT_BUDGET,
+    FAULT_BUDGET_SHARE,
     BudgetOption,
     parse_budget,
     replay_changes,
@@ -30,14 +31,15 @@ def compare_command(
     if len(run_directories) < 2:
         raise InputError("compare needs at least two run directories")
     seconds = parse_budget(budget)
+    fault_seconds = FAULT_BUDGET_SHARE * seconds if output else 0
     comparison = Comparison([FinishedRun(directory) for directory in run_directories])
     if changes := comparison.list_changes():
         run = comparison.replayed_run
-        comparison.replays = replay_changes(run, changes, seconds)
+        comparison.replays = replay_changes(run, changes, seconds - fault_seconds)
     print(comparison.format_text())
     if output:
         from lighttime.analysis.report.comparison_page import build_comparison_page
         from lighttime.analysis.report.page import write_page
 
-        write_page(build_comparison_page(comparison), output)
+        write_page(build_comparison_page(comparison, fault_seconds), output)
         typer.echo(f"Wrote {typer.format_filename(output)}")

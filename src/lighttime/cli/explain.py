@@ -10,6 +10,7 @@ import typer
 from lighttime.cli.options import RunArgument
 from lighttime.cli.remedies import (
     DEFAULT_BUDGET,
+    FAULT_BUDGET_SHARE,
     BudgetOption,
     find_remedies,
     parse_budget,
@@ -45,7 +46,7 @@ def _explain_finished_bundle(
     from lighttime.analysis.explain.bundle import explain_bundle
     from lighttime.analysis.explain.remedies import describe_remedies
 
-    result = explain_bundle(run, bundle_id, fragment)
+    result = explain_bundle(run, bundle_id, fragment, FAULT_BUDGET_SHARE * seconds)
     if result.cause is None:
         return result
     lines = describe_remedies(run, find_remedies(run, seconds), result.cause.remedies)

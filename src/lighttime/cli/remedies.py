@@ -16,9 +16,13 @@ if TYPE_CHECKING:
     from lighttime.scenario.changes import Attempt, Change, RemedyReport
 
 BudgetOption = Annotated[
-    str, typer.Option(metavar="T", help="Wall time for replays that test changes; 0 skips them.")
+    str,
+    typer.Option(
+        metavar="T", help="Wall time for replays that test causes and changes; 0 skips them."
+    ),
 ]
 DEFAULT_BUDGET: Final = "2m"
+FAULT_BUDGET_SHARE: Final = 0.25  # for the replays without faults, which test the causes
 _CACHE_NAME: Final = "remedies.json"
 _MIN_MEASURING_SECONDS: Final = 20  # smaller runs get untested advice whatever the budget
 _MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
@@ -40,7 +44,9 @@ def replay_changes(
     from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import try_remedies
 
-    typer.echo(f"Testing changes by replay, for at most {seconds:g} s (--budget)...", err=True)
+    typer.echo(
+        f"Testing changes by replay, for at most {round(seconds, 1):g} s (--budget)...", err=True
+    )
     is_complete = run.summary.has_passed and not run.summary.is_stopped
     report = try_remedies(
         run.run_config,
@@ -113,11 +119,14 @@ def find_remedies(run: "FinishedRun", seconds: float) -> "RemedyReport | None":
         typer.echo("The run is too large to test changes within --budget.", err=True)
         return None
 
+    from lighttime.analysis.explain.fault_replays import measure_fault_costs
     from lighttime.analysis.trial.recorded import measure_run
     from lighttime.tuner.remedies.replay import list_candidate_changes
 
     outcome = measure_run(run)
-    report = replay_changes(run, list_candidate_changes(run.run_config, outcome), seconds, outcome)
+    changes = list_candidate_changes(run.run_config, outcome)
+    spent_seconds = measure_fault_costs(run, FAULT_BUDGET_SHARE * seconds).seconds
+    report = replay_changes(run, changes, max(0, seconds - spent_seconds), outcome)
     if not report.error:
         # The run directory may be read-only.
         with contextlib.suppress(OSError), replace_file(path, sync=False) as temporary_path:

@@ -8,6 +8,7 @@ import typer
 from lighttime.cli.options import RunArgument
 from lighttime.cli.remedies import (
     DEFAULT_BUDGET,
+    FAULT_BUDGET_SHARE,
     BudgetOption,
     find_remedies,
     parse_budget,
@@ -62,7 +63,7 @@ def report_command(
         write_backlog(run, backlog_time, backlog_path)
     if (table_path or backlog_path) and output is None:
         return
-    page = build_run_page(run, find_remedies(run, seconds))
+    page = build_run_page(run, find_remedies(run, seconds), FAULT_BUDGET_SHARE * seconds)
     path = output or run_directory / "report.html"
     write_page(page, path)
     print(page.verdict)

@@ -7,11 +7,11 @@ import numpy as np
 
 from lighttime.analysis.audit.streams import format_stream
 from lighttime.analysis.explain.advice import Advice
-from lighttime.analysis.explain.advisor import Advisor
-from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import UndeliveredBundle
+from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.history import Event, describe_state, list_events
 from lighttime.analysis.explain.paths import RECEIPT_COLUMNS, RECEIPT_KINDS, list_path_rows
+from lighttime.analysis.explain.tested_causes import ReplayClassifier
 from lighttime.analysis.explain.trace import (
     Record,
     filter_fragment,
@@ -200,7 +200,12 @@ def build_explanation(
     return replace(result, description=description, events=named)
 
 
-def explain_bundle(run: FinishedRun, bundle_id: str, fragment: int | None = None) -> Explanation:
+def explain_bundle(
+    run: FinishedRun,
+    bundle_id: str,
+    fragment: int | None = None,
+    replay_seconds: float = DEFAULT_REPLAY_SECONDS,
+) -> Explanation:
     """`fragment` counts from 1, and 0 selects all. The default is the one that set the outcome."""
     stream, sequence = parse_bundle_id(run, bundle_id)
     records = trace_bundle(run, stream, sequence)
@@ -217,8 +222,8 @@ def explain_bundle(run: FinishedRun, bundle_id: str, fragment: int | None = None
         fields = (offer["size"], offer["created"], offer["lifetime"], offer["destination"])
         ending = (outcome, Cause(last["state"]), last["node"], last["peer"])
         bundle = UndeliveredBundle(stream, sequence, *fields, *ending)
-        classifier = FailureClassifier(run)
-        advice = Advisor(classifier).describe_failure(classifier.diagnose_bundle(bundle), bundle)
+        classifier = ReplayClassifier(run, replay_seconds)
+        advice = classifier.describe_failure(classifier.diagnose_bundle(bundle), bundle)
         missing = classifier.locate_missing_fragment(bundle)
         offset = missing.offset
         if missing.node != bundle.node:

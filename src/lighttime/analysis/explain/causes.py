@@ -13,10 +13,12 @@ from lighttime.analysis.explain.advice import Advice, format_bundle
 from lighttime.analysis.explain.advisor import Advisor
 from lighttime.analysis.explain.diagnosis import FailureClassifier
 from lighttime.analysis.explain.failure import Diagnosis, Failure, UndeliveredBundle
+from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.storage_advice import describe_full_relay
-from lighttime.analysis.explain.undelivered import GROUP_COLUMNS, find_undelivered
+from lighttime.analysis.explain.tested_causes import ReplayClassifier
+from lighttime.analysis.explain.undelivered import GROUP_COLUMNS, find_undelivered, select_bundle
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.metrics.outcomes import Cause, Outcome
+from lighttime.analysis.metrics.outcomes import Outcome
 from lighttime.analysis.tables import Table, combine_columns, rank_values
 from lighttime.ledger import schema
 from lighttime.plan.model import FloatArray
@@ -27,15 +29,6 @@ from lighttime.plan.units import describe_size, format_count
 # middle submission counts for all of the stratum.
 _MAX_GROUP_COUNT: Final = 200
 _MAX_SAMPLE_COUNT: Final = 1000
-_BUNDLE_COLUMNS: Final = (
-    *GROUP_COLUMNS,
-    "first",
-    "size",
-    "created",
-    "interval",
-    "lifetime",
-    "destination",
-)
 
 
 class Sample(NamedTuple):
@@ -68,15 +61,7 @@ def _sample_group(classifier: FailureClassifier, ranges: Table, max_count: int) 
             counts[stream] += count
         position = (start + end) // 2
         row = offsets.searchsorted(position, "right") - 1
-        index = int(position - offsets[row])
-        values = {name: int(getattr(ranges, name)[row]) for name in _BUNDLE_COLUMNS}
-        bundle = UndeliveredBundle(
-            sequence=values.pop("first") + index,
-            created=values.pop("created") + index * values.pop("interval"),
-            outcome=Outcome(values.pop("outcome")),
-            cause=Cause(values.pop("cause")),
-            **values,
-        )
+        bundle = select_bundle(ranges, int(row), int(position - offsets[row]))
         yield Sample(classifier.diagnose_bundle(bundle), bundle, counts, int(size))
 
 
@@ -106,9 +91,11 @@ def _sample_undelivered(classifier: FailureClassifier) -> Iterator[tuple[Sample,
 
 
 @lru_cache(maxsize=1)
-def diagnose_run(run: FinishedRun) -> tuple[FailureClassifier, list[list[Sample]]]:
+def diagnose_run(
+    run: FinishedRun, replay_seconds: float = DEFAULT_REPLAY_SECONDS
+) -> tuple[ReplayClassifier, list[list[Sample]]]:
     """Return samples of the undelivered submissions, grouped by cause, most severe first."""
-    classifier = FailureClassifier(run)
+    classifier = ReplayClassifier(run, replay_seconds)
     groups: dict[Hashable, list[Sample]] = defaultdict(list)
     severities: dict[Hashable, float] = defaultdict(float)
     for sample, severity in _sample_undelivered(classifier):
@@ -158,23 +145,26 @@ def _create_finding(
     )
 
 
-def list_findings(run: FinishedRun, max_count: int) -> list[Finding]:
+def list_findings(
+    run: FinishedRun, max_count: int, replay_seconds: float = DEFAULT_REPLAY_SECONDS
+) -> list[Finding]:
     """Return the `max_count` worst causes, the rest as one, then failures that cost no bundle."""
     if not run.summary.has_passed:  # the records are not reliable enough to name a cause
         return []
-    classifier, ranked = diagnose_run(run)
-    advisor = Advisor(classifier)
+    classifier, ranked = diagnose_run(run, replay_seconds)
     findings = []
     for group in ranked[:max_count]:
         example = group[len(group) // 2]
-        advice = advisor.describe_failure(example.diagnosis, example.bundle)
+        advice = classifier.describe_failure(example.diagnosis, example.bundle)
         findings.append(_create_finding(run, advice, example, group))
     if ranked[max_count:]:
         findings.append(_merge_minor_causes(run, ranked[max_count:]))
 
     failures = {group[0].diagnosis.failure for group in ranked}
     if classifier.storms and Failure.TIMER_STORM not in failures:
-        findings.append(Finding(Diagnosis(Failure.TIMER_STORM, -1), advisor.describe_storms()))
+        findings.append(
+            Finding(Diagnosis(Failure.TIMER_STORM, -1), Advisor(classifier).describe_storms())
+        )
     full_relays = (
         node
         for node, summary in enumerate(run.summary.nodes)

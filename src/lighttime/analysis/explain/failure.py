@@ -61,6 +61,7 @@ class Diagnosis:
     shortfall: Shortfall | None = None
     waiting_node: int = -1  # the custodian, if that is before `node` on the path
     full_relay: int = -1  # a second cause: the bundle was also held back by this node's storage
+    replayed_bundle: UndeliveredBundle | None = None  # its subject, if that is in a replay
 
 
 class Visit(NamedTuple):

@@ -13,6 +13,7 @@ from lighttime.analysis.audit.sections import Section
 from lighttime.analysis.audit.shard import Shard
 from lighttime.analysis.audit.streams import FlowTable, format_stream
 from lighttime.analysis.audit.submissions import check_submissions
+from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS
@@ -30,6 +31,15 @@ _COLUMNS: Final = (
     *GROUP_COLUMNS, "first", "count", "size", "created", "interval", "lifetime", "destination",
     "priority", "time",
 )  # fmt: skip
+_BUNDLE_COLUMNS: Final = (
+    *GROUP_COLUMNS,
+    "first",
+    "size",
+    "created",
+    "interval",
+    "lifetime",
+    "destination",
+)
 _THREAD_COUNT: Final = 4
 
 
@@ -66,12 +76,24 @@ def classify_submissions(run: FinishedRun, streams: list[int]) -> Table:
     return sort_table(ranges, "stream", "first").select_columns(*_COLUMNS)
 
 
-@lru_cache(maxsize=1)
+@lru_cache(maxsize=2)  # a run and its replay
 def find_undelivered(run: FinishedRun) -> Table:
     """Return the rows of `classify_submissions` that were not delivered."""
     flows = [flow for flow in run.summary.flows if flow.bundles.delivered < flow.bundles.offered]
     ranges = classify_submissions(run, [stream for flow in flows for stream in flow.streams])
     return ranges[ranges.outcome != Outcome.DELIVERED.value].select_columns(*_COLUMNS)
+
+
+def select_bundle(ranges: Table, row: int, index: int) -> UndeliveredBundle:
+    """Return submission `index` of the range `row`."""
+    values = {name: int(getattr(ranges, name)[row]) for name in _BUNDLE_COLUMNS}
+    return UndeliveredBundle(
+        sequence=values.pop("first") + index,
+        created=values.pop("created") + index * values.pop("interval"),
+        outcome=Outcome(values.pop("outcome")),
+        cause=Cause(values.pop("cause")),
+        **values,
+    )
 
 
 def _merge_adjacent(ranges: Table) -> Table:

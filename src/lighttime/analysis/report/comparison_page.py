@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.explain.causes import list_findings
+from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.figures import SERIES_COLORS, TimeScale, build_bar_chart
 from lighttime.analysis.report.link_activity import compute_axis_end
@@ -48,7 +49,9 @@ def _list_charts(comparison: Comparison, scale: TimeScale) -> list[Chart]:
     return charts
 
 
-def build_comparison_page(comparison: Comparison) -> Page:
+def build_comparison_page(
+    comparison: Comparison, replay_seconds: float = DEFAULT_REPLAY_SECONDS
+) -> Page:
     metrics = []
     callouts = [
         Callout("A result may not follow from its inputs", "", [caveat], level="warning")
@@ -59,7 +62,8 @@ def build_comparison_page(comparison: Comparison) -> Page:
         detail = f"delivered: {describe_size(sizes.delivered)} of {describe_size(sizes.offered)}"
         ratio = format_percent(sizes.delivered, sizes.offered)
         metrics.append(Metric(label, ratio, detail, get_level(run.summary)))
-        for callout in list_callouts(run, list_findings(run, 1))[:1]:
+        findings = list_findings(run, 1, replay_seconds / len(comparison.runs))
+        for callout in list_callouts(run, findings)[:1]:
             callouts.append(replace(callout, title=f"{label}: {callout.title}"))
     levels = {metric.level for metric in metrics}
     level: Level = levels.pop() if len(levels) == 1 else "warning"

@@ -7,6 +7,7 @@ from typing import Final
 
 from lighttime.analysis.explain.causes import Finding, list_findings
 from lighttime.analysis.explain.failure import Failure
+from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
 from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun
@@ -196,9 +197,13 @@ def _list_offered_flows(run: FinishedRun) -> list[Flow]:
     return [flow.select_period(0, end_times[flow.source.node] + 1) for flow in run.plan.flows]
 
 
-def build_run_page(run: FinishedRun, remedies: RemedyReport | None = None) -> Page:
+def build_run_page(
+    run: FinishedRun,
+    remedies: RemedyReport | None = None,
+    replay_seconds: float = DEFAULT_REPLAY_SECONDS,
+) -> Page:
     summary, plan = run.summary, run.plan
-    findings = list_findings(run, _MAX_CAUSE_COUNT)
+    findings = list_findings(run, _MAX_CAUSE_COUNT, replay_seconds)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
     capacity = bound = assess_capacity(plan, run.run_config.actual, run.run_config.settings)
