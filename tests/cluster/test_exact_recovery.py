@@ -2,15 +2,15 @@
 
 import shutil
 import signal
-from contextlib import closing
+from contextlib import ExitStack, closing
 from random import Random
 
 import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.launch.launcher import Launcher
-from lighttime.cluster.local.process_lock import kill_holders
-from lighttime.cluster.manifest import RunError
+from lighttime.cluster.local.process_lock import hold_file_lock, kill_holders
+from lighttime.cluster.manifest import RunError, get_lock_path
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.checkpoints import PERIOD_VARIABLE
@@ -290,12 +290,16 @@ def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
 
 @pytest.mark.parametrize("fault", ["detached", "replaced", "dead"])
 def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward(
-    testbed, ring, fault
+    testbed, ring, fault, request
 ):
     options = ("--speed", 100, "--fast-forward", "30000 s", "--payload", "virtual")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)
     wait_until(run.has_advanced, "the nodes run")
-    run.launcher.kill()  # only a launcher starts the clock on one machine
+    # While this lock is held, the supervisor leaves the start of the clock to a launcher.
+    locks = ExitStack()
+    request.addfinalizer(locks.close)
+    locks.enter_context(hold_file_lock(get_lock_path(run.directory, "launcher"), shared=True))
+    run.launcher.kill()
     (host,) = run.list_hosts()
     directory = host.state.get_store_directory(run.plan.nodes[0].name)
     if fault == "dead":
