@@ -42,17 +42,20 @@ def test_full_hop_gets_no_bulk_while_the_expedited_bundle_also_has_a_detour():
 
 @pytest.mark.parametrize("slow_type", ["s-band", "z-band"])
 @pytest.mark.parametrize("fast_start", [0, 130])
-def test_expedited_bundle_takes_the_faster_parallel_link(slow_type, fast_start):
-    run = RecordedRun(priority_cases.make_parallel_run_config(slow_type, fast_start))
+@pytest.mark.parametrize("aggregate", [False, True])
+def test_expedited_bundle_takes_the_faster_parallel_link(slow_type, fast_start, aggregate):
+    run_config = priority_cases.make_parallel_run_config(slow_type, fast_start, aggregate=aggregate)
+    run = RecordedRun(run_config)
     assert list_passing_bursts(run, "orbiter", 100) == []
     assert run.select_records(schema.DELIVER, stream=1)[0].time < 380 * SECOND
     assert_full_delivery(run)
 
 
 @pytest.mark.parametrize("priority", [BULK, NORMAL])
-def test_faster_link_continues_the_block_of_a_slower_one(priority):
+@pytest.mark.parametrize("aggregate", [False, True])
+def test_faster_link_continues_the_block_of_a_slower_one(priority, aggregate):
     assert_full_delivery(
-        RecordedRun(priority_cases.make_parallel_run_config("s-band", 130, priority))
+        RecordedRun(priority_cases.make_parallel_run_config("s-band", 130, priority, aggregate))
     )
 
 

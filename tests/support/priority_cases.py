@@ -45,7 +45,7 @@ def make_detour_run_config():
     return run_config
 
 
-def make_parallel_run_config(slow_type="s-band", fast_start=0, priority=EXPEDITED):
+def make_parallel_run_config(slow_type="s-band", fast_start=0, priority=EXPEDITED, aggregate=False):
     """A bundle that needs 1,000 s on the slow link has a lifetime of 720 s. Bulk follows it."""
     contacts = [
         ("orbiter", "earth", 0, 3000, 8000, 240, 0, slow_type),
@@ -56,7 +56,8 @@ def make_parallel_run_config(slow_type="s-band", fast_start=0, priority=EXPEDITE
         make_flow("orbiter", "earth", count=60, size=64_000, start=101, interval=5, priority=BULK),
         make_flow("orbiter", "earth", size=1_000_000, start=100, lifetime=720, priority=priority),
     ]
-    settings = ["ltp.aggregation_time=0s"]  # bulk is ready during the fast link's 4 s of airtime
+    # Without aggregation, bulk is ready during the fast link's 4 s of airtime.
+    settings = [] if aggregate else ["ltp.aggregation_time=0s"]
     return make_run_config(contacts, flows, settings=settings, payload_mode="virtual")
 
 
