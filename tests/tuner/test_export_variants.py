@@ -7,14 +7,12 @@ from lighttime.tuner.export.submission_order import list_reordered_plans
 from lighttime.tuner.output.text import list_verdicts
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
-pytestmark = pytest.mark.xfail(strict=True, reason="journal/bugs/export-checks-one-sample.md")
-
 
 def make_early_arrival_scenario(target, is_overtaken):
     """Without the model's waits, `images` reaches the relay before `status` is submitted."""
     if target == "hdtn":
         contacts = [*both_ways("a", "r", 5, 85, 1e6, 10), *both_ways("r", "e", 1, 135, 64_000)]
-        start = 52 if is_overtaken else 18
+        start = 52 if is_overtaken else 10
         flows = [
             make_flow("a", "e", name="images", size=400_000),
             make_flow("r", "e", name="status", size=10_000, start=start, lifetime=15),
@@ -56,7 +54,7 @@ def test_tolerated_loss_must_not_overfill_a_store(tune):
     assert tune_relay(2_400_000, tolerated_losses=["pass"]).get_exit_status() == 0
     result = tune_relay(1_200_000, tolerated_losses=["pass"])
     assert result.get_exit_status() == 3
-    assert result.refusals[0].startswith("NOT met without r<->e at 45 s: r would hold 2")
+    assert result.refusals[0].startswith("NOT met without the pass a<->r at 5 s: r would hold 2")
     assert not result.tolerance
 
 
@@ -71,7 +69,7 @@ def test_tolerated_loss_must_be_survived_in_every_order(tune):
     assert tune(scenario, **options).get_exit_status() == 0
     result = tune(scenario, tolerated_losses=["pass"], **options)
     assert result.get_exit_status() == 3
-    assert result.refusals[0].startswith("NOT met without a<->e at 5 s: alarms misses")
+    assert result.refusals[0].startswith("NOT met without the pass a<->e at 5 s: alarms misses")
 
 
 def test_verified_remedy_passes_the_checks_of_its_target(tune, tmp_path):

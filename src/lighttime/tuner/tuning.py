@@ -16,11 +16,12 @@ from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import Scenario
 from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.confirmation import MIN_CONFIRMATION_SECONDS, run_confirmation
-from lighttime.tuner.export.checks import check_target_result
+from lighttime.tuner.export.checks import check_target_remedies, check_target_result
 from lighttime.tuner.export.restrictions import restrict_scenario
 from lighttime.tuner.learning.corrections import Findings, learn_from_runs
 from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.directory import OUTPUT_NAMES, write_outputs
+from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.diagnosis import check_stated_remedies
 from lighttime.tuner.result import TuningOptions, TuningResult
 from lighttime.tuner.search.keys import FixedKeys
@@ -135,12 +136,16 @@ def tune_scenario(
                     runner.select_driver(trial, directory, MAX_TRIAL_SHARE * options.budget_seconds)
                 search = SettingsSearch(runner, result.settings, base, fixed_keys)
                 TuningSession(search, options, result, confirm).run_stages()
+                if target_model:
+                    losses = SingleLosses(runner, options.tolerated_losses)
+                    check_target_remedies(stated, losses, options, result)
+                    check_target_result(stated, model, losses, options, result, deadline)
             result.replay_count = runner.replay_count
-        if target_model:
-            check_target_result(stated, model, options, result, deadline)
-            if result.diagnosis:
-                seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
-                check_stated_remedies(result.diagnosis, stated, result.settings, seconds)
+        elif target_model:
+            check_target_result(stated, model, None, options, result, deadline)
+        if target_model and result.diagnosis:
+            seconds = max(MIN_CONFIRMATION_SECONDS, deadline - time.monotonic())
+            check_stated_remedies(result.diagnosis, stated, result.settings, seconds)
         result.wall_time_s = time.monotonic() - start_time
         write_outputs(directory, stated, options.target, result)
     return result

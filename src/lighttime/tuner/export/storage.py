@@ -5,7 +5,6 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import UNLIMITED
 from lighttime.plan.model import FloatArray, Plan
 from lighttime.plan.units import describe_size
@@ -16,36 +15,44 @@ from lighttime.solvers.derived_forecast import forecast_traffic
 from lighttime.solvers.derived_hops import round_up_significant
 from lighttime.tuner.result import TuningResult
 from lighttime.tuner.search.keys import format_assignments
-from lighttime.tuner.search.validation import SAMPLES_PER_TOLERATED_FAILURE
+from lighttime.tuner.search.validation import SAMPLES_PER_TOLERATED_FAILURE, Validation
 
 _LOST_PASS_FACTOR: Final = 2
 
+ScopedPeaks = dict[str, list[ArrayLike]]  # the nodes' peaks in replays, by a text that names them
 
-def estimate_peaks(plan: Plan, result: TuningResult, other_outcome: Outcome | None) -> FloatArray:
-    """Return each node's peak, apart from the share of samples that validation tolerates."""
-    peaks: list[ArrayLike] = [other_outcome.peak_storage] if other_outcome else []
-    if result.validation and result.validation.outcomes:
-        samples = [outcome.peak_storage for outcome in result.validation.outcomes]
-        peaks.append(
-            np.quantile(samples, 1 - 1 / SAMPLES_PER_TOLERATED_FAILURE, 0, method="inverted_cdf")
-        )
+
+def estimate_sample_peaks(validation: Validation | None) -> list[ArrayLike]:
+    """Return the nodes' peaks, apart from the share of samples that validation tolerates."""
+    if not (validation and validation.outcomes):
+        return []
+    samples = [outcome.peak_storage for outcome in validation.outcomes]
+    return [np.quantile(samples, 1 - 1 / SAMPLES_PER_TOLERATED_FAILURE, 0, method="inverted_cdf")]
+
+
+def estimate_peaks(plan: Plan, result: TuningResult) -> list[ArrayLike]:
+    """Return the nodes' peaks in the validation, and in the confirming run or else the forecast."""
+    peaks = estimate_sample_peaks(result.validation)
     if result.confirmation:
-        peaks.append([node.peak_storage_bytes for node in result.confirmation.summary.nodes])
-    else:
-        plan = resolve_plan(plan, result.settings)
-        peaks.append(forecast_traffic(plan, result.settings).peak_storage)
-    max_peaks: FloatArray = np.array(peaks, dtype=np.float64).max(axis=0)
-    return max_peaks
+        return [*peaks, [node.peak_storage_bytes for node in result.confirmation.summary.nodes]]
+    plan = resolve_plan(plan, result.settings)
+    return [*peaks, forecast_traffic(plan, result.settings).peak_storage]
 
 
-def describe_overflows(plan: Plan, peaks: FloatArray, program: str) -> list[str]:
-    return [
-        f"NOT met: {node.name} would hold {describe_size(peak)}, and its storage is "
-        f"{describe_size(node.storage_bytes)}. {program} holds nothing back for a full "
-        "neighbor, so the replays had unlimited storage."
-        for node, peak in zip(plan.nodes, peaks, strict=True)
-        if peak > node.storage_bytes
-    ]
+def describe_overflows(plan: Plan, peaks: ScopedPeaks, program: str) -> list[str]:
+    """Describe each node of `plan` that overflows, in the first scope in which it does."""
+    lines: dict[int, str] = {}
+    for scope, rows in peaks.items():
+        for index, (node, peak) in enumerate(
+            zip(plan.nodes, np.max(np.array(rows), 0), strict=True)
+        ):
+            if peak > node.storage_bytes and index not in lines:
+                lines[index] = (
+                    f"NOT met{scope}: {node.name} would hold {describe_size(peak)}, and its "
+                    f"storage is {describe_size(node.storage_bytes)}. {program} holds nothing back "
+                    "for a full neighbor, so the replays had unlimited storage."
+                )
+    return list(lines.values())
 
 
 def derive_budgets(plan: Plan, result: TuningResult, peaks: FloatArray, margin: float) -> Change:

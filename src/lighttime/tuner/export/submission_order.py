@@ -18,7 +18,7 @@ from lighttime.plan.submissions import attach_submissions
 
 _MAX_ORDER_COUNT: Final = 8
 MAX_SENDER_DELAY: Final = 2 * SECOND
-_MAX_PERIODIC_COUNT: Final = 10_000  # the submissions of a periodic flow that are compared
+_MAX_PERIODIC_COUNT: Final = 10_000  # of a periodic flow; later ones are compared only near others
 
 
 def _list_sequence_numbers(flow: Flow, end: int) -> IntArray:
@@ -35,6 +35,21 @@ def _find_min_slack(flow: Flow, end: int) -> int:
 
 def _list_times(flow: Flow, end: int) -> IntArray:
     return np.unique(flow.get_times(_list_sequence_numbers(flow, end)).clip(0))
+
+
+def _add_nearby_times(plan: Plan, times: dict[int, IntArray]) -> dict[int, IntArray]:
+    """Return `times` with the later submissions of each long flow that are next to another's."""
+    result = dict(times)
+    for index, own in times.items():
+        flow = plan.flows[index]
+        count = flow.count_submissions(plan.end)
+        if flow.submissions or count <= _MAX_PERIODIC_COUNT:
+            continue
+        others = np.concatenate([own[:1], *(item for key, item in times.items() if key != index)])
+        limits = np.concatenate([others + 1, others + MAX_SENDER_DELAY + 1])
+        numbers = (flow.count_before(limits) - 1).clip(0, count - 1)
+        result[index] = np.union1d(own, flow.get_times(numbers))
+    return result
 
 
 def _count_tied_times(times: IntArray, instants: IntArray) -> IntArray:
@@ -106,6 +121,7 @@ def list_reordered_plans(plan: Plan) -> list[Plan]:
     for index, flow in enumerate(plan.flows):
         if flow.source.node != flow.destination.node:
             groups[flow.source.node, flow.priority][index] = _list_times(flow, plan.end)
+    groups = {key: _add_nearby_times(plan, times) for key, times in groups.items()}
     candidates = [_list_tied_flows(plan, times) for times in groups.values()]
     plans = []
     for last_indexes in islice(zip_longest(*candidates), _MAX_ORDER_COUNT):

@@ -123,6 +123,16 @@ def _add_remedy(diagnosis: Diagnosis, settings: Settings, remedy: Remedy) -> Non
             diagnosis.relaxed_settings = change_settings(settings, remedy.changes)
 
 
+def replace_unverified_remedy(diagnosis: Diagnosis, index: int, unverified: Remedy) -> None:
+    """Replace `diagnosis.requests[index]`, and no longer recommend it."""
+    texts = diagnosis.requests[index].describe_result(), unverified.describe_result()
+    diagnosis.requests[index] = unverified
+    diagnosis.lines = [line.replace(*texts) for line in diagnosis.lines]
+    diagnosis.remedies = [item for item in diagnosis.remedies if item != unverified.changes]
+    if unverified.name == LIFETIME_GROUP:
+        diagnosis.relaxed_settings = None
+
+
 def check_stated_remedies(
     diagnosis: Diagnosis, stated: Scenario, settings: Settings, seconds: float
 ) -> None:
@@ -134,12 +144,7 @@ def check_stated_remedies(
         run_config = build_run_config(scenario, payload_mode="virtual")
         outcome = measure_replay(run_config, ReplayLimits(deadline - time.monotonic())).outcome
         if not (outcome and is_cured(changes, [outcome])):
-            diagnosis.requests[index] = unverified = replace(remedy, is_run_verified=False)
-            texts = remedy.describe_result(), unverified.describe_result()
-            diagnosis.lines = [line.replace(*texts) for line in diagnosis.lines]
-            diagnosis.remedies = [item for item in diagnosis.remedies if item != changes]
-            if remedy.name == LIFETIME_GROUP:
-                diagnosis.relaxed_settings = None
+            replace_unverified_remedy(diagnosis, index, replace(remedy, is_run_verified=False))
 
 
 def _build_sample_plan(model: SampleModel, trial: Trial) -> Plan:

@@ -15,7 +15,7 @@ from lighttime.tuner.remedies.plan_changes import (
 from lighttime.tuner.search.combinations import Combination, Experiment
 from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validation, validate_trials
 from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.worker import list_trials
+from lighttime.tuner.trials.worker import list_trials, list_variant_trials
 
 PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
 MAX_VALIDATION_COUNT: Final = 4  # per kind
@@ -29,6 +29,7 @@ class Remedy:
     changes: Combination
     validation: Validation
     is_run_verified: bool = True  # False if only the model of a target has delivered with it
+    target_refusal: str = ""  # of the checks after the replays
 
     @property
     def description(self) -> str:
@@ -40,6 +41,8 @@ class Remedy:
             label = "Possible fix in the target's model, NOT verified for lighttime run"
         if self.validation.has_failed:
             label = "Not enough"
+        if self.target_refusal:
+            return f"Possible fix, NOT verified: {self.description}. With it, {self.target_refusal}"
         return f"{label}: {self.description}. With it, {self.validation.describe_evidence()}"
 
 
@@ -104,6 +107,12 @@ def validate_steps(
         required = Experiment(runner, "Validating remedies", experiment.settings, samples)
         required.replay_combinations([changes])
         if not is_cured(changes, required.results.get(changes)):
+            continue
+        variants = list_variant_trials(
+            runner.model, list_trials(experiment.settings, samples, changes)
+        )
+        outcomes = runner.run_trials(required.label, [trial for trial, _ in variants])
+        if not all(item and is_cured(changes, [item]) for item in outcomes):
             continue
         samples = runner.model.draw_samples(seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
         trials = list_trials(experiment.settings, samples, changes)

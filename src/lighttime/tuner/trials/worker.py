@@ -17,8 +17,10 @@ from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_r
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_scenario, change_settings
+from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
-from lighttime.tuner.search.targets import build_target_config
+from lighttime.tuner.export.variants import list_variants
+from lighttime.tuner.search.targets import TARGET_MODELS, build_target_config
 from lighttime.tuner.trials.processes import ProcessDriver
 from lighttime.tuner.trials.samples import Sample, SampleModel
 
@@ -30,6 +32,7 @@ class Trial(msgspec.Struct, frozen=True):
     sample: Sample
     plan_changes: tuple[Change, ...] = ()
     is_written: bool = False  # replay the files that the user would get
+    variant_index: int | None = None  # in `list_variants`
 
     @property
     def load(self) -> float:
@@ -73,7 +76,23 @@ def build_trial_model(model: SampleModel, trial: Trial) -> SampleModel:
 
 def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
     scenario = build_trial_model(model, trial).build_scenario(trial.sample)
+    if trial.variant_index is not None:
+        variant = list_variants(scenario)[trial.variant_index]
+        scenario = variant.scenario
+        if not variant.has_waits:
+            return build_run_config(scenario, payload_mode="virtual")
     return build_target_config(scenario, scenario.settings, model.target)
+
+
+def list_variant_trials(model: SampleModel, trials: list[Trial]) -> list[tuple[Trial, str]]:
+    """Return each of `trials` in each variant of `model.target`, with the variant's condition."""
+    return [
+        (msgspec.structs.replace(trial, variant_index=index), variant.condition)
+        for trial in (trials if model.target in TARGET_MODELS else ())
+        for index, variant in enumerate(
+            list_variants(build_trial_model(model, trial).build_scenario(trial.sample))
+        )
+    ]
 
 
 def run_trial(
