@@ -16,7 +16,7 @@ from tests.support.commands import capture_command
 from tests.support.held_files import write_held_files
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_fault, make_scenario
-from tests.support.stores import damage_payload
+from tests.support.stores import damage_payload, fail_reads
 
 RED_SIZE = 500
 CONTENTS = {"red": Random(1).randbytes(RED_SIZE), "green": Random(2).randbytes(900_000)}
@@ -79,6 +79,43 @@ def test_intact_copy_of_either_node_is_saved(
     status, output, files = save_files(command)
     assert (status, files) == (0, CONTENTS if damaged_node == "earth" else stopped_run[1])
     assert ("missing green bytes" in output) == (damaged_node == "rover")
+
+
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_unreadable_bundle_is_not_acknowledged(stopped_run, directory, save_files, is_exported):
+    if is_exported:
+        export_stores(directory)
+    with fail_reads(
+        [*directory.glob("held/*.payload"), *directory.glob("nodes/*/current/payload")]
+    ):
+        status, output, files = save_files("recv")
+    assert (status, "Input/output error" in output, files) == (2, True, {})
+    assert save_files("recv")[::2] == (0, stopped_run[1])
+
+
+def test_unreadable_bundle_is_saved_from_another_node(directory, save_files):
+    with fail_reads([directory / "nodes/earth/current/payload"]):
+        assert save_files("recv")[::2] == (0, CONTENTS)
+
+
+def test_bundle_that_was_unreadable_at_its_export_is_not_acknowledged(directory, save_files):
+    with fail_reads(directory.glob("nodes/*/current/payload")):
+        export_stores(directory)
+    status, output, _ = save_files("recv")
+    assert (status, "could not read" in output) == (2, True)
+
+
+@pytest.mark.parametrize("command", ["recv", "extract"])
+@pytest.mark.parametrize("first_index", range(6))
+def test_transient_read_error_changes_no_saved_byte(
+    stopped_run, directory, save_files, command, first_index
+):
+    paths = [directory / "nodes/earth/current/payload"]
+    shutil.rmtree(directory / "nodes/rover")
+    with fail_reads(paths, range(first_index, first_index + 2)):
+        files = save_files(command)[2]
+    assert files.items() <= stopped_run[1].items()
+    assert files | save_files(command)[2] == stopped_run[1]
 
 
 def test_damaged_bundle_is_not_acknowledged_while_another_store_is_unreadable(

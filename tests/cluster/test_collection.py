@@ -15,6 +15,7 @@ import zstandard
 
 from lighttime.analysis.audit.run_directory import audit_run
 from lighttime.client import Client
+from lighttime.client.held_bundles import export_held_bundles
 from lighttime.cluster.launch import launcher
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.launcher import Launcher
@@ -45,7 +46,7 @@ from tests.support.cluster import (
 from tests.support.commands import capture_command
 from tests.support.live_run import PLAN_END, start_live_run
 from tests.support.scenarios import both_ways, make_scenario
-from tests.support.stores import damage_payload, flip_byte
+from tests.support.stores import damage_payload, fail_reads, flip_byte
 from verification.exact_recovery import FaultyRun
 
 CONTENTS = {name: Random(name).randbytes(100_000) for name in ("first", "second")}
@@ -132,6 +133,15 @@ def test_payload_that_is_damaged_after_the_close_is_repaired_from_the_mirror(hel
     for daemon in held_run.daemons.values():
         daemon.cut_power()
     held_run.run_command("extract", "--out", tmp_path / "out")
+    assert read_files(tmp_path / "out") == CONTENTS
+
+
+def test_payload_that_was_unreadable_at_the_collection_is_fetched_again(held_run, tmp_path):
+    held_run.run_command("stop")
+    node = read_manifest(held_run.directory).layout.node_names.index("rover")
+    with fail_reads([held_run.store / "current/payload"]):
+        assert export_held_bundles(held_run.store, held_run.directory, node)
+    held_run.run_command("recv", "--endpoint", "rover", "--out", tmp_path / "out")
     assert read_files(tmp_path / "out") == CONTENTS
 
 

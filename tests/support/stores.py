@@ -1,8 +1,13 @@
 """A random store workload with a model of the expected content, and ways to damage a store."""
 
+import contextlib
+import errno
+import itertools
+import os
 import random
 import select
 import shutil
+from unittest.mock import patch
 
 
 class Workload:
@@ -67,6 +72,23 @@ def damage_payload(store_directory, content):
     with (store_directory / "current/payload").open("r+b") as file:
         file.seek(file.read().index(content))
         file.write(bytes([content[0] ^ 1]))
+
+
+@contextlib.contextmanager
+def fail_reads(paths, failing_indexes=range(2**62)):
+    """Make this process's reads of `paths` fail with EIO if their index is in `failing_indexes`."""
+    inodes, indexes = {path.stat().st_ino for path in paths}, itertools.count()
+
+    def wrap_read(read):
+        def read_or_fail(fd, *arguments):
+            if os.fstat(fd).st_ino in inodes and next(indexes) in failing_indexes:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return read(fd, *arguments)
+
+        return read_or_fail
+
+    with patch.multiple(os, pread=wrap_read(os.pread), preadv=wrap_read(os.preadv)):
+        yield
 
 
 def flip_byte(path, offset):

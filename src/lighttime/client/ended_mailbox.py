@@ -14,6 +14,7 @@ from lighttime.client.held_bundles import (
     DamagedExportError,
     HeldBundles,
     HeldCopy,
+    UnreadablePayloadError,
     load_held_bundles,
 )
 from lighttime.emulator.client_protocol import MailboxKind
@@ -64,7 +65,7 @@ class EndedNode(MailboxReader):
                 # A lagging node accepts submissions whose creation is ahead of its plan time.
                 time = max(self.held.index.time, copies[0].header.origin)
                 mailbox.append((*identity, time))
-            elif self.has_damaged_copy(repeated) and not self.has_damaged_copy(identity):
+            elif (rank := self.rank_damage(repeated)) and self.rank_damage(identity) < rank:
                 # The entry keeps its number, so that later damage renumbers nothing.
                 self.register_copy(copies[0])
                 mailbox.replace_submission(repeated, identity)
@@ -76,12 +77,12 @@ class EndedNode(MailboxReader):
     def register_copy(self, copy: HeldCopy) -> None:
         register_external_bundle(self._journal, copy.header, copy.sequence)
 
-    def has_damaged_copy(self, identity: Identity) -> bool:
-        """Return whether a fragment of the submission at this node is damaged or unreadable."""
+    def rank_damage(self, identity: Identity) -> int:
+        """Return 2 if a fragment at this node is damaged, 1 if one cannot be read, or else 0."""
         copies = self._copies.get(identity, {}).values()
-        with contextlib.suppress(DamagedExportError, OSError):
-            return any(self.held.read_payload(copy) is None for copy in copies)
-        return True
+        with contextlib.suppress(DamagedExportError, UnreadablePayloadError):
+            return 2 if any(self.held.read_payload(copy) is None for copy in copies) else 0
+        return 1
 
     def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""
@@ -157,17 +158,27 @@ class EndedNode(MailboxReader):
     def _read_intact_copies(self, copy: HeldCopy) -> Iterator[tuple[HeldCopy, memoryview]]:
         """Yield this node's `copy` and then those of other nodes, omitting the damaged ones.
 
-        An acknowledgement discards every copy, so if a node that may have one cannot be read, the
-        iteration ends with `InputError`.
+        An acknowledgement discards every copy, so if a copy, or a node that may have one, cannot be
+        read, the iteration ends with `InputError`.
         """
-        if (payload := self.held.read_payload(copy)) is not None:
-            yield copy, payload
-        copies, problems = self._other_copies
-        for held, other in copies.get(_get_key(copy), []):
-            if (payload := held.read_payload(other)) is not None:
-                yield other, payload
-        if problems:
-            raise InputError(f"a payload at node {self._node_name} is damaged", *problems)
+        problems: list[str] = []
+        for held, candidate in self._list_copies(copy):
+            try:
+                if (payload := held.read_payload(candidate)) is not None:
+                    yield candidate, payload
+            except UnreadablePayloadError as error:
+                problems += error.problems
+        if problems := problems + self._other_copies[1]:
+            raise InputError(
+                f"a payload at node {self._node_name} is damaged or unreadable, and stays in its "
+                "mailbox; `lighttime extract` saves the other bundles",
+                *problems,
+            )
+
+    def _list_copies(self, copy: HeldCopy) -> Iterator[tuple[HeldBundles, HeldCopy]]:
+        """Yield this node's `copy`, and only then load the other nodes for theirs."""
+        yield self.held, copy
+        yield from self._other_copies[0].get(_get_key(copy), [])
 
     @cached_property
     def _other_copies(

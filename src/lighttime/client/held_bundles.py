@@ -28,14 +28,19 @@ from lighttime.store.file_io import read_padded
 from lighttime.store.identity import ReplicaIdentity, read_identity
 from lighttime.store.log_format import Piece
 from lighttime.store.payload_ranges import RANGES_SUFFIX, ZERO_POSITION, PayloadRanges
-from lighttime.store.pieces import PieceTable, compute_pieces, find_damaged_pieces
+from lighttime.store.pieces import PieceTable, compute_pieces, match_range
 from lighttime.store.watermark import read_watermark
 
 HELD_DIRECTORY_NAME: Final = "held"
+_UNREADABLE_POSITION: Final = -2  # of an exported copy that its host could not read
 
 
 class DamagedExportError(InputError):
     """A file in RUN/held differs from what its host exported. The store may be intact."""
+
+
+class UnreadablePayloadError(InputError):
+    """The read of a payload failed. It may be intact, so it must not be acknowledged."""
 
 
 class HeldCopy(msgspec.Struct, array_like=True, gc=False):
@@ -44,7 +49,7 @@ class HeldCopy(msgspec.Struct, array_like=True, gc=False):
     header: Header
     sequence: int
     gaps: tuple[int, ...]
-    position: int  # in the payload file, or -1 if the payload is known to be damaged
+    position: int  # in the payload file; -1 if the payload is damaged, or `_UNREADABLE_POSITION`
     pieces: list[Piece]  # the checksums of a payload with a green part
 
 
@@ -69,8 +74,18 @@ class HeldBundles:
         """Return the verified payload of `copy` with zeros in its gaps, or None.
 
         Only verified payloads are exported, so a mismatch in an export raises `DamagedExportError`.
+        None means that the payload is wrong; a failed read raises `UnreadablePayloadError`.
         """
-        payload = self._read_verified_payload(copy)
+        if copy.position == _UNREADABLE_POSITION:
+            raise UnreadablePayloadError(
+                f"{self.payload_path} lacks a payload that the node's host could not read"
+            )
+        try:
+            payload = self._read_verified_payload(copy)
+        except OSError as error:
+            raise UnreadablePayloadError(
+                f"cannot read {self.payload_path} at offset {copy.position}: {error.strerror}"
+            ) from error
         if payload is None and self.is_exported and copy.position >= 0:
             raise DamagedExportError(
                 f"{self.payload_path}: the payload at offset {copy.position} is damaged"
@@ -82,8 +97,8 @@ class HeldBundles:
         if not payload or copy.position < 0:
             return None if payload else payload
         with self.payload_path.open("rb", buffering=0) as file:
-            read_padded(file.fileno(), copy.position, payload)
-            if find_damaged_pieces(file.fileno(), copy.pieces):
+            read_padded(file.fileno(), copy.position, payload, raises_errors=True)
+            if not match_range(file.fileno(), copy.pieces, copy.position, payload):
                 return None
         zero_gaps(payload, copy.gaps)
         return payload if match_red_part(copy.header, payload) else None
@@ -150,7 +165,8 @@ def export_held_bundles(
 ) -> list[HeldCopy]:
     """Write the index of `node` to `run_directory`, and the `PayloadRanges` of its payload file.
 
-    Return the copies whose payloads are damaged. The caller excludes concurrent exports.
+    Return the copies whose payloads are damaged or unreadable. The caller excludes concurrent
+    exports.
     """
     required_sequence = read_watermark(layout.get_watermark_path(run_directory, node))
     held = _read_store(store_directory, required_sequence)
@@ -163,9 +179,12 @@ def export_held_bundles(
     exported = PayloadRanges(os.fsencode(held.payload_path.absolute()), [])
     position = 0
     for copy in held.index.copies:
-        payload = held.read_payload(copy)
+        try:
+            payload, missing_position = held.read_payload(copy), -1
+        except UnreadablePayloadError:
+            payload, missing_position = None, _UNREADABLE_POSITION
         if payload is None:
-            copies.append(replace(copy, position=-1, pieces=[]))
+            copies.append(replace(copy, position=missing_position, pieces=[]))
             damaged_copies.append(copy)
             continue
         pieces = compute_pieces(position, payload) if copy.header.green_length else []
@@ -217,18 +236,20 @@ def describe_export_damage(run_directory: Path, node: int) -> str:
         held = _read_export(run_directory, node)
         held.payload_path.stat()
         for copy in held.index.copies:
-            held.read_payload(copy)
-    except (DamagedExportError, OSError) as error:
+            if copy.position >= 0:
+                held.read_payload(copy)
+    except (DamagedExportError, UnreadablePayloadError, OSError) as error:
         return str(error)
     return ""
 
 
-def lacks_payloads(run_directory: Path, node: int) -> bool:
-    """Return whether the export of `node` is readable, and lists a payload as damaged."""
+def lacks_payloads(run_directory: Path, node: int, *, ignores_damaged: bool) -> bool:
+    """Return whether the export of `node` is valid, and omits a damaged or unreadable payload."""
     try:
-        return any(copy.position < 0 for copy in _read_export(run_directory, node).index.copies)
+        positions = {copy.position for copy in _read_export(run_directory, node).index.copies}
     except (DamagedExportError, OSError):
         return False
+    return _UNREADABLE_POSITION in positions or (-1 in positions and not ignores_damaged)
 
 
 def _encode_copy_key(copy: HeldCopy) -> bytes:
@@ -243,7 +264,9 @@ def restore_payloads(run_directory: Path, source_directory: Path, node: int) -> 
     with held.payload_path.open("ab") as file:
         for copy in held.index.copies:
             source_copy = source_copies.get(_encode_copy_key(copy)) if copy.position < 0 else None
-            if source_copy and (payload := source.read_payload(source_copy)) is not None:
+            if source_copy and source_copy.position >= 0:
+                payload = source.read_payload(source_copy)
+                assert payload is not None
                 copy.position = file.tell()
                 if copy.header.green_length:
                     copy.pieces = compute_pieces(copy.position, payload)

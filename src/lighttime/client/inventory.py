@@ -1,9 +1,11 @@
 """The submissions and reports of an ended run that no receiver has acknowledged."""
 
 import contextlib
+import logging
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Final
 
 from lighttime.client.ended_mailbox import EndedNode, Identity
 from lighttime.client.errors import CorruptPayloadError
@@ -12,6 +14,7 @@ from lighttime.client.held_bundles import (
     HeldBundles,
     HeldCopy,
     HeldIndex,
+    UnreadablePayloadError,
     load_held_bundles,
 )
 from lighttime.emulator.client_protocol import BundleEntry, MailboxKind, ReportEntry
@@ -19,6 +22,8 @@ from lighttime.emulator.mailbox_reader import build_entry, get_stream_nodes
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Node
 from lighttime.protocol.ranges import find_present, measure_ranges
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class Inventory:
@@ -100,8 +105,12 @@ class Inventory:
         return EndedNode(run_directory, node, node_name, held)
 
     def _read_copy(self, node: int, copy: HeldCopy) -> memoryview | None:
-        with contextlib.suppress(DamagedExportError, OSError):  # another copy may be readable
+        try:
             return self._nodes[node].held.read_payload(copy)
+        except UnreadablePayloadError as error:  # another copy may be readable
+            _logger.warning("%s", error)
+        except DamagedExportError:
+            pass
         return None
 
     def _read_mailboxes(self, index: int, kind: MailboxKind) -> None:
@@ -154,7 +163,7 @@ class Inventory:
         """A receiver also acknowledges a damaged submission, which stays in the store."""
         if identity in self.submissions:
             return not self._is_intact(identity)
-        return destination.has_damaged_copy(identity)
+        return destination.rank_damage(identity) > 0
 
     def _is_intact(self, identity: Identity) -> bool:
         with contextlib.suppress(CorruptPayloadError):

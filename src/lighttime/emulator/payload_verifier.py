@@ -26,22 +26,26 @@ class PayloadVerifier:
         self._port = port
 
     def read_intact(self, header: Header, position: int) -> memoryview | None:
-        """Return the payload of a client bundle, or None if it is damaged.
-
-        A green part has no end-to-end checksum, since any hop may lose some of it. The store's
-        checksums cover the bytes that did arrive.
-        """
+        """Return the payload of a client bundle, or None if it is damaged or unreadable."""
         payload = self._store.copy_payload(position, header.length)
-        if header.green_length and not self._store.verify_payload(position, header.length):
-            return None
-        return payload if match_red_part(header, payload) else None
+        return payload if self._is_intact(header, position, payload) else None
 
     def read_repaired(self, header: Header, position: int) -> memoryview | None:
         """Return the payload of a client bundle in custody, or None if it is beyond repair."""
         payload = self.read_intact(header, position)
         if payload is None:
             self._store.repair_payload(position, header.length)
-            payload = self.read_intact(header, position)
-            if payload is not None:
-                self._port.on_repair(header.length)
+            payload = self._store.reread_payload(position, header.length)
+            if not self._is_intact(header, position, payload):
+                return None
+            self._port.on_repair(header.length)
         return payload
+
+    def _is_intact(self, header: Header, position: int, payload: memoryview) -> bool:
+        """A green part has no end-to-end checksum, since any hop may lose some of it.
+
+        The store's checksums cover the bytes that did arrive.
+        """
+        if header.green_length and not self._store.match_payload(position, payload):
+            return False
+        return match_red_part(header, payload)

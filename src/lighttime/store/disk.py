@@ -225,6 +225,12 @@ class DiskStore:
     def copy_payload(self, position: int, size: int) -> memoryview:
         return self._payloads.copy_payload(position, size)
 
+    def reread_payload(self, position: int, size: int) -> memoryview:
+        return self._payloads.reread_payload(position, size)
+
+    def match_payload(self, position: int, data: memoryview) -> bool:
+        return self._payloads.match_payload(position, data)
+
     def flush_payloads(self) -> int:
         return self._payloads.flush_payloads()
 

@@ -106,6 +106,12 @@ class Store(Protocol):
     def copy_payload(self, position: int, size: int) -> memoryview:
         """Return a copy of bytes of the payload file, which may be read-only."""
 
+    def reread_payload(self, position: int, size: int) -> memoryview:
+        """Like `copy_payload`, but bypass the read-ahead, and retry read errors for a while."""
+
+    def match_payload(self, position: int, data: memoryview) -> bool:
+        """Return whether `data`, read at `position`, equals the `mirrored` writes there."""
+
     def flush_payloads(self) -> int:
         """Return a descriptor that reads all payload writes so far, or -1 if there is no file."""
 

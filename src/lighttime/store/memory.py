@@ -129,6 +129,12 @@ class MemoryStore:
     def copy_payload(self, position: int, size: int) -> memoryview:
         return memoryview(self._payload[position : position + size])
 
+    def reread_payload(self, position: int, size: int) -> memoryview:
+        return self.copy_payload(position, size)
+
+    def match_payload(self, position: int, data: memoryview) -> bool:
+        return True
+
     def flush_payloads(self) -> int:
         return -1
 

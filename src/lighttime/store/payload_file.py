@@ -16,6 +16,7 @@ from lighttime.store.pieces import (
     compute_pieces,
     find_damaged_pieces,
     match_piece,
+    match_range,
     read_piece,
 )
 
@@ -36,6 +37,7 @@ class PayloadFile:
         self._size = os.fstat(self._fd).st_size
         self._buffer = PayloadBuffer(self._fd)
         self._group = CommitGroup()
+        self._timed_out_ranges: set[tuple[int, int]] = set()  # of `reread_payload`
         self.create_barrier: BarrierFactory | None = None
         # The previous process may have left unsynced bytes in extents that this one claims.
         self._group.is_payload_dirty = self._size > 0
@@ -109,6 +111,17 @@ class PayloadFile:
 
     def copy_payload(self, position: int, size: int) -> memoryview:
         return self._buffer.read_range(position, size)
+
+    def reread_payload(self, position: int, size: int) -> memoryview:
+        fd, data = self.flush_payloads(), memoryview(bytearray(size))
+        if (position, size) in self._timed_out_ranges or not file_io.retry_read(fd, position, data):
+            self._timed_out_ranges.add((position, size))
+            file_io.read_padded(fd, position, data)
+        return data
+
+    def match_payload(self, position: int, data: memoryview) -> bool:
+        pieces = self._pieces.find_overlapping(position, len(data))
+        return match_range(self.flush_payloads(), pieces, position, data)
 
     def flush_payloads(self) -> int:
         self._buffer.flush_writes()

@@ -39,6 +39,22 @@ def read_piece(fd: int, piece: Piece) -> bytearray:
     return data
 
 
+def match_range(fd: int, pieces: list[Piece], position: int, data: memoryview) -> bool:
+    """Return whether `data`, read at `position`, has the checksums of the overlapping `pieces`.
+
+    Only bytes outside `data` come from `fd`, since a second read may differ from the first.
+    """
+    for piece in pieces:
+        start, size = piece[0] - position, piece[1]
+        content = data[max(0, start) : start + size]
+        if len(content) < size:
+            overlap, content = content, memoryview(read_piece(fd, piece))
+            content[max(0, -start) :][: len(overlap)] = overlap
+        if not match_piece(piece, content):
+            return False
+    return True
+
+
 def _select_damaged(fd: int, pieces: list[Piece]) -> list[Piece]:
     start = pieces[0][0]
     data = memoryview(read_piece(fd, (start, pieces[-1][0] + pieces[-1][1] - start, UNCHECKED)))

@@ -101,10 +101,11 @@ def _fetch_from_hosts(
     while pending := [n for n in pending if sources[n] and describe_export_damage(target, n)]:
         fetch_next_replicas(pending, target)
     # The nodes of an ended run have repaired their stores. An older replica supplies only payloads.
-    for node in [] if has_ended else nodes:
-        while sources[node] and lacks_payloads(target, node):
+    for node in nodes:
+        while sources[node] and lacks_payloads(target, node, ignores_damaged=has_ended):
             with tempfile.TemporaryDirectory(dir=target) as name:
                 fetch_next_replicas([node], Path(name))
                 if not describe_export_damage(Path(name), node):
-                    restore_payloads(target, Path(name), node)
+                    with hold_file_lock(lock_path):
+                        restore_payloads(target, Path(name), node)
     return problems
