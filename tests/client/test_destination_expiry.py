@@ -5,6 +5,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from lighttime.client import Client, RunEndedError, Submission
 from lighttime.client.connection import NodeConnection
 from lighttime.client.endpoints import read_run_identity
@@ -141,7 +143,10 @@ def test_bundles_that_expire_just_before_the_end_of_the_plan_are_reported(tmp_pa
     assert {r.bundle_id for r in receipts if r.creation_time < end - 2} <= reported_ids
 
 
-def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(tmp_path):
+@pytest.mark.parametrize("signal_number", [signal.SIGCONT, signal.SIGKILL])
+def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(
+    tmp_path, signal_number
+):
     crash_s, restart_s = 10 * SPEED, 20 * SPEED
     contacts = both_ways("rover", "earth", PLAN_END // 2, PLAN_END)
     crashes = [("earth", crash_s, restart_s - crash_s)]
@@ -155,5 +160,27 @@ def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(tm
         os.kill(get_node_pids(status)["earth"], signal.SIGSTOP)
         # The bundle was created before the crash.
         time.sleep((crash_s + restart_s - status.plan_time_s) / SPEED)
-        os.kill(get_node_pids(status)["earth"], signal.SIGCONT)
+        os.kill(get_node_pids(status)["earth"], signal_number)
         assert [bundle.payload for bundle in receiver.receive_many(timeout=10)] == [b"kept"]
+        run.stop()
+
+
+def test_receiver_that_a_crash_disconnects_is_active_after_the_restart(tmp_path):
+    """The paused node runs the arrival and the crash in one step, and then the expiry."""
+    crash_s = 20 * SPEED
+    contacts = both_ways("rover", "earth", 0, PLAN_END, 1e8, 11 * SPEED)
+    scenario = make_scenario(contacts, end=PLAN_END, crashes=[("earth", crash_s, 1)])
+    with start_live_run(tmp_path, scenario, speed=SPEED) as run, Client(run.directory) as client:
+        receipt = client.submit("rover", "earth", b"kept", lifetime=crash_s + 10)
+        run_id = read_run_identity(run.directory).run_id
+        with contextlib.closing(NodeConnection(run.directory, run_id, 1, "earth", 60)) as waiting:
+            waiting.call(Receive("bundles", 1, 0, 1, 0), Entries)
+            waiting.send_request(Receive("bundles", 1, 0, 1, 60))
+            time_s = receipt.creation_time + SPEED
+            status = wait_for_status(run.directory, "running", lambda s: s.plan_time_s > time_s)
+            os.kill(get_node_pids(status)["earth"], signal.SIGSTOP)
+            time.sleep(crash_s / SPEED)
+            os.kill(get_node_pids(status)["earth"], signal.SIGCONT)
+            time.sleep(1)
+        bundles = client.open_receiver("earth").receive_many(timeout=10)
+        assert [bundle.payload for bundle in bundles] == [b"kept"]

@@ -19,7 +19,12 @@ from lighttime.plan.units import describe_duration
 from lighttime.protocol.agent import Agent
 from lighttime.protocol.bp.header import Header
 from lighttime.protocol.custody.holdings import BundleRange
-from lighttime.protocol.mailbox import Mailbox, get_active_services, set_active_services
+from lighttime.protocol.mailbox import (
+    Mailbox,
+    commit_active_services,
+    get_active_services,
+    set_active_services,
+)
 
 # A receiver that does not wait is active until this many checks, a second apart, find no request.
 # A count instead of a deadline, which would expire while the node is paused.
@@ -95,6 +100,7 @@ class ApplicationPort(MailboxReader):
         if kind == "bundles":
             self._idle_counts[service] = 0
             self._store_active_services()
+            self._store_downtime_service(service)
             self._schedule_idle_check()
         return True
 
@@ -102,7 +108,9 @@ class ApplicationPort(MailboxReader):
         for key, claimant in list(self._claims.items()):
             if claimant is owner:
                 del self._claims[key]
-                if key[0] == "bundles":
+                if key[0] == "bundles" and self.is_starting():
+                    self._idle_counts[key[1]] = 0  # the node has closed it, so it may reconnect
+                elif key[0] == "bundles":
                     # The caller may be a durability callback, which must not start a request.
                     self._node_loop.loop.call_later(0, partial(self._deactivate_service, key[1]))
 
@@ -199,6 +207,14 @@ class ApplicationPort(MailboxReader):
         if stored != tuple(self._idle_counts) and self.begin_request() is None:
             self._store_active_services()
             self.finish_request(lambda: None)
+
+    def _store_downtime_service(self, service: int) -> None:
+        """Let a receiver that connects to a node that is down outlast the node's process."""
+        node = self._node_loop.node
+        stored = get_active_services(node.agent.journal)
+        if service not in stored and not node.has_started and not self.is_starting():
+            commit_active_services(node.agent.journal, (*stored, service))
+            node.committer.write_commit(node.now, True)
 
     def _store_active_services(self) -> None:
         if self._dispatch.admission_time >= 0:

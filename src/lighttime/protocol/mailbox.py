@@ -87,6 +87,11 @@ def get_active_services(journal: Journal) -> tuple[int, ...]:
     return journal.values.get("receivers", ())
 
 
+def commit_active_services(journal: Journal, services: tuple[int, ...]) -> None:
+    """Add `services` to the last commit point. A node that is down can make no new one."""
+    journal.values["receivers"] = journal.committed_values["receivers"] = services
+
+
 def set_active_services(journal: Journal, services: tuple[int, ...]) -> None:
     if services != get_active_services(journal):
         journal.set_value("receivers", services)
