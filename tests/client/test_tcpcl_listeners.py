@@ -121,6 +121,41 @@ def test_unacknowledged_bundle_leaves_the_shared_mailbox(live_run, ports, monkey
         assert b"old" in peer.receive_bundle()
 
 
+def test_bundle_in_the_shared_mailbox_passes_an_entry_of_the_other_peer(
+    live_run, ports, monkeypatch
+):
+    mailbox = Endpoint(2, FIRST_EXTERNAL_SERVICE)
+    monkeypatch.setattr(conversion, "map_external_nodes", lambda _: dict.fromkeys(ports, mailbox))
+    with Client(live_run.directory) as client:
+        for index in range(4):
+            client.submit("earth", f"ipn:{200 + index % 2}.1", b"bundle %d" % index)
+        monkeypatch.setattr(client._converter, "find_endpoint", lambda _: mailbox)
+        with client.open_receiver("earth") as receiver:
+            assert all(receiver.receive(TIMEOUT_S) for _ in range(4))
+    for number in (201, 200):
+        with Peer(ports[number], f"ipn:{number}.0") as peer:
+            for index in (number - 200, number - 198):
+                assert b"bundle %d" % index in peer.receive_bundle()
+
+
+def test_bundle_in_the_shared_mailbox_expires_during_a_session_of_the_other_peer(
+    live_run, ports, monkeypatch
+):
+    mailbox = Endpoint(2, FIRST_EXTERNAL_SERVICE)
+    monkeypatch.setattr(conversion, "map_external_nodes", lambda _: dict.fromkeys(ports, mailbox))
+    with Client(live_run.directory) as client, client.open_report_receiver("earth") as reports:
+
+        def submit_during_transfer(_):
+            receipt = client.submit("earth", "ipn:201.1", b"old", lifetime=2000)
+            report = reports.receive(TIMEOUT_S)
+            assert report.bundle_id == receipt.bundle_id
+            reports.acknowledge(report)
+
+        client.submit("earth", "ipn:200.1", b"first")
+        with Peer(ports[200], "ipn:200.0") as peer:
+            assert b"first" in peer.receive_bundle(save_bundle=submit_during_transfer)
+
+
 def test_bundle_of_an_absent_peer_expires_in_the_shared_mailbox(client, ports):
     with Peer(ports[201], "ipn:201.0"), client.open_report_receiver("earth") as reports:
         client.submit("earth", "ipn:200.1", b"payload", lifetime=2000)

@@ -49,7 +49,7 @@ class Gateway:
         self._own_endpoint = Endpoint(node, LISTENER_SERVICE)
         self._indexes = {node.number: index for index, node in enumerate(self._plan.nodes)}
         self._external_nodes = map_external_nodes(run_config)
-        self.shared_services = map_shared_services(run_config)
+        self._shared_services = map_shared_services(run_config)
         self._listener_count = sum(listener.node == node for listener in run_config.tcpcl_listeners)
         self._has_other_gateways = self._listener_count < len(run_config.tcpcl_listeners)
         self.node_id = f"ipn:{self._plan.nodes[node].number}.0"
@@ -58,6 +58,10 @@ class Gateway:
         """Return the service number at which this node keeps an external node's bundles."""
         endpoint = self._external_nodes.get(peer_number)
         return endpoint.service if endpoint and endpoint.node == self._own_endpoint.node else None
+
+    def find_shared_service(self, peer_number: int) -> int | None:
+        """Return the mailbox that a peer had up to version 0.3.0, if it may have shared it."""
+        return self._shared_services.get(peer_number) if self._listener_count > 1 else None
 
     def find_bundle_service(self, service: int, data: bytes | memoryview) -> int:
         """Return the mailbox that the bundle `data` from the mailbox `service` belongs in.

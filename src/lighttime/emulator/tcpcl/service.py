@@ -106,8 +106,8 @@ class TcpclConnection:
         self._has_input_ended = False
         self._owner = MailboxOwner(True)
         self._mailbox_service: int | None = None
-        self._shared_service: int | None = None  # its mailbox up to version 0.3.0
-        self._foreign_number = 0  # the entry of that mailbox that is known to be another peer's
+        self._shared_service: int | None = None  # the mailbox that it shared up to version 0.3.0
+        self._foreign_number = 0  # the entries of that mailbox up to this one belong there
         self._sent_number = 0  # the mailbox entry in transfer, or 0
         self._pending_removal: Callable[[], None] | None = None  # waits while the node is down
         self._is_paused = False  # until the next tick, after a temporary refusal
@@ -139,7 +139,7 @@ class TcpclConnection:
         number = parse_node_number(peer.node_id.decode(errors="replace"))
         if number is not None:
             self._mailbox_service = self._service.gateway.find_mailbox_service(number)
-            self._shared_service = self._service.gateway.shared_services.get(number)
+            self._shared_service = self._service.gateway.find_shared_service(number)
         self.forward_next_bundle()
 
     def store_bundle(self, data: memoryview) -> RefusalReason | None:
@@ -169,8 +169,8 @@ class TcpclConnection:
         service = self._mailbox_service
         if service is None or self._is_closing:
             return
-        if self._shared_service not in (None, service) and port.begin_request() is None:
-            self._sort_shared_mailbox()
+        if self._shared_service is not None and port.begin_request() is None:
+            self._sort_shared_mailbox(self._shared_service)
             port.finish_request(lambda: None)
         if self._sent_number or self._is_paused or port.begin_request() is not None:
             return
@@ -183,25 +183,24 @@ class TcpclConnection:
         # Sending may start another request, which a durability callback must not do.
         port.finish_request(partial(self._loop.call_later, 0, partial(self._send_bundle, data)))
 
-    def _sort_shared_mailbox(self) -> None:
+    def _sort_shared_mailbox(self, service: int) -> None:
         """Move the bundles of an earlier release to their peers. None is handed over for that."""
-        port, gateway, service = self._port, self._service.gateway, self._shared_service
-        assert service is not None
+        port, gateway = self._port, self._service.gateway
         port.reassign_submissions(service, gateway.find_submission_service)
+        if port.is_mailbox_claimed("bundles", service):
+            return
         mailbox = port.get_mailbox("bundles", service)
-        while not port.is_mailbox_claimed("bundles", service):
-            number = mailbox.get_acknowledged_number() + 1
-            if number > mailbox.get_last_number() or number == self._foreign_number:
-                return
-            target_service = service
+        numbers = range(mailbox.get_acknowledged_number() + 1, mailbox.get_last_number() + 1)
+        targets: dict[int, int] = {}  # by number
+        for number in range(max(numbers.start, self._foreign_number + 1), numbers.stop):
             stream, sequence = mailbox.get_entry(number)[:2]
             for fragment in port.list_fragments(stream, sequence)[:1]:
                 read_payload = partial(port.read_fragment, fragment, sequence)
-                target_service = gateway.find_submission_service(fragment[0], read_payload)
-            if target_service == service:
-                self._foreign_number = number
-            else:
-                self._move_entry(service, number, target_service)
+                targets[number] = gateway.find_submission_service(fragment[0], read_payload)
+        if any(target != service for target in targets.values()):
+            for number in numbers:  # only the first entry can leave, so the others are appended
+                self._move_entry(service, number, targets.get(number, service))
+        self._foreign_number = mailbox.get_last_number()
 
     def _read_next_bundle(self, service: int) -> bytes | None:
         """Return the first bundle for the peer. Move those before it to other mailboxes."""
