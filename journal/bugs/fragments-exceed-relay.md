@@ -12,3 +12,16 @@
 - **Cost:** One search of the link graph at the first submission of a node or client.
 - **Test:** `test_submission_whose_fragments_fit_no_relay_is_refused`,
   `test_fragments_fit_in_the_relay_although_a_flow_has_no_route`.
+
+## With a link that is over or forbidden
+
+- **Found by:** an independent tester of a35685f, clients part (`clients13-unusable-link-hides-small-relay`).
+- **Symptom:** 9.82 MB from a 10 MB source never passed a 50 kB relay if the plan also had such a direct link.
+- **Cause:** That link hid the relay from `limit_to_relays`. `FragmentSizer` found a size with a route, but doubled it until the
+  endpoints could store the overhead, which overshot the relay. A pass could be overshot likewise.
+- **Fix:** If the doubled size has no route and the smallest storable size has one, the source takes that.
+- **Cost:** Up to two route searches for a submission that nearly fills an endpoint.
+- **Test:** `test_fragments_fit_in_the_relay_although_a_direct_pass_has_ended`.
+- **Open:** If no size fits, such a link still makes the source accept the submission, which then waits like any other without
+  a route. A refusal by time would be the node's alone, which is the failed attempt above, and a plan update can add a route.
+  Nothing else was tried. The test is `test_submission_that_only_an_ended_pass_could_carry_is_refused` (xfail).

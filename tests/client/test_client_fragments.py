@@ -10,6 +10,7 @@ from lighttime.client import Client, Submission
 from lighttime.emulator.client_fragments import FragmentSizer
 from lighttime.plan.constants import NORMAL, SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.fragments import compute_charge
 from lighttime.plan.model import Endpoint, Policy
 from lighttime.protocol.bp.header import Header
 from lighttime.scenario.model import LinkFault
@@ -206,6 +207,37 @@ def test_submission_whose_fragments_fit_no_relay_is_refused(tmp_path, endpoint, 
             client.check_submission("rover", Submission("earth", b""), size)
         client.submit("rover", "earth", bytes(980_000))
         assert len(client.open_receiver("earth").receive(TIMEOUT_S).payload) == 980_000
+
+
+def make_small_relay_scenario(source_storage, relay_storage):
+    """The plan has a path without the relay, but its only pass ends at once."""
+    contacts = both_ways("rover", "earth", 0, 0.001)
+    for nodes in (("rover", "relay"), ("relay", "earth")):
+        contacts += both_ways(*nodes, 0, PLAN_END, 1e8)
+    storage = {"rover": source_storage, "relay": relay_storage}
+    return make_scenario(contacts, end=PLAN_END, storage=storage)
+
+
+def test_fragments_fit_in_the_relay_although_a_direct_pass_has_ended():
+    run_config = build_run_config(make_small_relay_scenario(10_000_000, 50_000))
+    total_size, now, nodes = 9_820_000, 1000 * SECOND, run_config.plan.nodes
+    header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, now, 0, 100 * now, total_size, 0, total_size, 0)
+    size = FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, now)
+    assert compute_charge(total_size, size) <= nodes[0].bundle_capacity
+    assert compute_charge(size, size) <= nodes[2].bundle_capacity
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/fragments-exceed-relay.md"
+)
+def test_submission_that_only_an_ended_pass_could_carry_is_refused(tmp_path):
+    scenario = make_small_relay_scenario(1_000_000, 100_000)
+    with (
+        start_live_run(tmp_path, scenario) as run,
+        Client(run.directory) as client,
+        pytest.raises(InputError, match="too large for the relays"),
+    ):
+        client.submit("rover", "earth", bytes(988_000))
 
 
 def test_fragments_fit_in_the_relay_although_a_flow_has_no_route(tmp_path):

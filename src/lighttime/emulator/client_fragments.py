@@ -8,7 +8,6 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, EXPEDITED, NEVER
 from lighttime.plan.fragments import (
     MAX_FRAGMENT_COUNT,
     MIN_FRAGMENT_SIZE,
-    compute_charge,
     get_endpoint_capacity,
 )
 from lighttime.protocol.bp.header import Header
@@ -111,10 +110,26 @@ class FragmentSizer:
             return planned_size
         min_size = max(MIN_FRAGMENT_SIZE, header.total_length // MAX_FRAGMENT_COUNT)
         size = max(min_size, size // _SIZE_DIVISOR)
+        return self._fit_endpoints(header, size, planned_size, now)
+
+    def _fit_endpoints(self, header: Header, size: int, planned_size: int, now: int) -> int:
+        """Increase `size` until the endpoints can store the overhead of all fragments.
+
+        It is doubled, unless only the smallest size that they can store has a route.
+        """
         capacity = get_endpoint_capacity(self._run_config.plan, header.source, header.destination)
-        while size < planned_size and compute_charge(header.total_length, size) > capacity:
+        max_count = max(1, (capacity - header.total_length) // BUNDLE_STORAGE_OVERHEAD)
+        min_size = -(-header.total_length // max_count)
+        if size >= min_size:
+            return min(size, planned_size)
+        while size < min_size:
             size *= 2
-        return min(size, planned_size)
+        size = min(size, planned_size)
+        for candidate in (size, min(size, min_size)):
+            length = min(candidate, header.total_length)
+            if self._find_route(header, length, now, {}, _get_deadline(header))[0] < NEVER:
+                return candidate
+        return size
 
     def _find_routable_size(self, header: Header, size: int, now: int) -> int:
         """Halve `size` until it has a route. Return 0 if at most some fragments could arrive."""
