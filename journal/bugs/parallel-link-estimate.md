@@ -26,7 +26,8 @@
 - **Open:** Of the 14 below 0.3.0, seven flip with the seed or the link names, and one has bulk that waits for
   expedited blocks. Two, with a congested next hop, were not traced. Four causes have expected failures:
   - Near saturation, with lifetimes of a few blocks' airtime, a slow link starts blocks that are late on it, and lowers delivery. 109 of 149 bundles
-    arrive (57 before [saturated-link-sends-late-bundles.md](saturated-link-sends-late-bundles.md)), and 126 without that link.
+    arrive (57 before [saturated-link-sends-late-bundles.md](saturated-link-sends-late-bundles.md)), and 126 without that link. The [preference for timely bundles](slow-link-reduces-saturated-delivery.md)
+    does not change this: no bundle is timely on the slow link.
   - An urgent acknowledgement preempts all links, which can then exchange their sessions, so that both are late. An attempt preempted no link while
     another was about to be free. It fixed this test and the one above, and of 1,500 plans made 23 better and 6 worse. It was not kept, because five
     plans lost 10% to 45% of their deliveries over eight seeds, which was not explained.

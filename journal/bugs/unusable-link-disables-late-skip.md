@@ -9,8 +9,9 @@
   Of 2,090 plans, 20 are clearly better than before and 1 is worse.
 - **Failed attempt:** Ignoring a failed link while a working one is open (14506ca) delivered 18 of the 25. But skipped bundles count as no traffic, so the link was not
   tried again: 0 of 20 arrived in its next pass instead of 19, and 57 of 367 plans with a lost pass were worse (`links12-lost-pass-wastes-next-pass` and
-  `links12-late-skip-delays-link-recovery`, by an independent tester). It was undone. Not tried: counting skipped bundles as traffic for the link's pings.
-- **Open:** The case with an outage. `test_failed_faster_link_makes_no_late_bundle_timely` is an expected failure.
+  `links12-late-skip-delays-link-recovery`, by an independent tester). It was undone.
+- **Fix of the case with an outage:** Each link [prefers the bundles that are timely on it](slow-link-reduces-saturated-delivery.md), and 18 of the 25 arrive.
+  The bundles that it passes over stay queued, so they count as traffic for the failed link's pings, and both `links12` cases pass.
 - **Cost:** One short list is built for each range that a link examines. Speed was not measured.
 - **Not undone:** The later detection of an outage. Undoing it, before this fix, made 5 of 830 plans better and 4 worse.
 - **Test:** `tests/protocol/test_saturated_links.py`.

@@ -26,7 +26,6 @@ def test_closed_faster_link_makes_no_late_bundle_timely(start, end):
     assert replay_audited(contacts, [flow]).sum_field(schema.DELIVER) >= 120
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unusable-link-disables-late-skip.md")
 def test_failed_faster_link_makes_no_late_bundle_timely():
     actual = [("a", "b", 0, 8000, 16_000, 20, 0, "x"), ("b", "a", 0, 8000, 64_000, 20, 0, "x")]
     contacts = [*actual, ("a", "b", 0, 8000, 2e6, 20, 0.00003, "ka")]
@@ -43,11 +42,11 @@ def test_failed_link_carries_bundles_while_no_other_is_open():
     assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER) == 20
 
 
-@pytest.mark.xfail(strict=True, reason="a slow link starts blocks that are late on it")
-def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one():
+@pytest.mark.parametrize(("rate", "delay"), [(64_000, 20), (256_000, 30)])
+def test_slow_link_does_not_lower_the_delivery_of_a_saturated_one(rate, delay):
     contacts = [
         *both_ways("a", "b", 0, 2000, 1e6, 20, 0, "x"),
-        ("a", "b", 0, 2000, 64_000, 20, 0, "s"),
+        ("a", "b", 0, 2000, rate, delay, 0, "s"),
     ]
     flows = [make_flow("a", "b", size=30_000, count=1000, interval=0.1714, lifetime=40)]
     expected_count = replay_audited(contacts[:2], flows).sum_field(schema.DELIVER)
@@ -63,3 +62,15 @@ def test_fast_link_is_used_again_after_a_pass_that_was_lost_unanswered():
     flows = [make_flow("a", "b", start=start, **options) for start in (10, 10_010)]
     run = replay_audited([*actual, ("a", "b", 0, 900, 2e6, 600, 0, "ka")], flows, actual=actual)
     assert run.sum_field(schema.DELIVER, stream=1) >= 15
+
+
+def test_fast_link_is_used_soon_after_a_long_outage():
+    others = both_ways("a", "b", 0, 27_000, 2000, 120, 0, "x")
+    contacts = [*others, ("a", "b", 0, 27_000, 2e6, 120, 0, "ka")]
+    actual = [*others, ("a", "b", 23_000, 27_000, 2e6, 120, 0, "ka")]
+    options = {"size": 1_000_000, "interval": 100, "lifetime": 720}
+    flows = [
+        make_flow("a", "b", count=230, **options),
+        make_flow("a", "b", count=35, start=23_000, **options),
+    ]
+    assert replay_audited(contacts, flows, actual=actual).sum_field(schema.DELIVER, stream=1) == 35

@@ -67,7 +67,10 @@ class Aggregator:
                     return 0
                 found = self._find_next(heap)
                 if found is not None:
-                    key = min(key, found[0].deadline)
+                    assignment, head = found
+                    timely = self._find_timely(assignment, head, transmitter)
+                    if timely is not None:
+                        key = min(key, assignment.get_key(timely))
         return key
 
     def find_next_range(
@@ -157,6 +160,18 @@ class Aggregator:
                 break
         return found
 
+    def _find_timely(
+        self, assignment: Assignment, head: BundleRange, transmitter: Transmitter
+    ) -> BundleRange | None:
+        """Return the first range from `head` on that `transmitter` itself can send in time.
+
+        The ranges before it stay queued for the parallel links.
+        """
+        if len(self._span.transmitters) == 1:
+            return head
+        found = assignment.find_timely_range(self._context.now, transmitter.radio, head)
+        return found if found is None or found is head or self._count_sendable(found) else None
+
     def _count_sendable(self, bundle_range: BundleRange) -> int:
         credit = self._back_pressure.credit
         holding, decision = bundle_range.holding, bundle_range.decision
@@ -178,7 +193,8 @@ class Aggregator:
         remaining_charge = credit.max_block_charge
         selected: list[BundleRange] = []
         while (found := self._find_next(heap)) is not None and (selected or not self._expired.size):
-            assignment, bundle_range = found
+            assignment, head = found
+            bundle_range = self._find_timely(assignment, head, transmitter) or head
             holding, decision = bundle_range.holding, bundle_range.decision
             size = bundle_range.encoded_size
             if decision is not None and decision.max_block_size:
@@ -205,7 +221,7 @@ class Aggregator:
                 self._back_pressure.block_assignment(assignment, bundle_range)
                 continue
             if not selected:
-                self.block_key = assignment.deadline if self._by_deadline else 0
+                self.block_key = assignment.get_key(bundle_range) if self._by_deadline else 0
                 self.block_deadline = NEVER
             deadline = assignment.get_hop_deadline(bundle_range)
             self.block_deadline = min(self.block_deadline, deadline)

@@ -71,6 +71,10 @@ class Assignment(Timer):
         """Return the range to send next, if any. `radios` are the hop's usable links."""
         return self.queue.get_first_range()
 
+    def find_timely_range(self, now: int, radio: Radio, head: BundleRange) -> BundleRange | None:
+        """Return the first range from `head` on that is not known to be late on `radio`."""
+        return head
+
     def get_key(self, bundle_range: BundleRange) -> int:
         """Return the rank of `bundle_range` on the link, among those of its priority."""
         return bundle_range.queue_key

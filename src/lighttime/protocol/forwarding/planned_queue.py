@@ -250,6 +250,23 @@ class RouteAssignment(Assignment):
                 self.hop.mark_changed()
         return None
 
+    def find_timely_range(self, now: int, radio: Radio, head: BundleRange) -> BundleRange | None:
+        queue, route, radios = self._queue, self.allocation.route, [radio]
+        radio.schedule.seek(now)
+        latency = route.latency - route.hops[0].delay + radio.schedule.delay
+        found: BundleRange | None = head
+        min_expiry = head.queue_key
+        while found is not None:
+            if not found.holding.expand_ranges():
+                arrival = self._find_send_end(now, found.encoded_size, radios) + latency
+                if arrival <= found.queue_key:
+                    is_returning = queue.visited < 0 and self.find_visited(found) >= 0
+                    return found if route.can_carry(found) and not is_returning else None
+                min_expiry = arrival
+            queue.split_at_expiry(min_expiry)
+            found = queue.find_range(min_expiry)
+        return None
+
     def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
         """Return the earliest time at which one of `radios` could have sent `size` bytes."""
         hop, end = self.allocation.route.hops[0], NEVER

@@ -14,5 +14,6 @@ class GraphWindow:
         self.position = fields[graph.POSITION]
         self.tail = fields[graph.TAIL]
         self.byte_time: float = graph.BYTE_TIME / fields[graph.RATE]
-        self.latency = fields[graph.DELAY] + search.processing_delay
+        self.delay = fields[graph.DELAY]
+        self.latency = self.delay + search.processing_delay
         self.receiver: int = search.links.item(graph.RECEIVER, self.link)
