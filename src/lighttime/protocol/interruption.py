@@ -253,6 +253,8 @@ class InterruptionMonitor(Timer):
             if self._has_earlier_route(
                 bundle_range, arrival if is_urgent else arrival - MIN_RESEND_GAIN
             ):
+                for other in transfer.ranges.list_ranges():
+                    other.is_speculative = not is_missing
                 if is_selective and self._span.parameters.has_partial_custody:
                     transfer.resend_missing()
                 else:

@@ -99,6 +99,7 @@ class BundleRange:
         self.gaps: tuple[int, ...] = NO_GAPS
         self.encoded_size = holding.encoded_size  # per bundle; with a table, an upper bound
         self.attempt = 0
+        self.is_speculative = False  # it waits to be resent, without evidence of loss
         self.is_recovered = False
         self.owner: RangeOwner | None = None
         self.owner_index = 0  # position in the owner's list
@@ -131,6 +132,7 @@ class BundleRange:
         tail.gaps = self.gaps
         tail.encoded_size = self.encoded_size
         tail.attempt = self.attempt
+        tail.is_speculative = self.is_speculative
         tail.is_recovered = self.is_recovered
         tail.owner = self.owner
         tail.decision = self.decision

@@ -129,6 +129,7 @@ class Transfer(Timer):
         expedited_distance = table.expedited.open_transfer(self.session, ranges[0])
         for bundle_range in ranges:
             bundle_range.attempt += 1
+            bundle_range.is_speculative = False
             bundle_range.decision = None
             bundle_range.move_to(self.ranges)
         red_length = length

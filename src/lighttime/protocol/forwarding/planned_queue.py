@@ -27,6 +27,7 @@ _FREE_SEARCH_COUNT: Final = 4
 # Nor does displacement for half of the route's wait for its first hop, up to 1/n of its slack.
 _DISPLACEMENT_SLACK_DIVISOR: Final = 16
 _MAX_ROUTE_AGE: Final = HOUR  # released bookings can make another route cheaper
+_COPY_RETRY_TIME: Final = 10 * SECOND  # between plans while a second copy awaits a booking
 
 
 class _Review(Timer):
@@ -229,19 +230,23 @@ class RouteAssignment(Assignment):
         if now < allocation.release_time:
             return None
         min_expiry = max(allocation.min_expiry, now + route.latency)
+        retry_time = now
         while queue.size:
             bundle_range: BundleRange | None = queue.get_head()
             if queue.get_head().queue_key < min_expiry:
                 queue.split_at_expiry(min_expiry)
                 bundle_range = queue.find_range(min_expiry)
             if bundle_range is None or not route.can_carry(bundle_range):
-                self._end_assignment(now)
+                self._end_assignment(retry_time)
                 break
             if bundle_range.holding.expand_ranges():
                 continue
             arrival = self._find_send_end(now, bundle_range.encoded_size, radios) + route.latency
             if max(bundle_range.queue_key, min_expiry) < arrival:
                 min_expiry = arrival  # on a saturated link, late bundles would take all airtime
+                continue
+            if allocation.is_excess and self._needs_booking(now, bundle_range):
+                min_expiry, retry_time = bundle_range.queue_key + 1, now + _COPY_RETRY_TIME
                 continue
             if not self.remove_returning(bundle_range):
                 return bundle_range
@@ -266,6 +271,17 @@ class RouteAssignment(Assignment):
             queue.split_at_expiry(min_expiry)
             found = queue.find_range(min_expiry)
         return None
+
+    def _needs_booking(self, now: int, bundle_range: BundleRange) -> bool:
+        """Return whether this is a second copy of a submission that exceeds the route's passes.
+
+        Its excess would fill the relays, and displace first copies. Expedited bundles never wait.
+        """
+        return (
+            bundle_range.is_speculative
+            and self._queue.priority != EXPEDITED
+            and not self.allocation.route.has_airtime(now, bundle_range.holding.total_length)
+        )
 
     def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
         """Return the earliest time at which one of `radios` could have sent `size` bytes."""

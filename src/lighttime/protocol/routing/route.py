@@ -76,6 +76,13 @@ class Route:
     def can_carry(self, bundle: BundleRange) -> bool:
         return bundle.encoded_size <= self.max_size and bundle.holding.charge <= self._min_storage
 
+    def has_airtime(self, now: int, size: int) -> bool:
+        """Return whether the rest of each hop's pass could carry `size` bytes if it were idle."""
+        for hop in self.hops:
+            if max(now, hop.start) + hop.compute_airtime(size) > hop.get_pass_end():
+                return False
+        return True
+
     def visits_node(self, node: int) -> bool:
         for hop in self.hops:  # noqa: SIM110 (compiles without a generator)
             if hop.receiver == node:
