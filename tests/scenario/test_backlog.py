@@ -317,6 +317,29 @@ def test_retry_submissions_leave_headroom_unless_first(tmp_path, sizes, row_coun
     assert [(rows["node"] == node).sum() for node in "ab"] == row_counts
 
 
+def test_waiting_retry_flow_leaves_the_rows_of_other_flows(tmp_path, capsys):
+    flows = [
+        make_flow("a", "b", name="images", size=30_000_000, count=4, interval=60, retry=True),
+        make_flow(
+            "a",
+            "b",
+            name="telemetry",
+            size=4000,
+            count=100,
+            interval=60,
+            lifetime=604_800,
+            retry=True,
+        ),
+    ]
+    contacts = both_ways("a", "b", 7200, 20_000, 2e6)
+    config = make_run_config(contacts, flows, storage={"a": 10**8}, payload_mode="virtual")
+    run = create_run(tmp_path / "run", config)
+    rows, _, omitted_count, *_ = find_backlog(run, 7000 * SECOND)
+    assert (len(rows), omitted_count) == (103, 1)
+    text = capture_command(capsys, "explain", run.directory, "images:3")[1]
+    assert "accepted at once or on a retry" in text
+
+
 def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_path, capsys):
     text = HEADER + "relay,2 h,rover,earth,1 kB,1 h,,data\nrelay,1 h,rover,earth,1 kB,,,data,pan\n"
     run = replay_scenario(load_backlog(text, tables=PERIODIC_FLOW), tmp_path / "run").directory

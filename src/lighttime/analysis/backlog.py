@@ -191,7 +191,8 @@ def _get_flow(run: FinishedRun, parts: pl.DataFrame) -> Flow:
 def _omit_excess_rows(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
     """Omit the latest unrecorded `retry` submissions, then reports, beyond a node's budget.
 
-    As in admission, such a submission leaves headroom for a bundle, except a source's first.
+    As in admission, such a submission leaves headroom for a bundle, except a source's first. One
+    that waits blocks only the later ones of its own flow.
     """
     plan, settings = run.plan, run.run_config.settings
     retry_streams = [index for index, flow in enumerate(plan.flows) if flow.retry]
@@ -214,7 +215,15 @@ def _omit_excess_rows(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
     limit = pl.when(is_certain | is_first).then(capacity).otherwise(capacity - headroom)
     has_storage = pl.col("charge").cum_sum().over("node") <= limit
     parts = parts.sort(~is_certain, "is_report", "created", *_SUBMISSION_KEY)
-    return parts.filter(is_certain & ~pl.col("is_report") | has_storage)
+    parts = parts.filter(~(is_certain & pl.col("is_report")) | has_storage)
+    while len(waiting := parts.filter(~is_certain & ~has_storage).unique("node", keep="first")):
+        limits = waiting.select("node", "stream", waiting_sequence="sequence")
+        parts = (
+            parts.join(limits, ("node", "stream"), "left", maintain_order="left")
+            .filter(is_certain | (pl.col("sequence") < pl.col("waiting_sequence")).fill_null(True))
+            .drop("waiting_sequence")
+        )
+    return parts
 
 
 def _build_backlog_flow(run: FinishedRun, parts: pl.DataFrame, time: int) -> Flow:

@@ -179,9 +179,11 @@ def build_explanation(
         records = filter_fragment(records, offsets[number - 1])
         description += f"; fragment {number} of {len(offsets)} (--fragment 0 lists all)"
     decision = "refused" if offer["kind"] == schema.REFUSE else "accepted"
+    stream = offer["stream"]
+    if decision == "accepted" and stream < len(run.plan.flows) and run.plan.flows[stream].retry:
+        decision += " at once or on a retry"  # the ledger does not record when
     text = "scheduled submission" if "is_forecast" in offer else f"submitted and {decision}"
     events = [Event(offer["created"], offer["node"], 0, text)]
-    stream = offer["stream"]
     if stream < len(run.plan.flows) and (source := run.plan.flows[stream].original_source):
         events = [
             Event(offer["created"], source.node, 0, "submitted before the run"),
