@@ -189,6 +189,8 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
         f"{PLAN_TITLES}\n# All times in TAI\n{DATED_ROW}",
         f"{PLAN_TITLES}\n# Times are PST\n{DATED_ROW}",
         f"{PLAN_TITLES},Zone\n{DATED_ROW},EST",
+        f"{PLAN_TITLES},Zone\n{DATED_ROW},America/Los_Angeles",
+        f"{PLAN_TITLES},UTC offset (h)\n{DATED_ROW},-8",
     ],
 )
 def test_other_time_zone_is_refused(tmp_path, text):
@@ -262,6 +264,25 @@ def test_time_of_day_with_an_offset_ends_its_contact(tmp_path, separator, start,
 def test_unclear_end_beside_an_offset_is_refused(tmp_path, interval, message):
     with pytest.raises(InputError, match=message):
         load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
+
+
+@pytest.mark.parametrize(
+    "interval", ["1:50,2:10 PM", "1:50 PM,2:10", "2030-01-01 1:50 PM,2:10", "11:50 pm,12:10"]
+)
+def test_unclear_meridiem_on_one_end_is_refused(tmp_path, interval):
+    with pytest.raises(InputError, match="only one of start and end has AM or PM"):
+        load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
+
+
+@pytest.mark.parametrize("interval", ["11:50,12:10 PM", "1:50 PM,14:10", "13:50 PM,2:10 PM"])
+def test_clear_meridiem_is_accepted(tmp_path, interval):
+    contacts = load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
+    assert (contacts.end - contacts.start).tolist() == [1200 * SECOND]
+
+
+def test_afternoon_hour_with_am_is_refused(tmp_path):
+    with pytest.raises(InputError, match="'13:50 AM' is not a time of day"):
+        load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,13:50 AM,14:10,8,1")
 
 
 @pytest.mark.parametrize("days", [(2, 1, 31, 30), (2, 1, 31), (1, 31, 30)])

@@ -26,6 +26,11 @@ _DAY_TITLE: Final = re.compile(
 )
 _DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
 _DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
+_ZONE_TITLE: Final = re.compile(r"(?i)zone|(utc|gmt|tz)[\W_]*offset")
+_ZONE_CELL: Final = re.compile(
+    rf"{ZONE_NAME}|(Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/\S+"
+)
+_OFFSET_CELL: Final = re.compile(r"[^\w]?[\d:.,]*[1-9][\d:.,]*")
 _MERIDIEM: Final = re.compile(r"(?i)[ap]\.? ?m\.?")
 _TWELVE_HOUR_TIME: Final = r"(^|[^:\d])(0?[1-9]|1[0-2]):\d\d[\d:.]*$"
 _ANY_DATE: Final = "2030-01-01"
@@ -130,8 +135,9 @@ class TimeParser:
     def _find_zone_statement(self) -> ZoneStatement | None:
         header = self._table.header
         for position, cells in header.other_cells.items():
-            if "zone" in header.titles[position].lower():
-                for cell in filter(re.compile(ZONE_NAME).fullmatch, cells):
+            if _ZONE_TITLE.search(title := header.titles[position]):
+                pattern = _ZONE_CELL if "zone" in title.lower() else _OFFSET_CELL
+                for cell in filter(pattern.fullmatch, cells):
                     return ZoneStatement(header.line, cell, True)
         return header.zone_statement
 
@@ -325,6 +331,20 @@ class TimeParser:
                 lambda _: "only one of start and end has a UTC offset; give it for both",
             )
 
+    def _reject_partial_meridiem(self, durations: IntArray) -> None:
+        """Refuse AM or PM on one end if the other half of the day would shorten the contact."""
+        table = self._table
+        start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
+        for marked, other in ((start, end), (end, start)):
+            is_partial = marked.str.contains(r"(?i)\d\s*[AP]M") & other.str.contains(
+                _TWELVE_HOUR_TIME
+            )
+            table.reject_cells(
+                "end",
+                is_partial.fill_null(False).to_numpy() & (durations > 12 * HOUR) & table.is_valid,
+                lambda _: "only one of start and end has AM or PM; give it for both",
+            )
+
     def parse_intervals(self) -> tuple[IntArray, IntArray]:
         """Return the columns `start` and `end`. An earlier time of day ends on the next day."""
         table = self._table
@@ -353,6 +373,7 @@ class TimeParser:
         else:
             end = self._parse_column("end", "")
         self._reject_partial_offsets()
+        self._reject_partial_meridiem(end - start)
         self._reject_ignored_dates("start", start)
         self._reject_separate_meridiem("start")
         self._reject_day_numbers("start", start, end)

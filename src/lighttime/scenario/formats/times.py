@@ -113,6 +113,8 @@ def parse_timestamp(text: str, day_first: bool | None = None) -> int:
         raise InputError(message)
     hour = int(match["hour"] or 0)
     if match["meridiem"]:
+        if hour > (23 if match["meridiem"].upper() == "PM" else 12):
+            raise InputError(message)
         hour = hour % 12 + (12 if match["meridiem"].upper() == "PM" else 0)
     second = Decimal((match["second"] or "0").replace(",", "."))
     try:
