@@ -6,10 +6,11 @@ import pytest
 
 from lighttime.plan.constants import DAY, MILLISECOND, SECOND
 from lighttime.scenario.changes import AddedContact, Change
+from lighttime.scenario.later_start import shift_scenario
 from lighttime.scenario.model import ErrorModel
 from lighttime.scenario.resolve import build_run_config
 from lighttime.tuner.learning.corrections import learn_from_runs
-from lighttime.tuner.learning.runs import measure_pilot_run
+from lighttime.tuner.learning.runs import load_measured_run, measure_pilot_run
 from lighttime.tuner.output.text import list_verdicts
 from lighttime.tuner.trials.samples import Sample
 from lighttime.tuner.trials.worker import build_trial_config, list_trials
@@ -55,6 +56,22 @@ def test_corrected_plan_is_not_corrected_again(starts):
     )
     assert contradictions == []
     assert list_downlink_values(model.contacts) == [(100_000, 5)]
+
+
+@pytest.mark.parametrize(
+    ("run_start", "start", "is_recorded"),
+    [(0, 360, True), (360, 0, True), (200, 360, True), (0, 360, False), (360, 360, False)],
+)
+def test_measured_outage_keeps_its_time_in_a_continuation(tmp_path, run_start, start, is_recorded):
+    """Earlier releases did not record the `start` of a run."""
+    lost = make_downlink(faults=[make_fault("a", "b", 420, 480)])
+    config = build_run_config(shift_scenario(lost, run_start * SECOND), payload_mode="virtual")
+    run = create_run(tmp_path, config if is_recorded else replace(config, contact_inputs=None))
+    scenario = shift_scenario(make_downlink(), start * SECOND)
+    model, _ = learn_from_runs(scenario, [load_measured_run(run.directory)])
+    actual = model.build_scenario(Sample(0, run_index=0)).actual
+    starts = actual.start[actual.link == 0] // SECOND + start
+    assert starts[starts > 400].tolist() == [780]
 
 
 @pytest.mark.parametrize("start", [99, 120])

@@ -215,7 +215,7 @@ def learn_from_runs(scenario: Scenario, runs: list[MeasuredRun]) -> tuple[Sample
     if not runs:
         return SampleModel(scenario), findings
     plan = scenario.plan
-    estimates = [estimate_plan_links(plan, run) for run in runs]
+    estimates = [estimate_plan_links(plan, scenario.start, run) for run in runs]
     contacts = _correct_contacts(plan, pl.concat(map(_summarize_links, estimates)), findings)
     rates = [_find_pass_rates(plan, contacts, item.periods, findings) for item in estimates]
     error_models = _estimate_error_models(scenario, estimates, findings)

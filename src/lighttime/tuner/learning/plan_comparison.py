@@ -60,7 +60,17 @@ def _compare_periods(plan: Plan, periods: pl.DataFrame) -> pl.DataFrame:
     )
 
 
-def estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
+def _find_offset(plan: Plan, start: int, run: MeasuredRun) -> int:
+    """Return the time of `plan`, whose scenario begins at `start`, at which `run` began."""
+    if plan.has_epoch and run.plan.has_epoch:
+        return run.plan.start_unix_time - plan.start_unix_time
+    if run.start is not None:
+        return run.start - start
+    is_uncut = run.plan.contacts.end.max() == plan.contacts.end.max() + start
+    return -start if is_uncut else 0
+
+
+def estimate_plan_links(plan: Plan, start: int, run: MeasuredRun) -> LinkEstimates:
     """Return the estimates of `run` for the links that have contacts in `plan`, with its indexes.
 
     Its periods have the columns of `_compare_periods`. Times count from the start of `plan` if the
@@ -77,8 +87,7 @@ def estimate_plan_links(plan: Plan, run: MeasuredRun) -> LinkEstimates:
         frame.with_columns(link).drop_nulls("link")
         for frame in (estimates.links, estimates.periods, estimates.outages, estimates.passes)
     )
-    has_epochs = plan.has_epoch and run.plan.has_epoch
-    offset = (run.plan.start_unix_time - plan.start_unix_time) * has_epochs
+    offset = _find_offset(plan, start, run)
     times = pl.col("start", "end", "pass_start", "pass_end")
     periods = periods.with_columns(times + offset, pl.col("burst_start") + offset)
     periods = _mark_shared_passes(plan, periods)

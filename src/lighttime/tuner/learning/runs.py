@@ -32,6 +32,7 @@ class MeasuredRun:
     plan: Plan
     settings: Settings
     read_records: RecordReader
+    start: int | None = None  # the `start` of its scenario, if it is recorded
 
 
 def load_measured_run(run_directory: Path) -> MeasuredRun:
@@ -46,7 +47,12 @@ def load_measured_run(run_directory: Path) -> MeasuredRun:
     def read_records(kind: int) -> dict[str, IntArray]:
         return {column.name: column.to_numpy() for column in ledger.read_records(kind)}
 
-    return MeasuredRun(str(run_directory), run_config.plan, run_config.settings, read_records)
+    start = None
+    if inputs := run_config.contact_inputs:
+        start = inputs.uncut.start if inputs.uncut else 0
+    return MeasuredRun(
+        str(run_directory), run_config.plan, run_config.settings, read_records, start
+    )
 
 
 def measure_pilot_run(scenario: Scenario) -> MeasuredRun:
@@ -67,4 +73,6 @@ def measure_pilot_run(scenario: Scenario) -> MeasuredRun:
     stream_replay(run_config, ReplayLimits(burst_count=PILOT_BURST_COUNT), add_rows, 0)
     rows, nodes = map(np.concatenate, zip(*parts, strict=True))
     read_records = partial(select_records, rows, nodes)
-    return MeasuredRun("the pilot run", run_config.plan, run_config.settings, read_records)
+    return MeasuredRun(
+        "the pilot run", run_config.plan, run_config.settings, read_records, scenario.start
+    )
