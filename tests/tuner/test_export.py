@@ -8,9 +8,11 @@ import tomllib
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
 from msgspec import structs
 
 from lighttime.plan.constants import BULK, EXPEDITED
+from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import load_settings
 from lighttime.tuner.export.hdtn import export_hdtn
 from lighttime.tuner.export.ion import export_ion
@@ -165,6 +167,14 @@ def test_stores_hold_the_smallest_bundles_that_fit_the_budget():
         assert storage["totalStorageCapacityBytes"] == 10_000 * 4096  # each is charged 356 B
         heap_words = read_ion_config(export_files(export_ion, flows=flows), 2)["heapWords"]
         assert 8 * int(heap_words) * 0.4 > 10_000 * 1560
+
+
+def test_hdtn_store_stays_within_the_segments_that_it_can_address():
+    budget = "nodes.*.storage=20TB"
+    storage = json.loads(export_files(export_hdtn, budget)["node2.json"])["storageConfig"]
+    assert storage["totalStorageCapacityBytes"] == (2**32 - 4) * 4096
+    with pytest.raises(InputError, match="the store of a would exceed HDTN's limit"):
+        export_files(export_hdtn, budget, flows=[make_flow("a", "b", size=10**12, count=30)])
 
 
 def test_ion_overlay_sends_through_the_port_of_each_hop():

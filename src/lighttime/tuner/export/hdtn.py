@@ -10,7 +10,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD, MILLISECOND, SECOND
+from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Flow
+from lighttime.plan.units import describe_size
 from lighttime.protocol.ltp.layout import MAX_HEADER_SIZE
 from lighttime.scenario.contact_list import list_table_contacts
 from lighttime.scenario.formats.hdtn import format_hdtn
@@ -41,6 +43,7 @@ _RECEIVE_BUFFER_COUNT: Final = 1000
 _PIPELINE_FACTOR: Final = 2
 _STORAGE_SEGMENT_SIZE: Final = 4096
 _STORAGE_SEGMENT_DATA_SIZE: Final = 4064
+_MAX_STORAGE_SEGMENT_COUNT: Final = 2**32 - 4
 _BUNDLE_HEADER_ALLOWANCE: Final = 4096
 _APPLICATION_NUMBER_OFFSET: Final = 1000
 _APPLICATION_PIPELINE_LENGTH: Final = 50
@@ -162,7 +165,15 @@ def _compute_storage_capacity(model: ExportModel, node: ExportedNode) -> int:
     """Return the disk space for any of the plan's bundles that together fit the node's budget."""
     charges = model.bundles.sizes + BUNDLE_STORAGE_OVERHEAD
     segment_counts = -(-charges // _STORAGE_SEGMENT_DATA_SIZE)
-    return model.bundles.compute_max_cost(segment_counts, node.storage) * _STORAGE_SEGMENT_SIZE
+    count = model.bundles.compute_max_cost(segment_counts, node.storage)
+    if int(segment_counts @ model.bundles.counts) <= _MAX_STORAGE_SEGMENT_COUNT:
+        count = min(count, _MAX_STORAGE_SEGMENT_COUNT)  # that holds all traffic at once
+    elif count > _MAX_STORAGE_SEGMENT_COUNT:
+        raise InputError(
+            f"the store of {model.plan.nodes[node.index].name} would exceed HDTN's limit, "
+            f"{describe_size(_MAX_STORAGE_SEGMENT_COUNT * _STORAGE_SEGMENT_SIZE)}; lower it"
+        )
+    return count * _STORAGE_SEGMENT_SIZE
 
 
 def _build_node(
