@@ -56,7 +56,8 @@ class RouteFinder:
         self.search_count = 0  # from this node
         self.valid_until = NEVER  # when the first outage that it avoids ends
         self.avoided_nodes: list[int] = []  # the receivers of those outages
-        self.full_relay_route: Route | None = None  # the first that lacked only relay storage
+        # By next hop: the first route that lacked only relay storage.
+        self.full_relay_routes: dict[int, Route] = {}
         self.forbidden = router.policies.get_bundle_restrictions(holding.header) or {}
         self.ready_times = self.forbidden.copy()
         self._link_mask = holding.link_mask
@@ -287,8 +288,8 @@ class RouteFinder:
             has_delay = route.project_bundle(
                 self.now, bundle.encoded_size, ready_times, router.loads, self.priority, rank
             )
-            if route.has_full_relay and self.full_relay_route is None:
-                self.full_relay_route = route
+            if route.has_full_relay:
+                self.full_relay_routes.setdefault(route.next_hop, route)
             if has_delay and route.arrival > min(arrival + _TOLERANCE, max(arrival, rank)):
                 self._add_later_windows(route, rank)
             elif route.arrival >= NEVER:
