@@ -18,6 +18,9 @@
   leave. It now has a budget that just fits, and checks that no bundle is stranded.
 - **Open:** If the stores together have space for fewer than two fragments, [some plans](backlogs-exchange-only-last-fragments.md) still deadlock
   and are not refused, mostly because a small row could move. Evictions serve rows by precedence, not by size. Expected to
-  fail: `test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused`. A fix needs fragmentation in custody, or claims by size.
+  fail: `test_backlogs_with_space_for_only_their_smallest_rows_drain_or_are_refused`. A fix needs fragmentation in custody.
+- **Failed attempts** at claims by size, between two nodes without other neighbors, if the first row's bundle exceeds their free storage together:
+  claiming the first row that fits delivers 1 of that test's 26 rows, and claiming the smallest delivers 2. The nodes then have 3,192 and 2,803 B free, and
+  their smallest rows need 3,505 and 3,964 B. Only returning the evicted fragments would make space, so the moves would have to be searched for.
 - **Cost:** More fragments, only in such plans.
 - **Test:** The tests with `backlogs` in their names, in `tests/protocol/test_distant_congestion.py`.

@@ -17,7 +17,9 @@
   more and 5 fewer; against 0.3.0, 36 and 6. Each of the worse ones has a file and alarms at a source with a limited neighbor, and delivers
   one to three fewer. The 292 plans that 0.3.0 saved keep their charges and their deliveries.
 - **Open:** With a limited neighbor, the overhead can still take the storage that alarms need, and they are refused.
-  The source cannot know whether clients will fill that neighbor, and fewer fragments risk a deadlock of accepted data. No other fix was tried.
+  The source cannot know whether clients will fill that neighbor, and fewer fragments risk a deadlock of accepted data.
+- **Failed attempt:** Spending at most half of the free storage on the overhead. The test passes. Of 500 random plans with a nearly full source, nine deliver more
+  submissions and four fewer; two of those lose 13 and 21% of their bytes.
 - **Cost:** A resumed run of an earlier release gets neither rule. A plan whose backlog needs the limit is checked once per doubling.
 - **Test:** `tests/protocol/test_fragment_overhead.py`;
   `test_source_with_an_empty_limited_neighbor_keeps_its_free_storage_for_alarms` is an expected failure.
