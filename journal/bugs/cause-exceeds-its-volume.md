@@ -112,8 +112,34 @@ The measurements above found three of these, and an independent tester of 6baf42
   a downtime or over 1% of loss. The result is not cached, so each `explain` repeats it.
 - **Test:** `tests/report/test_downtime_causes.py` and `test_fault_replays.py`.
 
+### The same symptoms without replays
+
+The replays are skipped with `--budget 0`, in a run too large for its budget, and in one that a replay does not
+reproduce. The volume rule decides then, so it was corrected too.
+
+- **Fix:** A sender's downtime includes the volume that it resent although the next hop had it. A downtime
+  does not count if the next hops were full at both its ends, and volume left unused before a full relay is
+  not added to it. Lossy contacts before a bundle's arrival are summed like outages.
+- **Measurement:** Totals as above. "Steady with loss" has 30% to 95% of loss in place of the outages. The rules
+  were chosen on the "seen" seeds. Their cells with replays predate this fix.
+
+  | Plans | Before | Without replays | With replays |
+  |---|---|---|---|
+  | Two sources, 240 seen | 5,060 | 5,065 | 3,198 |
+  | Two sources, 40 unseen | 890 | 889 | 556 |
+  | Steady, 600 seen | 2,802 | 2,357 | 1,326 |
+  | Steady, 200 unseen | 1,309 | 1,179 | 915 |
+  | Steady with loss, 300 seen | 1,066 | 987 | 168 |
+  | Steady with loss, 150 unseen | 443 | 399 | 24 |
+
+- **Failed attempts:** Counting all that was sent both before and after a restart blamed 460 kB on a crash that cost
+  360 kB. Summing the lossy contacts after the arrival too raised the count for loss from 850 to 877 on 80 networks.
+- **Test:** The `estimated` variants in `test_downtime_causes.py`.
+
 ## Open
 
-The four symptoms remain where the replays are skipped: with `--budget 0`, in a run too large for its
-budget, and in one that a replay does not reproduce. The `estimated` variants of four tests in
-`test_downtime_causes.py` are expected failures. An outage or an overflow is still an estimate in every run.
+Each has an expected failure in `test_fault_replays.py`.
+
+- Without replays, a downtime is named although another hop would lose as much without it. The rule counts one hop.
+- So is an outage, in every run. Outages and overflows are not replayed: a plan can have hundreds of outages,
+  and no fix was tried.

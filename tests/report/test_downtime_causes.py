@@ -18,19 +18,6 @@ def replay_seconds(request):
     return request.param
 
 
-NEEDS_REPLAYS = pytest.mark.parametrize(
-    "replay_seconds",
-    [
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md"),
-        ),
-        600,
-    ],
-    ids=["estimated", "replayed"],
-)
-
-
 def measure_causes(directory, contacts, flows, replay_seconds=0, **options):
     """Return the undelivered bytes by the title of their cause."""
     run = create_run(directory, make_run_config(contacts, flows, end=4000, **options))
@@ -99,14 +86,12 @@ def test_outage_that_ends_within_the_pass_is_not_blamed_on_capacity(tmp_path, re
     assert sizes.total() > 0 == sizes["Insufficient contact capacity from a"]
 
 
-@NEEDS_REPLAYS
 def test_segment_loss_that_ends_within_the_pass_is_not_blamed_on_capacity(tmp_path, replay_seconds):
     faults = [make_fault("a", "b", 0, 700, loss=0.95)]
     sizes = measure_causes(tmp_path, LONG_PASS, [STEADY_FLOW], replay_seconds, faults=faults)
     assert sizes.total() > 0 == sizes["Insufficient contact capacity from a"]
 
 
-@NEEDS_REPLAYS
 def test_downtime_is_not_named_if_a_full_relay_loses_as_much_without_it(tmp_path, replay_seconds):
     contacts = [*both_ways("a", "r", 290, 339, 5e5, 1), *both_ways("r", "b", 0, 500, 64_000, 30)]
     flows = [STEADY_FLOW | {"start": 139, "interval": 1, "lifetime": 800}]
@@ -118,7 +103,6 @@ def test_downtime_is_not_named_if_a_full_relay_loses_as_much_without_it(tmp_path
     assert sizes["r was down"] <= sizes.total() - baseline.total() + 100_000
 
 
-@NEEDS_REPLAYS
 def test_brief_crash_before_a_full_relay_is_blamed_for_no_more_than_it_removed(
     tmp_path, replay_seconds
 ):
@@ -131,7 +115,6 @@ def test_brief_crash_before_a_full_relay_is_blamed_for_no_more_than_it_removed(
     )
 
 
-@NEEDS_REPLAYS
 def test_restart_is_blamed_for_the_transfers_that_it_interrupted(tmp_path, replay_seconds):
     assert not measure_causes(tmp_path / "baseline", TWO_PASSES, [STEADY_FLOW]).total()
     sizes = measure_causes(

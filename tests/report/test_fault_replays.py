@@ -64,3 +64,18 @@ def test_failed_replay_leaves_the_estimated_cause(tmp_path, monkeypatch, problem
     else:
         monkeypatch.setattr(fault_replays, "ReplayedRun", create_replay)
     assert find_only_cause(run) == find_only_cause(run, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
+def test_estimate_does_not_name_a_downtime_if_a_later_hop_loses_as_much(tmp_path):
+    run = create_relay_run(tmp_path, faults=[make_fault("r", "b", 300, 400)])
+    assert find_only_cause(run, 0).title != "r was down"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cause-exceeds-its-volume.md")
+def test_outage_is_not_named_if_a_later_hop_loses_as_much(tmp_path):
+    contacts = [*both_ways("a", "r", 100, 200), *both_ways("r", "b", 300, 400, 800)]  # 10 kB
+    flows = [make_flow("a", "b", count=10, size=20_000, lifetime=500)]
+    faults = [make_fault("a", "r", 100, 200)]
+    run = create_run(tmp_path, make_run_config(contacts, flows, faults=faults, end=1000))
+    assert not find_only_cause(run).title.startswith("Lost contact")

@@ -59,7 +59,7 @@ def _diagnose_crash(queued: QueuedBundle) -> Diagnosis | None:
 
 
 def _diagnose_outages(queued: QueuedBundle) -> Diagnosis | None:
-    shortfall = queued.find_costly_outages()
+    shortfall = queued.find_costly_outages() or queued.find_costly_loss()
     return (
         Diagnosis(Failure.SHORTFALL, queued.nodes[-1], shortfall=shortfall) if shortfall else None
     )
@@ -274,6 +274,8 @@ class FailureClassifier:
             return downtime
         peers = self._find_next_hops(visit.node, bundle.stream) or None
         idle_size = self.routes.find_idle_hop(bundle, -1, visit.start, peers)[0]
+        if self._find_overflow(bundle, visit.start, end):
+            idle_size = 0  # the older bundles could not use a hop to a full relay
         if count_bytes_ahead(self.run, bundle, visit.start) <= idle_size:
             return downtime
         queued = self._build_queued_bundle(bundle, [visit.node], visit.start, end, idle_size)
@@ -288,7 +290,9 @@ class FailureClassifier:
         idle_size: float = 0,
     ) -> QueuedBundle:
         peers = self._find_next_hops(nodes[-1], bundle.stream)
-        return QueuedBundle(self.run, bundle, nodes, peers, start, end, idle_size)
+        return QueuedBundle(
+            self.run, bundle, nodes, peers, start, end, self.compute_full_level, idle_size
+        )
 
     def _exceeds_outages(self, bundle: UndeliveredBundle, diagnosis: Diagnosis) -> bool:
         """Return whether older bundles would have filled the volume that the hop's outages took."""

@@ -1,23 +1,26 @@
-"""Finds the downtime or outage without which a queued bundle would have been sent.
+"""Finds the downtime, outage or segment loss without which a queued bundle would have been sent.
 
 A fault explains the bundle if it and the later faults of its kind removed more volume than the
 older undelivered bytes need. That volume counts only as far as a backlog lasted from the fault to
 the bundle's arrival.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import Final, NamedTuple
 
 import numpy as np
+import polars as pl
 
 from lighttime.analysis.explain.failure import UndeliveredBundle
 from lighttime.analysis.explain.overload import count_bytes_ahead
 from lighttime.analysis.explain.shortfalls import Shortfall, find_shortfall
 from lighttime.analysis.explain.undelivered import find_undelivered
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
+from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import ContactTable, FloatArray, IntArray
@@ -25,6 +28,9 @@ from lighttime.scenario.run_config import Crash
 
 _BITS_PER_BYTE: Final = 8
 _MAX_QUEUE_COUNT: Final = 16  # in the cache
+_MAX_RESTART_COUNT: Final = 256  # in the cache
+_COPY_COLUMNS: Final = ("stream", "first", "offset", "length")
+_MIN_LOSS_FRACTION: Final = 0.25  # of a contact that counts as a fault
 
 
 class _Interval(NamedTuple):
@@ -67,6 +73,28 @@ def _measure_queue(
     return all_times[order], np.concatenate(changes)[order].cumsum()
 
 
+def _list_copies(transfers: Table) -> pl.DataFrame:
+    """Return the `_COPY_COLUMNS` and the first time of each bundle in `transfers`."""
+    rows, indexes = expand_counts(transfers.count)
+    columns = {name: getattr(transfers, name)[rows] for name in (*_COPY_COLUMNS, "time")}
+    frame = pl.DataFrame(columns | {"first": columns["first"] + indexes})
+    return frame.group_by(_COPY_COLUMNS).min()
+
+
+@lru_cache(_MAX_RESTART_COUNT)
+def _count_resent_bytes(run: FinishedRun, crash: Crash, peer: int) -> int:
+    """Return the bytes that the node sent after `crash` although `peer` had stored them."""
+    forwards = run.read_records(schema.FORWARD, crash.node)
+    forwards, stores = forwards[forwards.peer == peer], run.read_records(schema.STORE, peer)
+    resent = (
+        _list_copies(forwards[forwards.time > crash.time])
+        .join(_list_copies(forwards[forwards.time <= crash.time]), _COPY_COLUMNS, "semi")
+        .join(_list_copies(stores[stores.peer == crash.node]), _COPY_COLUMNS, suffix="_stored")
+        .filter(pl.col("time_stored") <= pl.col("time"))
+    )
+    return int(resent["length"].sum())
+
+
 def _compute_removed_sizes(intervals: list[_Interval], times: IntArray) -> FloatArray:
     """Return the bytes of `intervals` after each of `times`."""
     starts, ends, rates = np.array(intervals).T
@@ -85,6 +113,7 @@ class QueuedBundle:
     peers: set[int]
     start: int
     end: int
+    compute_full_level: Callable[[int], int]  # of a node's storage
     idle_size: float = 0  # unused volume, which the older bundles could have had anyway
 
     def find_costly_crash(self) -> Crash | None:
@@ -93,12 +122,19 @@ class QueuedBundle:
 
     def find_costly_outages(self) -> Shortfall | None:
         """Return the shortfall since the outage that explains the bundle."""
-        if not (fault := self._find_costly_fault(self._list_outages())):
+        return self._find_costly_shortfall(self._list_outages(), includes_loss=False)
+
+    def find_costly_loss(self) -> Shortfall | None:
+        """Return the shortfall since the lossy contact that explains the bundle."""
+        return self._find_costly_shortfall(self._list_losses(), includes_loss=True)
+
+    def _find_costly_shortfall(
+        self, faults: Iterable[_Fault], includes_loss: bool
+    ) -> Shortfall | None:
+        if not (fault := self._find_costly_fault(faults)):
             return None
         since = min(fault.intervals).start
-        return find_shortfall(
-            self.run, self.nodes[-1], self.peers, since, self.end, includes_loss=False
-        )
+        return find_shortfall(self.run, self.nodes[-1], self.peers, since, self.end, includes_loss)
 
     def _list_intervals(
         self, table: ContactTable, peer: int, start: int, end: int
@@ -114,7 +150,7 @@ class QueuedBundle:
         ]
 
     def _list_downtimes(self) -> Iterator[_Fault]:
-        """Yield the downtimes of the hop, latest first."""
+        """Yield the downtimes of the hop, latest first, except those in which it stayed blocked."""
         config = self.run.run_config
         for crash in sorted(config.crashes, key=lambda item: -item.time):
             restart = crash.time + crash.downtime
@@ -124,7 +160,44 @@ class QueuedBundle:
                 if crash.node in (self.nodes[-1], peer)
                 for interval in self._list_intervals(config.actual, peer, crash.time, restart)
             ]
-            yield _Fault(intervals, crash)
+            if crash.node == self.nodes[-1] and crash.time < self.end:
+                intervals += [
+                    interval for peer in self.peers for interval in self._list_resends(crash, peer)
+                ]
+            if intervals and not (self._is_blocked(crash.time) and self._is_blocked(restart)):
+                yield _Fault(intervals, crash)
+
+    def _is_blocked(self, time: int) -> bool:
+        """Return whether all of `peers` were full at `time`."""
+        return all(
+            self.run.find_peak_storage(peer, np.array([time, time]))[0]
+            >= self.compute_full_level(peer)
+            for peer in self.peers
+        )
+
+    def _list_resends(self, crash: Crash, peer: int) -> Iterator[_Interval]:
+        """Yield the first contact time after the restart that holds what `crash` made it resend."""
+        bits: float = _BITS_PER_BYTE * _count_resent_bytes(self.run, crash, peer)
+        actual, restart = self.run.run_config.actual, crash.time + crash.downtime
+        for start, end, rate in self._list_intervals(actual, peer, restart, self.end):
+            if (duration := round(bits / rate * SECOND)) <= 0:
+                return
+            yield _Interval(start, min(end, start + duration), rate)
+            bits -= (end - start) / SECOND * rate
+
+    def _list_losses(self) -> Iterator[_Fault]:
+        """Yield the lost volume of each contact that began before `start`, latest first."""
+        run, actual = self.run, self.run.run_config.actual
+        intervals = []
+        for peer in self.peers:
+            for row in run.find_contacts(actual, (self.nodes[-1], peer), 0, self.start):
+                link = actual.link.item(row)
+                fraction = run.measure_loss_fractions(link)[row - actual.offsets[link]]
+                if fraction > _MIN_LOSS_FRACTION:
+                    start, end = actual.start.item(row), min(self.end, actual.end.item(row))
+                    intervals.append(_Interval(start, end, round(actual.rate[row] * fraction)))
+        for interval in sorted(intervals, reverse=True):
+            yield _Fault([interval])
 
     def _list_outages(self) -> Iterator[_Fault]:
         """Yield the outages of the hop, latest first."""
