@@ -12,9 +12,13 @@
   released payloads are queued. A node drains its queue before it finishes, closes or forks a
   successor. A recomputation still rewrites a store from an earlier plan time, so the order does not
   hold between stores until it has caught up.
-- **Still open:** A replay queues its commits too, but cannot wait. It writes them all when the queue is
-  full, or at a scripted crash; the test of that is an expected failure. No neighbor gets a grant
-  before the node has joined, so waiting for one that is itself behind would deadlock.
+
+  A replay queues its commits too, but cannot wait: no neighbor gets a grant before the node has joined. It
+  therefore wrote them all at a scripted crash. The successor now recovers from the store and the queue, and
+  inherits that queue. On a chain with 39 scripted crashes, 54 runs of `verification.exact_recovery` passed, in
+  which 277 successors inherited a queue.
+- **Still open:** A replay writes its queue when that is full; the test of that is an expected failure. After a power
+  loss no sync time is known, so the queue would have to hold the node's whole ledger.
 - **Failed attempts:** Holding whole periodic commits was rejected on paper: with opposing flows,
   each node's commit has copies for which the other's waits.
 
@@ -25,10 +29,10 @@
   3.5 GB within 6 s, where both trials were ended; without the change, the runs finish in 8 s and peak at 2.1 GB.
 
   It would not have removed the exception either. A recomputed next hop rewrites its store from an earlier
-  time, after the sender has durably released its copy, and a lost disk has no copy at all. Avoiding the
-  first needs a second store for the scripted crashes of a replay, which was not built.
+  time, after the sender has durably released its copy, and a lost disk has no copy at all. The first, like a
+  full queue, needs a second store for the replay, which was not built. The second needs a mirror, which unpaced runs lack.
 - **Cost:** Opposing flows need one sync per alternation of their signals, 66 in 12 hours of
   Halcyon. Two small plans, uncompiled and on a loaded machine, took 18 to 22 s and 10 to 14 s,
   against 22 to 51 s and 12 to 13 s before. A stop of an unpaced run now waits for the hosts of its
-  next hops.
+  next hops. A scripted crash in a replay decodes the stored records twice if commits are queued.
 - **Test:** `tests/emulator/test_deferred_releases.py`.

@@ -37,6 +37,7 @@ class _QueuedCommit:
         self.records = records
         self.rows = rows
         self.is_snapshot = is_snapshot
+        self.stored_time = 0  # the plan time in `records`
         self.retired_extents: list[tuple[int, int]] = []
         self.retired_size = 0
         self.prerequisite: Prerequisite | None = None
@@ -86,6 +87,7 @@ class Committer:
         self._queue: deque[_QueuedCommit] = deque()
         self._queued_row_count = 0
         self._queued_size = 0
+        self.written_time = 0  # the plan time in the last records that the store has received
 
     def replace_stored_records(self, ledger_prefix: LedgerPrefix) -> None:
         """Make the first commit of a recomputed node supersede its store's records."""
@@ -188,6 +190,21 @@ class Committer:
         synced_time: int = synced_times[prerequisite.node]
         return synced_time > prerequisite.time
 
+    def apply_queued_records(self, records: list[bytes]) -> None:
+        """Update the store's `records` as if the queued commits had been written."""
+        for commit in self._queue:
+            if commit.is_snapshot:
+                records.clear()
+            records.append(commit.records)
+
+    def inherit_queue(self, crashed: "Committer") -> None:
+        """Take over the commits of `crashed`. The recovery has freed their retired extents."""
+        self._queue = crashed._queue
+        self._queued_row_count = crashed._queued_row_count
+        self.written_time = crashed.written_time
+        for commit in self._queue:
+            commit.retired_extents, commit.retired_size = [], 0
+
     def queue_commit(self, now: int) -> None:
         """Encode all commit points so far."""
         if not self._journal.uncommitted_count:
@@ -195,9 +212,11 @@ class Committer:
             self._time = now
         if self.has_record_gap:
             self._journal.take_commit(0, 0)
-        records = self._journal.take_commit(max(self._time, self.paced_time), self.max_lag)
+        stored_time = max(self._time, self.paced_time)
+        records = self._journal.take_commit(stored_time, self.max_lag)
         rows = self._ledger.take_rows(self._row_count)
         commit = _QueuedCommit(now, records, rows, self._is_snapshot)
+        commit.stored_time = stored_time
         commit.retired_extents, self._retired_extents = self._retired_extents, []
         commit.retired_size = self._retired_size
         commit.prerequisite, self._prerequisite = self._prerequisite, None
@@ -228,6 +247,8 @@ class Committer:
         store = self.store
         is_snapshot = any(commit.is_snapshot for commit in commits)
         ticket = store.commit(b"".join(records), rows, snapshot=is_snapshot, wait=wait)
+        if commits[-1].records:
+            self.written_time = commits[-1].stored_time
         if self.needs_sync:
             self.sync_ticket = ticket
         if self.needs_sync or self.needs_signal_sync:

@@ -126,9 +126,9 @@ class EmulatedNode(ChannelOutput):
         )
         self._traffic = Traffic(self.agent, self.payloads)
 
-    def create_successor(self, store: Store) -> "EmulatedNode":
+    def create_successor(self, store: Store, recovery: Recovery | None = None) -> "EmulatedNode":
         """Return the incarnation after a scripted crash, with the frames that are in flight."""
-        successor = EmulatedNode(self._run_config, self.index, store)
+        successor = EmulatedNode(self._run_config, self.index, store, recovery)
         successor._is_successor = True
         successor._inbox = self._inbox
         successor.burst_observer = self.burst_observer

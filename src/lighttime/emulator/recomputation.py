@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.emulator.capture.recorder import delete_captures, list_captured_links
+from lighttime.emulator.committer import Committer
 from lighttime.emulator.context import NodeContext, record_step
 from lighttime.emulator.ledger_prefix import LedgerPrefix, OutdatedStoreError
 from lighttime.emulator.node import EmulatedNode
@@ -106,6 +107,18 @@ def create_initial_node(context: NodeContext, store: Store) -> EmulatedNode:
     return node
 
 
+def _apply_queued_commits(committer: Committer, recovery: Recovery) -> None:
+    """A replay cannot wait for the next hops, so a successor also recovers from the queue."""
+    if committer.get_prerequisite() is None:
+        return
+    state = DurableState(recovery.records)
+    if not recovery.records or state.time < committer.written_time:
+        raise OutdatedStoreError(
+            f"the store ends at plan time {state.time}; expected {committer.written_time}"
+        )
+    committer.apply_queued_records(recovery.records)
+
+
 def open_successor(context: NodeContext, sync: Synchronizer) -> None:
     """Recover the node after a scripted crash. Its store must have been closed."""
     crashed = sync.node
@@ -113,12 +126,16 @@ def open_successor(context: NodeContext, sync: Synchronizer) -> None:
         raise OutdatedStoreError(
             f"the store has had no snapshot between a checkpoint and the crash at {crashed.now}"
         )
-    sync.replace_node(crashed.create_successor(context.open_store()))
+    store = context.open_store()
+    recovery = store.recover()
+    _apply_queued_commits(crashed.committer, recovery)
+    sync.replace_node(crashed.create_successor(store, recovery))
     if not sync.node.has_run or sync.node.now < crashed.now:
         raise OutdatedStoreError(
             f"the store ends at plan time {sync.node.now}; expected the crash at {crashed.now}"
         )
     committer, previous = sync.node.committer, crashed.committer
+    committer.inherit_queue(previous)
     committer.ledger_prefix = previous.ledger_prefix
     committer.protect_stored_payloads(previous.protected_size, previous.protected_time)
 
@@ -170,7 +187,7 @@ def _run_events(context: NodeContext, sync: Synchronizer, end_time: int) -> None
         if node.outbox:
             sync.collect_frames()
         if node.has_crashed:
-            committer.write_queued_commits(None, False)
+            committer.write_queued_commits(context.table.synced_times.data, False)
             committer.store.close()
             open_successor(context, sync)
         elif committer.is_write_due() or committer.is_queue_full():
