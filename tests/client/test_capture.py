@@ -260,6 +260,15 @@ def test_restarted_writer_removes_a_partial_record(tmp_path, lost_size):
     assert [data for _, data in read_segments(tmp_path)] == [b"first", b"third"]
 
 
+@pytest.mark.parametrize("has_record", [False, True])
+def test_restarted_writer_removes_the_zeros_of_a_power_loss(tmp_path, has_record):
+    path = tmp_path / "link.pcap"
+    CaptureFile(path, 0, 1).append_segments([(0, b"first")])
+    path.write_bytes(path.read_bytes() * has_record + bytes(4096))
+    CaptureFile(path, 0, 1).append_segments([(2, b"third")])
+    assert [data for _, data in read_segments(tmp_path)] == [b"first"] * has_record + [b"third"]
+
+
 def test_listed_submissions_that_share_a_header_have_their_own_size_time_and_payload(tmp_path):
     rows = [(1, 23), (2, 24), (3, 1500), (5, 255), (8, 256)]
     flows = [make_flow("a", "b", submissions=rows)]

@@ -13,7 +13,7 @@ from typing import Final
 
 from lighttime.emulator import payload_kernel, payload_mover
 from lighttime.emulator.application import ApplicationPort
-from lighttime.emulator.capture.recorder import capture_node
+from lighttime.emulator.capture.recorder import capture_node, sync_captures
 from lighttime.emulator.checkpoints import Checkpoints
 from lighttime.emulator.client_protocol import get_client_socket_path
 from lighttime.emulator.client_service import ClientService
@@ -296,4 +296,5 @@ def run_node(context: NodeContext) -> None:
     except Exception:
         checkpoints.delete_files()  # a restored state may be the cause
         raise
+    sync_captures(context.run_config, context.node, context.capture_directory)
     context.status[STATUS_PHASE] = PHASE_CLOSED

@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.plan.constants import SECOND
-from lighttime.store.file_io import create_entry, write_range
+from lighttime.plan.file_system import sync_path
+from lighttime.store.file_io import create_entry, sync_file, write_range
 
 LTP_PORT: Final = 1113
 MAX_CAPTURE_SOURCE_SIZE: Final = 230  # bytes of the source's name, which starts a file's name
@@ -30,23 +31,38 @@ _MAX_BUFFER_SIZE: Final = 1 << 20
 
 
 def _measure_complete_records(path: Path) -> int:
-    """Return the size of `path` without the partial record that a killed writer may have left."""
+    """Return the size of `path` without the partial or zeroed records that a failure left."""
     file_size = path.stat().st_size
     complete_size = 0
     end = len(_FILE_HEADER)
     with path.open("rb") as file:
+        if not any(file.read(end)):
+            return 0
         while end <= file_size:
             complete_size = file.seek(end)
             header = file.read(_RECORD_HEADER.size).ljust(_RECORD_HEADER.size, b"\0")
-            end += _RECORD_HEADER.size + _RECORD_HEADER.unpack(header)[2]
+            if not (packet_size := _RECORD_HEADER.unpack(header)[2]):
+                break
+            end += _RECORD_HEADER.size + packet_size
     return complete_size
 
 
-class CaptureFile:
-    """Appends to `path`. It keeps no descriptor or buffer, so it survives a scripted crash."""
+def sync_capture(path: Path) -> None:
+    """Make the file at `path` durable, with the entries of itself and its directory."""
+    for item in path, path.parent, path.parent.parent:
+        sync_path(item)
 
-    def __init__(self, path: Path, source: int, destination: int) -> None:
-        self._path = path
+
+class CaptureFile:
+    """Appends to `path`. It keeps no descriptor or buffer, so it survives a scripted crash.
+
+    With `is_synced`, each append is durable when it returns.
+    """
+
+    def __init__(
+        self, path: Path, source: int, destination: int, *, is_synced: bool = False
+    ) -> None:
+        self._path, self._is_synced = path, is_synced
         self._addresses = b"".join(
             (FIRST_NODE_ADDRESS + node).packed for node in (source, destination)
         )
@@ -56,6 +72,8 @@ class CaptureFile:
         os.truncate(path, size)
         if not size:
             self._append_bytes(_FILE_HEADER)
+        if is_synced:
+            sync_capture(path)
 
     def append_segments(self, segments: Iterable[tuple[int, bytes]]) -> None:
         """Write pairs of Unix time in nanoseconds and encoded segment."""
@@ -74,6 +92,8 @@ class CaptureFile:
         """On a full disk, wait for free space."""
         with self._path.open("r+b", buffering=0) as file:
             write_range(file.fileno(), file.seek(0, os.SEEK_END), data)
+            if self._is_synced:
+                sync_file(file.fileno())
 
     def _encapsulate_segment(self, segment: bytes) -> bytes:
         udp_size = _UDP_HEADER.size + len(segment)

@@ -6,7 +6,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from lighttime.emulator.block_layout import BlockLayout
-from lighttime.emulator.capture.pcap_file import MAX_CAPTURE_SOURCE_SIZE, CaptureFile
+from lighttime.emulator.capture.pcap_file import MAX_CAPTURE_SOURCE_SIZE, CaptureFile, sync_capture
 from lighttime.emulator.in_process import Simulation
 from lighttime.emulator.node import EmulatedNode
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
@@ -40,6 +40,13 @@ def delete_captures(run_config: RunConfig, node: int, directory: Path) -> None:
         (directory / get_capture_name(run_config.plan, link)).unlink(missing_ok=True)
 
 
+def sync_captures(run_config: RunConfig, node: int, directory: Path) -> None:
+    """Call it before `node` counts as closed: it is then no longer recomputed."""
+    for link in list_captured_links(run_config, node):
+        if (path := directory / get_capture_name(run_config.plan, link)).exists():
+            sync_capture(path)
+
+
 def _clear_gaps(payload: bytes | memoryview, gaps: tuple[int, ...]) -> bytes:
     """Return `payload` with zeros in `gaps`, where the store has bytes of deleted bundles."""
     cleared = bytearray(payload)
@@ -60,6 +67,7 @@ class NodeCapture:
     ) -> None:
         self._plan = run_config.plan
         self._generates_payloads = run_config.payload_mode == "real"
+        self._is_paced = run_config.speed is not None  # committed bursts are not repeated
         self._capture = capture
         self._directory = directory
         self._get_node = get_node
@@ -76,7 +84,7 @@ class NodeCapture:
         peer = int(plan.link_destination[link])
         if link not in self._files:
             path = self._directory / get_capture_name(plan, link)
-            self._files[link] = CaptureFile(path, self._index, peer)
+            self._files[link] = CaptureFile(path, self._index, peer, is_synced=self._is_paced)
         block = burst.transmission.tail.block
         data = b"" if block is None else self._encode_block(burst.transmission.session, block)
         segments = encode_burst(
