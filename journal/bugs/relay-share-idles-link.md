@@ -7,8 +7,11 @@
 - **Fix:** If all next hops of a class's plan are full, the backlog is also offered to each other neighbor whose route lacked only relay storage.
 - **Comparison:** With a35685f, on 5,657 random plans: 62 deliver over 5 points more, and none over 5 points less. 2,000 `--distant` seeds pass, with the same counts.
 - **Cost:** A few plans lose up to 5 points. They were not traced.
-- **Open:** Until the first relay reports that it is full, the others get only half of their storage. With a steady flow, that plan delivers 24, against 42 in 0.3.0.
-  Of 1,000 fault-free plans with one source and two or three small relays, 83 are over 5 points below 0.3.0 (107 before the fix), by up to 39, and 63 above.
+- **Second fix:** A plan keeps its quotas, as in 0.3.0, where their flow is accurate: with one source and priority, no planned loss, no expiry, and unconfirmed
+  copies in at most half of a store. With both fixes, 64 of 600 fault-free plans are over 5 points better than with a35685f and none is worse. Of 500 with
+  outages, 36 are better and 6 worse, by up to 11 points.
+- **Open:** In other plans, until the first relay reports that it is full, the others get only half of their storage. Before the second fix, 83 of 1,000
+  fault-free plans with one source and two or three small relays were over 5 points below 0.3.0, by up to 39, and 63 above.
 - **Failed attempts,** each together with the fix except the first, in plans that differ from a35685f by over 5 points:
 
   | Change | Plans | Better | Worse |
@@ -16,8 +19,5 @@
   | Always offer the backlog to every such relay | 600 with loss, outages and late return passes | 10 | 5, by up to 13 |
   | Keep the quotas of a single source, as 0.3.0 did | 400 without faults | 47 | 3, by up to 11 |
   | | 2,000 with loss, outages and late return passes | 35 | 37, by up to 33 |
-  | Only with one priority, no planned loss, no expiry, and unconfirmed copies in at most half of a store | 600 without faults | 64 | 0 |
-  | | 500 with outages | 36 | 6, by up to 11 |
 
-  The last one delivers 42 in that plan, and gains far more than it loses. It was left out because some plans with outages deliver less.
 - **Test:** `test_second_relay_is_filled_if_the_first_is_full`, of which one case is an expected failure.

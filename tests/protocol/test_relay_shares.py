@@ -7,16 +7,16 @@ from lighttime.plan.constants import BULK, EXPEDITED
 from tests.protocol.test_stalls import replay_audited
 from tests.support.scenarios import both_ways, make_flow
 
-UNUSED_STORAGE = pytest.mark.xfail(strict=True, reason="journal/bugs/relay-share-idles-link.md")
 
-
-@pytest.mark.parametrize(
-    ("start", "interval"), [(700, 0.01), (3000, 30), pytest.param(700, 30, marks=UNUSED_STORAGE)]
-)
-def test_second_relay_is_filled_if_the_first_is_full(start, interval):
+@pytest.mark.parametrize(("start", "interval"), [(700, 0.01), (3000, 30), (700, 30)])
+@pytest.mark.parametrize("loss", [0, 1e-6])
+def test_second_relay_is_filled_if_the_first_is_full(request, start, interval, loss):
     """The relays "b" and "c" can store 5 and 38 submissions."""
+    if loss and (start, interval) == (700, 30):  # a planned loss leaves it without quotas
+        reason = "journal/bugs/relay-share-idles-link.md"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     contacts = [
-        *both_ways("a", "b", 0, 600, 64_000, 1),
+        *both_ways("a", "b", 0, 600, 64_000, 1, loss),
         *both_ways("a", "b", 3000, 3600, 64_000, 1),
         *both_ways("a", "c", 0, 150, 64_000, 1),
         *both_ways("a", "c", start, start + 600, 64_000, 1),

@@ -52,6 +52,7 @@ _MAX_FRAGMENT_COUNT: Final = 8
 _MIN_CONTENTION: Final = 0.02
 # If this many times the traffic fits, quotas cost more latency than they save.
 _MIN_HEADROOM: Final = 2
+_MAX_COPY_DIVISOR: Final = 2  # unconfirmed copies in over 1/n of a store make a flow inaccurate
 _COST_UNIT: Final = 2 * MINUTE  # the latency that costs as much as one hop
 _TYPICAL_HOP_COUNT: Final = 3
 _DEPTH: Final = 3  # the field of "reservations" that counts the earlier hops
@@ -119,7 +120,14 @@ def build_quota_tables(
                 "quotas": schedule,
                 "forecast": _build_forecast(graph, residual, windows),
             }
-    if overfills_store or (fills_store and truncated_flows):
+    # The flow models neither competition for what it drops, nor repairs, nor unconfirmed copies.
+    is_accurate = (
+        has_one_source
+        and len({flow.priority for flow in plan.flows}) == 1
+        and not (drops_expiring or plan.contacts.loss.any())
+        and (copies <= graph.capacity // _MAX_COPY_DIVISOR).all()
+    )
+    if overfills_store or (fills_store and truncated_flows and not is_accurate):
         return {}  # the flow omits the copies that await a custody signal, and has no slack
     if not fills_store and has_one_source:
         return {}  # that node's own bookings cover all contacts
