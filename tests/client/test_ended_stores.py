@@ -112,7 +112,7 @@ def test_transient_read_error_changes_no_saved_byte(
 ):
     paths = [directory / "nodes/earth/current/payload"]
     shutil.rmtree(directory / "nodes/rover")
-    with fail_reads(paths, range(first_index, first_index + 2)):
+    with fail_reads(paths, (first_index, first_index + 3)):  # a whole read, then its third page
         files = save_files(command)[2]
     assert files.items() <= stopped_run[1].items()
     assert files | save_files(command)[2] == stopped_run[1]

@@ -278,3 +278,33 @@ def test_expedited_flow_is_delivered_against_opposing_traffic_on_slow_links():
         storage=dict.fromkeys("abcd", 100_000),
     )
     assert summary.flows[0].bundles.delivered == 13
+
+
+def test_eviction_uses_a_link_that_ends_early_if_there_is_no_other():
+    week_s = 7 * 86_400
+    contacts = both_ways("a", "r", 100, week_s, 2e6) + both_ways("s", "b", 100, week_s, 2e6)
+    summary, _ = run_scenario(
+        contacts + both_ways("r", "s", 100, week_s * 3 // 7, 2e6),
+        [
+            make_flow("a", "b", size=4_000_000, priority=EXPEDITED),
+            make_flow("b", "a", size=3_000_000),
+        ],
+        storage={"r": 500_000, "s": 1_000_000, "b": 5_000_000},
+    )
+    assert summary.bundles.delivered == 2
+
+
+def test_fragments_that_fill_a_relay_pass_an_opposing_flow():
+    contacts = both_ways("a", "r", 0, 20_000, 50_000)
+    for start in range(1, 20_000, 80):
+        contacts += both_ways("r", "b", start, start + 10, 4000)
+    summary, _ = run_scenario(
+        contacts,
+        [
+            make_flow("a", "b", size=47_000),
+            make_flow("b", "a", count=60, size=600, interval=300, priority=EXPEDITED),
+        ],
+        storage={"a": 150_000, "r": 5000, "b": 50_000},
+    )
+    assert summary.bundles.delivered + summary.bundles.refused == 61
+    assert summary.bytes.delivered > 47_000

@@ -125,11 +125,15 @@ class EvictionPeer:
     def can_answer(self, time: int) -> bool:
         return self.signals.find_answer_deadline(time) < NEVER
 
-    def cancel_interrupted_imports(self) -> None:
-        """Free the reservations of the blocks that could continue only in a later contact."""
+    def is_receivable(self) -> bool:
+        """Return whether the plan has a contact from the peer whose frames arrive now."""
         inbound = self.span.round_trip.inbound
         departure = self.span.context.now - inbound.get_delay()
-        if self.advertiser.reserved_size and inbound.find_window(departure)[0] > departure:
+        return inbound.find_window(departure)[0] <= departure
+
+    def cancel_interrupted_imports(self) -> None:
+        """Free the reservations of the blocks that could continue only in a later contact."""
+        if self.advertiser.reserved_size and not self.is_receivable():
             for session in list(self.span.imports.sessions.values()):
                 if session.reservation.size:
                     session.cancel_session(REASON_RETRY_LIMIT)
@@ -188,6 +192,19 @@ class Evictor(Timer):
         # The claim of an eviction names only its next bundle.
         return self._budget.capacity if grant.depth else grant.size
 
+    def get_kept_charge(self, sender: EvictionPeer, holding: Holding, sequence: int) -> int:
+        """Return the storage that a bundle in transit must leave for another peer's grant.
+
+        An evicted bundle would otherwise return before the grantee's next contact.
+        """
+        grant = self._grant
+        if grant is None or sender.is_granted() or holding.destination == self._context.node:
+            return 0
+        if grant.precedence > get_precedence(holding, sequence):
+            return 0
+        is_waiting = any(peer.is_granted() and not peer.is_receivable() for peer in self.peers)
+        return grant.charge if is_waiting else 0
+
     def receive_status(self, peer: EvictionPeer, status: StorageStatus, has_refused: bool) -> None:
         budget = self._budget
         credit = peer.back_pressure.credit
@@ -239,9 +256,9 @@ class Evictor(Timer):
                 self._duplicate_check_time = max(
                     [peer.find_duplicate_check_time() for peer in self._waiting]
                 )
+        targets = [] if shortage is None else self._list_targets(grantee, ranges, shortage)
         for peer in self.peers:
-            is_target = shortage is not None and self._can_evict_to(peer, grantee)
-            claim = self._advance_claim(peer, ranges, shortage if is_target else None)
+            claim = self._advance_claim(peer, ranges, shortage if peer in targets else None)
             is_overdue = peer.back_pressure.is_overdue
             peer.current = None
             if (
@@ -358,6 +375,17 @@ class Evictor(Timer):
         if free_size >= grant.charge or grant.depth >= self.deadlock_distance:
             return None
         return Claim(grant.precedence, grant.depth + 1, grant.size - free_size, 0)
+
+    def _list_targets(
+        self, grantee: EvictionPeer | None, ranges: list[BundleRange], shortage: Claim
+    ) -> list[EvictionPeer]:
+        """Return the peers to evict to. One whose links end early is the last resort."""
+        targets = [peer for peer in self.peers if self._can_evict_to(peer, grantee)]
+        if len(targets) == len(self.peers) or any(
+            self._list_evictable(peer, ranges, shortage) for peer in targets
+        ):
+            return targets
+        return [peer for peer in self.peers if peer.can_answer(peer.find_duplicate_check_time())]
 
     def _can_evict_to(self, peer: EvictionPeer, grantee: EvictionPeer | None) -> bool:
         """Return False if the links of `peer` end long before those of `grantee`.

@@ -174,9 +174,13 @@ class BlockReception:
             return 0
         if self._sender.may_use_headroom(holding, first):
             return min(end - first, services.custodian.budget.get_free_size() // holding.charge)
-        return services.division.count_admissible(
+        count = services.division.count_admissible(
             self._peer, holding.traffic_class, holding.charge, end - first
         )
+        if kept_charge := services.evictor.get_kept_charge(self._sender, holding, first):
+            free_size = max(0, services.custodian.budget.get_free_size() - kept_charge)
+            return min(count, free_size // holding.charge)
+        return count
 
     def _store_admissible(self, part: BlockPart, first: int, end: int) -> None:
         services = self._services
