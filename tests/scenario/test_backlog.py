@@ -340,6 +340,18 @@ def test_waiting_retry_flow_leaves_the_rows_of_other_flows(tmp_path, capsys):
     assert "accepted at once or on a retry" in text
 
 
+def test_retry_submission_in_the_reserve_displaces_no_accepted_ones(tmp_path):
+    options = {"lifetime": 259_200, "retry": True}
+    flows = [
+        make_flow("a", "b", size=7_000_000, count=14, interval=10, **options),
+        make_flow("a", "b", size=40_000, count=150, interval=20, start=300, **options),
+    ]
+    contacts = both_ways("a", "b", 5000, 9000, 2e6)
+    config = make_run_config(contacts, flows, storage={"a": 10**8}, payload_mode="virtual")
+    rows, _, omitted_count, *_ = find_backlog(create_run(tmp_path / "run", config), 4900 * SECOND)
+    assert (len(rows), omitted_count) == (163, 1)
+
+
 def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_path, capsys):
     text = HEADER + "relay,2 h,rover,earth,1 kB,1 h,,data\nrelay,1 h,rover,earth,1 kB,,,data,pan\n"
     run = replay_scenario(load_backlog(text, tables=PERIODIC_FLOW), tmp_path / "run").directory

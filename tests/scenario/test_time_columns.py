@@ -191,6 +191,7 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
         f"{PLAN_TITLES},Zone\n{DATED_ROW},EST",
         f"{PLAN_TITLES},Zone\n{DATED_ROW},America/Los_Angeles",
         f"{PLAN_TITLES},UTC offset (h)\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},time zone offset (h)\n{DATED_ROW},-8",
     ],
 )
 def test_other_time_zone_is_refused(tmp_path, text):
@@ -267,7 +268,14 @@ def test_unclear_end_beside_an_offset_is_refused(tmp_path, interval, message):
 
 
 @pytest.mark.parametrize(
-    "interval", ["1:50,2:10 PM", "1:50 PM,2:10", "2030-01-01 1:50 PM,2:10", "11:50 pm,12:10"]
+    "interval",
+    [
+        "1:50,2:10 PM",
+        "1:50 PM,2:10",
+        "2030-01-01 1:50 PM,2:10",
+        "11:50 pm,12:10",
+        "2030-01-01 1:50 UTC,2:10 PM UTC",
+    ],
 )
 def test_unclear_meridiem_on_one_end_is_refused(tmp_path, interval):
     with pytest.raises(InputError, match="only one of start and end has AM or PM"):
@@ -278,6 +286,19 @@ def test_unclear_meridiem_on_one_end_is_refused(tmp_path, interval):
 def test_clear_meridiem_is_accepted(tmp_path, interval):
     contacts = load_plan_text(tmp_path, f"date,{PLAN_TITLES}\n2030-01-01,a,b,{interval},8,1")
     assert (contacts.end - contacts.start).tolist() == [1200 * SECOND]
+
+
+@pytest.mark.parametrize(
+    ("interval", "title", "cell"),
+    [
+        ("2030-01-01 8:00 AM -08:00,2030-01-02 8:00 AM -08:00", "note", "x"),
+        ("2030-01-01T08:00Z,2030-01-02T08:00Z", "station time zone", "America/Los_Angeles"),
+        ("2030-01-01 08:00,2030-01-02 08:00", "TAI-UTC offset (s)", "37"),
+    ],
+)
+def test_clear_times_are_accepted_beside_offsets_and_zones(tmp_path, interval, title, cell):
+    contacts = load_plan_text(tmp_path, f"{PLAN_TITLES},{title}\na,b,{interval},8,1,{cell}")
+    assert (contacts.end - contacts.start).tolist() == [86_400 * SECOND]
 
 
 def test_afternoon_hour_with_am_is_refused(tmp_path):

@@ -5,7 +5,7 @@ import pytest
 from lighttime.scenario.loader import load_scenario
 from lighttime.tuner.export.submission_order import list_reordered_plans
 from lighttime.tuner.output.text import list_verdicts
-from tests.support.scenarios import both_ways, make_flow, make_scenario
+from tests.support.scenarios import both_ways, make_fault, make_flow, make_scenario
 
 
 def make_early_arrival_scenario(target, is_overtaken):
@@ -34,6 +34,23 @@ def test_flow_must_be_on_time_behind_transit_data_that_arrives_early(tune, targe
     result = tune(make_early_arrival_scenario(target, True), target=target)
     assert (result.get_exit_status(), result.validation.has_passed) == (3, True)
     assert "status misses" in list_verdicts(result)[0]
+
+
+@pytest.mark.parametrize(("start", "status"), [(0, 3), (105, 0)])
+def test_ion_loses_data_that_arrives_early_in_an_outage(tune, start, status):
+    """`patch` makes the model's wait on the first hop outlast the lost pass."""
+    contacts = both_ways("a", "r", 10, 300, 64_000)
+    contacts += [
+        *both_ways("r", "e", 5, 100, 64_000, 0.1),
+        *both_ways("r", "e", 140, 300, 64_000, 0.1),
+    ]
+    flows = [
+        make_flow("a", "e", name="images", size=10_000, count=3, interval=3, start=start),
+        make_flow("a", "r", name="patch", size=700_000, start=40),
+    ]
+    faults = [make_fault("r", "e", 5, 100), make_fault("e", "r", 5, 100)]
+    result = tune(make_scenario(contacts, flows, faults=faults), target="ion")
+    assert (result.get_exit_status(), result.validation.has_passed) == (status, True)
 
 
 def test_tolerated_loss_must_not_overfill_a_store(tune):

@@ -16,12 +16,12 @@ from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import EXPEDITED, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
 from lighttime.plan.submissions import attach_submissions
-from lighttime.protocol.custody.budget import MAX_HEADROOM_DIVISOR
+from lighttime.protocol.custody.budget import MAX_HEADROOM_DIVISOR, RESERVE_DIVISOR
 from lighttime.scenario.backlog import measure_charges, measure_largest_charges
 from lighttime.scenario.backlog_table import tabulate_backlog
 
@@ -212,6 +212,10 @@ def _omit_excess_rows(run: FinishedRun, parts: pl.DataFrame) -> pl.DataFrame:
     capacity = capacities.gather(pl.col("node"))
     is_first = (pl.col("node") == pl.col("source")).cum_sum().over("node") == 1
     headroom = pl.min_horizontal("bundle_charge", capacity // MAX_HEADROOM_DIVISOR)
+    # Only an expedited submission, or one larger than all earlier ones together, takes the reserve.
+    is_large = 2 * pl.col("charge") > pl.col("charge").cum_sum().over("node")
+    keeps_reserve = ~is_large & (pl.col("priority") != EXPEDITED)
+    headroom = pl.max_horizontal(headroom, capacity // RESERVE_DIVISOR * keeps_reserve)
     limit = pl.when(is_certain | is_first).then(capacity).otherwise(capacity - headroom)
     has_storage = pl.col("charge").cum_sum().over("node") <= limit
     parts = parts.sort(~is_certain, "is_report", "created", *_SUBMISSION_KEY)

@@ -26,12 +26,13 @@ _DAY_TITLE: Final = re.compile(
 )
 _DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
 _DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
-_ZONE_TITLE: Final = re.compile(r"(?i)zone|(utc|gmt|tz)[\W_]*offset")
-_ZONE_CELL: Final = re.compile(
-    rf"{ZONE_NAME}|(Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/\S+"
+_OFFSET_TITLE: Final = re.compile(r"(?i)(utc|gmt|tz|time[\W_]*zone)[\W_]*offset")
+_REGION_CELL: Final = re.compile(
+    r"(Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/\S+"
 )
 _OFFSET_CELL: Final = re.compile(r"[^\w]?[\d:.,]*[1-9][\d:.,]*")
 _MERIDIEM: Final = re.compile(r"(?i)[ap]\.? ?m\.?")
+_MARKED_TIME: Final = r"(?i)\d\s*[AP]M"
 _TWELVE_HOUR_TIME: Final = r"(^|[^:\d])(0?[1-9]|1[0-2]):\d\d[\d:.]*$"
 _ANY_DATE: Final = "2030-01-01"
 _MAX_OVERNIGHT_DURATION: Final = 18 * HOUR
@@ -135,10 +136,13 @@ class TimeParser:
     def _find_zone_statement(self) -> ZoneStatement | None:
         header = self._table.header
         for position, cells in header.other_cells.items():
-            if _ZONE_TITLE.search(title := header.titles[position]):
-                pattern = _ZONE_CELL if "zone" in title.lower() else _OFFSET_CELL
-                for cell in filter(pattern.fullmatch, cells):
+            title = header.titles[position]
+            has_zone_title = "zone" in title.lower()
+            for cell in cells if has_zone_title or _OFFSET_TITLE.match(title) else ():
+                if has_zone_title and re.fullmatch(ZONE_NAME, cell):
                     return ZoneStatement(header.line, cell, True)
+                if (_OFFSET_CELL if _OFFSET_TITLE.match(title) else _REGION_CELL).fullmatch(cell):
+                    return ZoneStatement(header.line, cell, False)  # it may describe a station
         return header.zone_statement
 
     def _has_local_times(self, statement: ZoneStatement) -> bool:
@@ -336,9 +340,8 @@ class TimeParser:
         table = self._table
         start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
         for marked, other in ((start, end), (end, start)):
-            is_partial = marked.str.contains(r"(?i)\d\s*[AP]M") & other.str.contains(
-                _TWELVE_HOUR_TIME
-            )
+            is_partial = marked.str.contains(_MARKED_TIME) & ~other.str.contains(_MARKED_TIME)
+            is_partial &= other.str.contains(r"(^|[^:\d+-])(0?[1-9]|1[0-2]):\d\d")
             table.reject_cells(
                 "end",
                 is_partial.fill_null(False).to_numpy() & (durations > 12 * HOUR) & table.is_valid,

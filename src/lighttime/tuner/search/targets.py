@@ -45,6 +45,10 @@ class TargetModel:
         return [*keys, "ltp.block_size", "ltp.max_sessions"]
 
 
+def _keep_contacts(_plan: Plan, _settings: Settings, table: ContactTable) -> ContactTable:
+    return table
+
+
 def _derive_block_sessions(hops: HopClasses, _: Settings) -> Change:
     return hops.derive_change("max_sessions")
 
@@ -94,7 +98,7 @@ TARGET_MODELS: Final[dict[Target, TargetModel]] = {
         # HDTN never resends on a custody timer, so that one must not expire.
         {"round_trip": 1, "custody_timeout": 4, "max_retries": 1},
         _derive_bundle_sessions,
-        lambda _plan, _settings, table: table,
+        _keep_contacts,
         clip_hdtn_passes,
         check_hdtn_input,
         has_priorities=False,
@@ -119,11 +123,15 @@ def resolve_unannounced_contacts(
     return replace(actual, rate=planned.rate[rows], loss=loss), excess_shares
 
 
-def build_target_config(scenario: Scenario, settings: Settings, target: Target) -> RunConfig:
+def build_target_config(
+    scenario: Scenario, settings: Settings, target: Target, has_waits: bool = True
+) -> RunConfig:
     """Return the input of a trial, whose nodes know only what an export for `target` contains."""
     if target not in TARGET_MODELS:
         return build_run_config(scenario, settings, payload_mode="virtual")
     model = TARGET_MODELS[target]
+    if not has_waits:
+        model = replace(model, model_contacts=_keep_contacts, clip_passes=_keep_contacts)
     if not model.has_priorities:  # a lifetime that `settings` changes applies to every flow
         scenario = merge_queues(replace(scenario, settings=settings))
         settings = scenario.settings

@@ -17,7 +17,6 @@ from lighttime.analysis.trial.replay import ReplayLimits, TrialResult, measure_r
 from lighttime.plan.settings import Settings
 from lighttime.scenario.changed_files import load_changed_scenario
 from lighttime.scenario.changes import Change, change_scenario, change_settings
-from lighttime.scenario.resolve import build_run_config
 from lighttime.scenario.run_config import RunConfig
 from lighttime.tuner.export.variants import list_variants
 from lighttime.tuner.search.targets import TARGET_MODELS, build_target_config
@@ -79,8 +78,7 @@ def build_trial_config(model: SampleModel, trial: Trial) -> RunConfig:
     if trial.variant_index is not None:
         variant = list_variants(scenario)[trial.variant_index]
         scenario = variant.scenario
-        if not variant.has_waits:
-            return build_run_config(scenario, payload_mode="virtual")
+        return build_target_config(scenario, scenario.settings, model.target, variant.has_waits)
     return build_target_config(scenario, scenario.settings, model.target)
 
 
