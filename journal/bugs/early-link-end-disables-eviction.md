@@ -7,5 +7,6 @@
 - **Cost:** Such an eviction can leave bundles behind a link that then ends.
 - **Comparison,** together with [evicted-fragment-returns.md](evicted-fragment-returns.md): of 300 random chains with small stores, opposing
   traffic and links that end early, 5 deliver more than in a35685f and none less. Against 8896c97, 36 deliver more and 31 less; a35685f
-  delivers no more in those 31, and they were not traced. The digests of 563 other congested, relay and failure plans are unchanged.
+  delivers no more in those 31. Without the rule on early links, the 17 worst stay the same. In a longer plan, three that were
+  tried deliver their files, so eviction is slower there than in 8896c97. The digests of 563 other congested, relay and failure plans are unchanged.
 - **Test:** `test_eviction_uses_a_link_that_ends_early_if_there_is_no_other`.
