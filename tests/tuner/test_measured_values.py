@@ -60,7 +60,15 @@ def test_corrected_plan_is_not_corrected_again(starts):
 
 @pytest.mark.parametrize(
     ("run_start", "start", "is_recorded"),
-    [(0, 360, True), (360, 0, True), (200, 360, True), (0, 360, False), (360, 360, False)],
+    [
+        (0, 360, True),
+        (360, 0, True),
+        (200, 360, True),
+        (0, 360, False),
+        (360, 360, False),
+        (200, 0, False),
+        (200, 360, False),
+    ],
 )
 def test_measured_outage_keeps_its_time_in_a_continuation(tmp_path, run_start, start, is_recorded):
     """Earlier releases did not record the `start` of a run."""

@@ -66,8 +66,12 @@ def _find_offset(plan: Plan, start: int, run: MeasuredRun) -> int:
         return run.plan.start_unix_time - plan.start_unix_time
     if run.start is not None:
         return run.start - start
-    is_uncut = run.plan.contacts.end.max() == plan.contacts.end.max() + start
-    return -start if is_uncut else 0
+    run_ends, ends = run.plan.contacts.end, plan.contacts.end
+    offset = int(ends.max() - run_ends.max())  # if both are parts of one plan
+    is_same_plan = np.isin(run_ends + offset, ends)[run_ends + offset > 0].all()
+    if is_same_plan and (offset == -start or not np.isin(run_ends, ends).all()):
+        return offset
+    return 0
 
 
 def estimate_plan_links(plan: Plan, start: int, run: MeasuredRun) -> LinkEstimates:
