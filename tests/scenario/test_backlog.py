@@ -364,6 +364,10 @@ def test_report_writes_a_backlog_that_explain_and_report_show(load_backlog, tmp_
     assert "T-1:00:00" in capture_command(capsys, "explain", run, "pan")[1]
     for bundle_id in ("data:0", "data@relay:0"):
         assert capture_command(capsys, "explain", run, bundle_id)[0] == 0
+    assert (
+        "offered 42 together with 'data@relay'"
+        in capture_command(capsys, "explain", run, "data:40")[1]
+    )
     assert capture_command(capsys, "report", run, "--budget", "0")[0] == 0
     for invalid_options, message in [
         (options[:2], "must be given together"),

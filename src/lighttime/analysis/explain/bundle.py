@@ -21,6 +21,7 @@ from lighttime.analysis.explain.trace import (
     trace_bundle,
 )
 from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.recorded_run import RecordedRun
 from lighttime.analysis.tables import Table
@@ -213,9 +214,16 @@ def explain_bundle(
     records = trace_bundle(run, stream, sequence)
     if (offer := find_offer(run, records, sequence)) is None:
         flow = run.flow_summaries.get(stream)
+        others = [
+            repr(format_stream(run.plan, item))
+            for item in (flow.streams if flow else ())
+            if item != stream
+        ]
         raise InputError(
             f"the run has no bundle {bundle_id!r}: {format_stream(run.plan, stream)!r} offered "
-            f"{flow.bundles.offered if flow else 0:,}, and sequence numbers start at 0"
+            f"{flow.bundles.offered if flow else 0:,}"
+            + f" together with {join_names(others)}" * bool(others)
+            + ", and sequence numbers start at 0"
         )
     outcome, last = find_outcome(records, offer)
     conclusion, offset = describe_outcome(run, records, offer, outcome, last)

@@ -10,8 +10,8 @@ from lighttime.scenario.resolve import resolve_plan
 from lighttime.tuner.export.submission_order import MAX_SENDER_DELAY, list_reordered_plans
 
 _NO_WAITS_CONDITION: Final = (
-    "the program's waits are short, so that other data reaches a queue first, or data meets an "
-    "outage that it would otherwise miss."
+    "the program's waits are short. That can change a route, the order in a queue, or what an "
+    "outage hits."
 )
 _PIPELINE_CONDITION: Final = "bundles leave in order of arrival, as those in the pipeline do."
 _REORDERED_CONDITION: Final = (
