@@ -11,7 +11,7 @@
   payload, and the next `recv` or `extract` fetches it again. A running node retries the read for 30 s.
 - **Not done:** A running node without an intact mirror still reports a payload as damaged after those 30 s. Keeping it
   would let one bad sector block its mailbox or its link for the rest of the run.
-- **Cost:** Such a node pauses for 30 s per unreadable payload. After a run, a permanently unreadable only copy blocks `recv`;
+- **Cost:** Such a node pauses for 30 s per unreadable page ([read-timeout-per-payload.md](read-timeout-per-payload.md)). After a run, a permanently unreadable only copy blocks `recv`;
   `extract` saves the others.
 - **Tests:** `tests/store/test_read_errors.py`, and those that use `fail_reads` in `tests/client/test_ended_stores.py` and
   `tests/cluster/test_collection.py`.

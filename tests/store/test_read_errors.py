@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lighttime.emulator.payload_verifier import PayloadVerifier
-from lighttime.store import file_io
+from lighttime.store import payload_file
 from lighttime.store.disk import DiskStore
 from lighttime.store.pieces import compute_pieces, match_range
 from tests.support.stores import fail_reads
@@ -34,11 +34,38 @@ def test_payload_is_intact_after_transient_read_errors(tmp_path, read_payload, e
 
 def test_payload_that_stays_unreadable_times_out_once(tmp_path, read_payload, monkeypatch):
     sleep = Mock()
-    monkeypatch.setattr(file_io, "time", Mock(sleep=sleep))
+    monkeypatch.setattr(payload_file, "time", Mock(sleep=sleep))
     with fail_reads([tmp_path / "current/payload"]):
         assert (read_payload(), read_payload()) == (None, None)
     waited_seconds = sum(call.args[0] for call in sleep.call_args_list)
-    assert waited_seconds == pytest.approx(file_io.READ_TIMEOUT_SECONDS)
+    assert waited_seconds == pytest.approx(payload_file.READ_TIMEOUT_SECONDS)
+
+
+def test_payloads_in_one_unreadable_page_share_a_timeout(tmp_path, monkeypatch):
+    sleep = Mock()
+    monkeypatch.setattr(payload_file, "time", Mock(sleep=sleep))
+    with closing(DiskStore(tmp_path)) as store:
+        store.recover()
+        position = store.allocate_extent(len(CONTENT))
+        store.write_payload(position, CONTENT, mirrored=True)
+        with fail_reads([tmp_path / "current/payload"]):
+            for offset in range(0, 500, 100):
+                assert store.reread_payload(position + offset, 100) == bytes(100)
+    waited_seconds = sum(call.args[0] for call in sleep.call_args_list)
+    assert waited_seconds == pytest.approx(payload_file.READ_TIMEOUT_SECONDS)
+
+
+def test_reused_extent_is_retried_after_an_earlier_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(payload_file, "time", Mock())
+    with closing(DiskStore(tmp_path)) as store:
+        store.recover()
+        for error_count, expected in ((10**6, bytes(len(CONTENT))), (20, CONTENT)):
+            assert store.allocate_extent(len(CONTENT)) == 0
+            store.write_payload(0, CONTENT, mirrored=True)
+            with fail_reads([tmp_path / "current/payload"], range(error_count)):
+                assert store.reread_payload(0, len(CONTENT)) == expected
+            store.free_extent(0, len(CONTENT))
+            store.commit(b"", b"", snapshot=False, wait=True)
 
 
 @pytest.mark.parametrize(("start", "end"), [(0, 3000), (0, 1500), (500, 3000), (500, 700)])

@@ -34,7 +34,6 @@ class PayloadVerifier:
         """Return the payload of a client bundle in custody, or None if it is beyond repair."""
         payload = self.read_intact(header, position)
         if payload is None:
-            self._store.repair_payload(position, header.length)
             payload = self._store.reread_payload(position, header.length)
             if not self._is_intact(header, position, payload):
                 return None

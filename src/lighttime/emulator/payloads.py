@@ -244,7 +244,8 @@ class Payloads(PayloadPort):
             return self._load_green_frame(outbound, frame.pieces)
         if peer in self.zero_copy_peers and measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE:
             locations = outbound.locate_ranges(ranges)
-            if measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE * len(locations):
+            is_contiguous = measure_ranges(ranges) >= MIN_ZERO_COPY_SIZE * len(locations)
+            if is_contiguous and not self.store.has_unstored_payloads():
                 fd = self.store.flush_payloads()
                 parts = [PayloadRange(fd, position, size) for position, size in locations]
                 outbound.file_ranges += [weakref.ref(part) for part in parts]

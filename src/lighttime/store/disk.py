@@ -109,7 +109,7 @@ class DiskStore:
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
             if self._replicator is not None:
-                self._repair_pieces(replica.find_damaged_pieces())
+                self._restore_pieces(replica.find_damaged_pieces(), self._payloads.restore_range)
                 self._replicator.start_replication(self._writer)
             if identity is not None:
                 # The node acts on what it recovers, so that must be on the mirror, and in a
@@ -226,7 +226,10 @@ class DiskStore:
         return self._payloads.copy_payload(position, size)
 
     def reread_payload(self, position: int, size: int) -> memoryview:
-        return self._payloads.reread_payload(position, size)
+        return self._payloads.reread_payload(position, size, self._repair_pieces)
+
+    def has_unstored_payloads(self) -> bool:
+        return self._payloads.has_unstored_payloads()
 
     def match_payload(self, position: int, data: memoryview) -> bool:
         return self._payloads.match_payload(position, data)
@@ -272,20 +275,23 @@ class DiskStore:
                     return not is_current or bool(replica.find_damaged_pieces())
         return True
 
-    def _repair_pieces(self, pieces: list[Piece]) -> None:
+    def _repair_pieces(self, pieces: list[Piece]) -> set[int]:
+        return self._restore_pieces(pieces, self._payloads.restore_or_retain_range)
+
+    def _restore_pieces(
+        self, pieces: list[Piece], store_range: Callable[[FileRange], None]
+    ) -> set[int]:
+        """Return the offsets of the pages that the mirror could not read."""
         replica = self._writer.replica
         mirrored: list[Piece] = []
         for piece in pieces:
             if piece in replica.unmirrored.contents:
-                self._restore_range(replica.export_piece(piece))
+                store_range(replica.export_piece(piece))
             else:
                 mirrored.append(piece)
         if mirrored and self._replicator is not None:
-            self._replicator.fetch_pieces(mirrored, self._restore_range)
-
-    def _restore_range(self, file_range: FileRange) -> None:
-        self._payloads.write_unchecked(file_range.offset, file_range.data)
-        self._payloads.flush_payloads()
+            return self._replicator.fetch_pieces(mirrored, store_range)
+        return set()
 
     def _replenish_reserves(self) -> str:
         """Return the description of a disk on which a log runs on its reserve, or ""."""

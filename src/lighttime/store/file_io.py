@@ -22,8 +22,6 @@ from lighttime.store.interface import Buffer
 ResultT = TypeVar("ResultT")
 
 DISK_FULL_TIMEOUT_SECONDS: Final = 60.0
-READ_TIMEOUT_SECONDS: Final = 30.0  # below a client's default timeout
-_READ_RETRY_SECONDS: Final = 0.1
 _DISK_FULL_RETRY_SECONDS: Final = 0.05
 _DISK_FULL_ERRORS: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MAX_HEADROOM_SIZE: Final = 64 << 20
@@ -146,22 +144,6 @@ def read_padded(fd: int, offset: int, target: memoryview, *, raises_errors: bool
         target = target[size:]
         offset += size
     return is_complete
-
-
-def retry_read(fd: int, offset: int, target: memoryview) -> bool:
-    """Call `read_padded` until no `EIO` occurs. Return False after `READ_TIMEOUT_SECONDS`."""
-    # A count instead of a deadline, which would expire while the process is paused.
-    for retry_count in range(round(READ_TIMEOUT_SECONDS / _READ_RETRY_SECONDS)):
-        try:
-            read_padded(fd, offset, target, raises_errors=True)
-            return True
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-        if not retry_count:
-            _logger.warning("cannot read %s at offset %d; retrying", _get_path(fd), offset)
-        time.sleep(_READ_RETRY_SECONDS)
-    return False
 
 
 def read_into(fd: int, offset: int, target: memoryview) -> None:

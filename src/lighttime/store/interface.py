@@ -107,7 +107,10 @@ class Store(Protocol):
         """Return a copy of bytes of the payload file, which may be read-only."""
 
     def reread_payload(self, position: int, size: int) -> memoryview:
-        """Like `copy_payload`, but bypass the read-ahead, and retry read errors for a while."""
+        """Like `copy_payload`, after `repair_payload`. Retry either replica's read errors."""
+
+    def has_unstored_payloads(self) -> bool:
+        """Return whether some repaired bytes are in memory only, because the disk fails."""
 
     def match_payload(self, position: int, data: memoryview) -> bool:
         """Return whether `data`, read at `position`, equals the `mirrored` writes there."""

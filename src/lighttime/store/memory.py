@@ -132,6 +132,9 @@ class MemoryStore:
     def reread_payload(self, position: int, size: int) -> memoryview:
         return self.copy_payload(position, size)
 
+    def has_unstored_payloads(self) -> bool:
+        return False
+
     def match_payload(self, position: int, data: memoryview) -> bool:
         return True
 

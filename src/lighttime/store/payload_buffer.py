@@ -69,6 +69,9 @@ class PayloadBuffer:
             self._cached_end = position + len(view)
         return self._cached[position - self._cached_start : end - self._cached_start]
 
+    def discard_cache(self) -> None:
+        self._cached_end = 0
+
     def flush_writes(self) -> None:
         if self._pending:
             size = self._pending_end - self._pending_start

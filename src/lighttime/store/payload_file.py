@@ -1,11 +1,16 @@
 """The payload file of a disk store: extents, reads, writes and checksums."""
 
+import logging
+import mmap
 import os
+import time
+from collections.abc import Callable
 from typing import Final
 
 from lighttime.store import file_io
 from lighttime.store.extents import MIN_BACKING_SIZE, ExtentAllocator
 from lighttime.store.interface import BarrierFactory, Buffer
+from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import CommitGroup, LogWriter
 from lighttime.store.payload_buffer import PayloadBuffer
@@ -17,12 +22,22 @@ from lighttime.store.pieces import (
     find_damaged_pieces,
     match_piece,
     match_range,
+    read_pages,
     read_piece,
 )
 
 # Free extents keep storage for reuse: up to half of the disk's free space beyond this size.
 _MIN_FREE_SIZE: Final = 256 << 20
 _MIN_WRITEBACK_SIZE: Final = 128 << 10
+READ_TIMEOUT_SECONDS: Final = 30.0  # below a client's default timeout
+_READ_RETRY_SECONDS: Final = 0.25
+
+_logger: Final = logging.getLogger(__name__)
+
+
+def _copy_overlap(source_start: int, source: memoryview, start: int, target: memoryview) -> None:
+    overlap = source[max(0, start - source_start) : start + len(target) - source_start]
+    target[max(0, source_start - start) :][: len(overlap)] = overlap
 
 
 class PayloadFile:
@@ -37,7 +52,8 @@ class PayloadFile:
         self._size = os.fstat(self._fd).st_size
         self._buffer = PayloadBuffer(self._fd)
         self._group = CommitGroup()
-        self._timed_out_ranges: set[tuple[int, int]] = set()  # of `reread_payload`
+        self._timed_out_pages: set[int] = set()  # of `reread_payload`, until their next write
+        self._unstored: dict[Piece, bytes] = {}  # repaired pieces that the disk does not return
         self.create_barrier: BarrierFactory | None = None
         # The previous process may have left unsynced bytes in extents that this one claims.
         self._group.is_payload_dirty = self._size > 0
@@ -102,26 +118,79 @@ class PayloadFile:
         self._group.is_payload_dirty = True
         self._size = max(self._size, position + len(data))
 
+    def restore_range(self, file_range: FileRange) -> None:
+        """Write the verified content of a piece. If that fails, the piece stays damaged."""
+        fd = self.flush_payloads()
+        self._buffer.discard_cache()
+        self._group.is_payload_dirty = True
+        try:
+            file_io.write_range(fd, file_range.offset, file_range.data)
+            self._size = max(self._size, file_range.offset + len(file_range.data))
+        except OSError as error:
+            _logger.warning("cannot repair the payload at offset %d: %s", file_range.offset, error)
+
+    def restore_or_retain_range(self, file_range: FileRange) -> None:
+        """Like `restore_range`, but keep a piece that stays damaged in memory until it is freed."""
+        self.restore_range(file_range)
+        for piece in self.find_damaged(file_range.offset, len(file_range.data)):
+            self._unstored[piece] = bytes(file_range.data)
+
+    def has_unstored_payloads(self) -> bool:
+        return bool(self._unstored)
+
     def read_payload(self, position: int, target: memoryview) -> None:
         self._buffer.read_into(position, target)
+        if self._unstored:
+            self._copy_unstored(position, target)
 
     def find_damaged(self, position: int, size: int) -> list[Piece]:
-        pieces = self._pieces.find_overlapping(position, size)
-        return find_damaged_pieces(self.flush_payloads(), pieces)
+        return find_damaged_pieces(self.flush_payloads(), self._find_stored(position, size))
 
     def copy_payload(self, position: int, size: int) -> memoryview:
-        return self._buffer.read_range(position, size)
+        data = self._buffer.read_range(position, size)
+        if self._unstored:
+            data = memoryview(bytearray(data))
+            self._copy_unstored(position, data)
+        return data
 
-    def reread_payload(self, position: int, size: int) -> memoryview:
-        fd, data = self.flush_payloads(), memoryview(bytearray(size))
-        if (position, size) in self._timed_out_ranges or not file_io.retry_read(fd, position, data):
-            self._timed_out_ranges.add((position, size))
-            file_io.read_padded(fd, position, data)
+    def reread_payload(
+        self, position: int, size: int, repair_pieces: Callable[[list[Piece]], set[int]]
+    ) -> memoryview:
+        """`repair_pieces` returns the pages that the mirror cannot read. A page times out once."""
+        self._buffer.discard_cache()
+        data = memoryview(bytearray(size))
+        read_pages(self.flush_payloads(), position, data)  # for the bytes without a checksum
+        pages: set[int] = set()
+        # A count instead of a deadline, which would expire while the process is paused.
+        for retry_count in range(round(READ_TIMEOUT_SECONDS / _READ_RETRY_SECONDS)):
+            pages = repair_pieces(self.find_damaged(position, size))
+            for piece in self._find_stored(position, size):
+                content = memoryview(bytearray(piece[1]))
+                pages |= read_pages(self._fd, piece[0], content)
+                _copy_overlap(piece[0], content, position, data)
+            if pages <= self._timed_out_pages:
+                break
+            if not retry_count:
+                _logger.warning("cannot read the payload at offset %d; retrying", position)
+            time.sleep(_READ_RETRY_SECONDS)
+        self._timed_out_pages |= pages
+        self._copy_unstored(position, data)
         return data
 
     def match_payload(self, position: int, data: memoryview) -> bool:
-        pieces = self._pieces.find_overlapping(position, len(data))
+        pieces = self._find_stored(position, len(data))
         return match_range(self.flush_payloads(), pieces, position, data)
+
+    def _find_stored(self, position: int, size: int) -> list[Piece]:
+        pieces = self._pieces.find_overlapping(position, size)
+        if self._unstored:
+            return [piece for piece in pieces if piece not in self._unstored]
+        return pieces
+
+    def _copy_unstored(self, position: int, target: memoryview) -> None:
+        for piece in self._pieces.find_overlapping(position, len(target)):
+            if piece in self._unstored:
+                _copy_overlap(piece[0], memoryview(self._unstored[piece]), position, target)
 
     def flush_payloads(self) -> int:
         self._buffer.flush_writes()
@@ -168,6 +237,9 @@ class PayloadFile:
 
     def _record_checksums(self, position: int, data: memoryview) -> None:
         """Update the pieces for `data`, which is about to be written at `position`."""
+        if self._timed_out_pages:
+            first_page = position - position % mmap.PAGESIZE
+            self._timed_out_pages -= set(range(first_page, position + len(data), mmap.PAGESIZE))
         overlapping = self._pieces.find_overlapping(position, len(data))
         if overlapping:
             self._buffer.flush_writes()
@@ -204,6 +276,9 @@ class PayloadFile:
         return True
 
     def _change_piece(self, change: Piece) -> None:
+        if self._unstored:
+            for piece in self._pieces.find_overlapping(change[0], change[1]):
+                self._unstored.pop(piece, None)
         self._pieces.apply_change(change)
         self._group.piece_changes.append(change)
 

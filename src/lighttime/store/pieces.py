@@ -1,5 +1,7 @@
 """The checksums of mirrored payload bytes, which cannot be recomputed."""
 
+import errno
+import mmap
 from bisect import bisect_left, bisect_right, insort
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -37,6 +39,21 @@ def read_piece(fd: int, piece: Piece) -> bytearray:
     data = bytearray(piece[1])
     read_padded(fd, piece[0], memoryview(data))
     return data
+
+
+def read_pages(fd: int, position: int, target: memoryview) -> set[int]:
+    """Fill `target`, with zeros for each unreadable page. Return the offsets of those pages."""
+    unreadable_pages: set[int] = set()
+    for page in range(position - position % mmap.PAGESIZE, position + len(target), mmap.PAGESIZE):
+        part = target[max(0, page - position) : page - position + mmap.PAGESIZE]
+        try:
+            read_padded(fd, max(page, position), part, raises_errors=True)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            part[:] = bytes(len(part))
+            unreadable_pages.add(page)
+    return unreadable_pages
 
 
 def match_range(fd: int, pieces: list[Piece], position: int, data: memoryview) -> bool:

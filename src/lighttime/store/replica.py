@@ -20,6 +20,7 @@ from lighttime.store.pieces import (
     find_damaged_pieces,
     ignore_progress,
     match_piece,
+    read_pages,
     read_piece,
 )
 from lighttime.store.reserved_file import RESERVE_SIZE, ReservedFile
@@ -219,12 +220,19 @@ def install_replica(
 
 
 def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[FileRange]:
-    """Yield those `pieces` that a store directory has intact, whatever the state of its log."""
+    """Yield those `pieces` that a store directory has intact, whatever the state of its log.
+
+    An empty range is the offset of an unreadable page in one of the others.
+    """
     path = directory / layout.CURRENT_NAME / PAYLOAD_NAME
     with suppress(FileNotFoundError), path.open("rb") as file:
         for piece in pieces:
-            if match_piece(piece, data := read_piece(file.fileno(), piece)):
-                yield FileRange(PAYLOAD_NAME, piece[0], memoryview(data))
+            data = memoryview(bytearray(piece[1]))
+            unreadable_pages = read_pages(file.fileno(), piece[0], data)
+            if match_piece(piece, data):
+                yield FileRange(PAYLOAD_NAME, piece[0], data)
+            else:
+                yield from (FileRange(PAYLOAD_NAME, page) for page in unreadable_pages)
 
 
 def _generate_blank_files() -> Iterator[FileRange]:

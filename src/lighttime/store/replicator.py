@@ -16,8 +16,13 @@ class Replicator(Protocol):
     def start_replication(self, writer: LogWriter) -> None:
         """Attach to `writer` and keep the mirror up to date."""
 
-    def fetch_pieces(self, pieces: list[Piece], store_range: Callable[[FileRange], None]) -> None:
-        """Call `store_range` with the content of those `pieces` that the mirror has intact."""
+    def fetch_pieces(
+        self, pieces: list[Piece], store_range: Callable[[FileRange], None]
+    ) -> set[int]:
+        """Call `store_range` with the content of those `pieces` that the mirror has intact.
+
+        Return the offsets of the pages of the others that the mirror could not read.
+        """
 
     def close(self) -> None:
         """Stop replication and release all threads and sockets."""

@@ -14,10 +14,10 @@ from lighttime.emulator.mirror.protocol import receive_message, send_message
 from lighttime.store import file_io
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 from lighttime.store.history import History, check_replacement
-from lighttime.store.layout import FileRange
+from lighttime.store.layout import PAYLOAD_NAME, FileRange
 from lighttime.store.log_format import Frame, Piece
 from lighttime.store.log_writer import LogWriter
-from lighttime.store.pieces import REMOVED, match_piece
+from lighttime.store.pieces import REMOVED, match_piece, read_pages
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import Replica
 from lighttime.transport.blocking import BlockingConnection, open_connection
@@ -27,6 +27,7 @@ from lighttime.transport.retry_log import RetryLog
 _MIN_RETRY_SECONDS: Final = 0.02
 _MAX_RETRY_SECONDS: Final = 0.5
 _MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
+_RECONCILE_INTERVAL_SECONDS: Final = 2.0
 _CONNECT_TIMEOUT_SECONDS: Final = 5.0
 # All nodes of a host's mirrors connect at once. Together they retry no faster than this,
 _MAX_ATTEMPTS_PER_SECOND: Final = 200
@@ -109,6 +110,9 @@ class MirrorClient:
         self._connection: BlockingConnection | None = None
         self._connection_lock = threading.Lock()  # orders `close` with changes of `_connection`
         self._is_streaming = False  # guarded by the writer's `replica_lock`
+        # A replica lacks these, and the other one may only have been unable to read them.
+        self._incomplete_pieces: set[Piece] = set()
+        self._has_server_failed = False  # in the last session that failed
 
     def catch_up(self, state: RecoveryState) -> None:
         self._closing.clear()
@@ -124,16 +128,14 @@ class MirrorClient:
         self._thread = threading.Thread(target=self._run_replication, args=(writer,), daemon=True)
         self._thread.start()
 
-    def fetch_pieces(self, pieces: list[Piece], store_range: Callable[[FileRange], None]) -> None:
+    def fetch_pieces(
+        self, pieces: list[Piece], store_range: Callable[[FileRange], None]
+    ) -> set[int]:
         def fetch_missing(connection: BlockingConnection) -> None:
-            send_message(connection, protocol.FetchPieces(self._node, list(missing.values())))
-            for file_range in _receive_copy(connection):
-                piece = missing.get(file_range.offset)
-                if piece is not None and match_piece(piece, file_range.data):
-                    store_range(file_range)
-                    del missing[file_range.offset]
+            unreadable_pages.update(self._fetch_missing(connection, missing, store_range))
 
         missing = {piece[0]: piece for piece in pieces}
+        unreadable_pages: set[int] = set()
         # A previous mirror's host must be reachable only until replication has started.
         for address in (self._address, *(() if self._thread else self._previous_addresses)):
             self._retry_session(address, fetch_missing, self._open_connection)
@@ -141,6 +143,27 @@ class MirrorClient:
             "%d payload ranges of node %d are damaged, and its mirror restored %d",
             *(len(pieces), self._node, len(pieces) - len(missing)),
         )
+        if self._thread is None:
+            self._incomplete_pieces = set(missing.values())
+        return unreadable_pages
+
+    def _fetch_missing(
+        self,
+        connection: BlockingConnection,
+        missing: dict[int, Piece],
+        store_range: Callable[[FileRange], None],
+    ) -> set[int]:
+        """Remove each fetched piece from `missing`. Return the mirror's unreadable pages."""
+        unreadable_pages: set[int] = set()
+        send_message(connection, protocol.FetchPieces(self._node, list(missing.values())))
+        for file_range in _receive_copy(connection):
+            piece = missing.get(file_range.offset)
+            if not file_range.data:
+                unreadable_pages.add(file_range.offset)
+            elif piece is not None and match_piece(piece, file_range.data):
+                store_range(file_range)
+                del missing[file_range.offset]
+        return unreadable_pages
 
     def close(self) -> None:
         with self._connection_lock:
@@ -166,6 +189,7 @@ class MirrorClient:
             except OSError as error:
                 reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
                 server_error = error if isinstance(error, _ServerError) else None
+            self._has_server_failed = server_error is not None and not server_error.full_disk_error
             if self._retry_log.record_failure(reason):
                 self._report_error(reason)
             self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
@@ -267,15 +291,27 @@ class MirrorClient:
             )
             check_replacement(opened.history, writer.replica.get_history(), *names)
             writer.full_mirror_disk = ""
-            _send_pieces(connection, writer.replica, opened.damaged_pieces)
-            _update_mirror(connection, writer, opened.history, progress)
+            unsent = self._incomplete_pieces
+            if opened.damaged_pieces and self._has_server_failed:
+                # A bad sector may refuse the repair, and a copy goes to new files.
+                unsent.update(_send_replica(connection, writer, progress))
+            else:
+                unsent.update(_send_pieces(connection, writer.replica, opened.damaged_pieces))
+                _update_mirror(connection, writer, opened.history, unsent, progress)
             if not self._is_stopping():
                 progress.max_step_count = 0
             writer.acknowledge_sequence(writer.replica.version.sequence)
             self._is_streaming = True
         try:
             self._record_success()
+            reconcile_time = time.monotonic() + _RECONCILE_INTERVAL_SECONDS
             while True:
+                while self._incomplete_pieces:
+                    if (seconds := reconcile_time - time.monotonic()) <= 0:
+                        self._reconcile_pieces(connection, writer)
+                        reconcile_time = time.monotonic() + _RECONCILE_INTERVAL_SECONDS
+                    elif connection.wait_until_readable(seconds):
+                        break
                 writer.acknowledge_sequence(_receive_synced_sequence(connection, writer, progress))
         except OSError as error:
             if not self._closing.is_set():
@@ -285,6 +321,36 @@ class MirrorClient:
             connection.shutdown()
             with writer.replica_lock:
                 self._is_streaming = False
+
+    def _reconcile_pieces(self, connection: BlockingConnection, writer: LogWriter) -> None:
+        """Copy each incomplete piece from the replica that can now read it to the other one."""
+        replica = writer.replica
+        missing: dict[int, Piece] = {}
+        is_unreadable = False
+
+        def is_current(piece: Piece) -> bool:
+            # While `replica_lock` is held, the extent of such a piece cannot be reused.
+            return piece in replica.pieces.find_overlapping(piece[0], piece[1])
+
+        def store_range(file_range: FileRange) -> None:
+            # After a failed write, the node fetches the piece when it needs it.
+            with writer.replica_lock, contextlib.suppress(OSError):
+                if is_current(missing[file_range.offset]):
+                    file_io.write_range(replica.payload_fd, file_range.offset, file_range.data)
+                    file_io.sync_file(replica.payload_fd)
+
+        with writer.replica_lock:
+            for piece in filter(is_current, self._incomplete_pieces):
+                data = memoryview(bytearray(piece[1]))
+                is_unreadable |= bool(read_pages(replica.payload_fd, piece[0], data))
+                if match_piece(piece, data):
+                    send_message(connection, FileRange(PAYLOAD_NAME, piece[0], data))
+                else:
+                    missing[piece[0]] = piece
+        if missing:
+            with self._open_connection(self._address) as fetch_connection:
+                is_unreadable |= bool(self._fetch_missing(fetch_connection, missing, store_range))
+        self._incomplete_pieces = set(missing.values()) if is_unreadable else set()
 
     def _stream_frame(self, replica: Replica, frame: Frame) -> None:
         """Send `frame` if the mirror is up to date; otherwise the next session sends it."""
@@ -309,9 +375,13 @@ def _update_mirror(
     connection: BlockingConnection,
     writer: LogWriter,
     history: History,
+    unsent: set[Piece],
     progress: _SessionProgress,
 ) -> None:
-    """Send the frames after the mirror's `history` if possible, and otherwise a full copy."""
+    """Send the frames after the mirror's `history` if possible, and otherwise a full copy.
+
+    Add the pieces that are damaged in that copy to `unsent`.
+    """
     replica = writer.replica
     # The first frame of an epoch marks a mirror as complete, so no confirmed frame may follow it.
     is_outdated = history.get_epoch() < replica.get_history().get_epoch() and (
@@ -326,24 +396,44 @@ def _update_mirror(
                 _receive_synced_sequence(connection, writer, progress)
                 progress.report_progress()  # no later attempt repeats a synced frame
             return
-    protocol.send_copy(connection, _track_copy(replica.export_files(), progress.record_step))
+    unsent.update(_send_replica(connection, writer, progress))
+
+
+def _send_replica(
+    connection: BlockingConnection, writer: LogWriter, progress: _SessionProgress
+) -> list[Piece]:
+    """Send a full copy, and return the pieces that are damaged in it."""
+    unsent = {piece[0]: piece for piece in writer.replica.pieces.get_pieces()}
+
+    def verify_ranges() -> Iterator[FileRange]:
+        for file_range in writer.replica.export_files():
+            piece = unsent.get(file_range.offset) if file_range.name == PAYLOAD_NAME else None
+            if piece is not None and match_piece(piece, file_range.data):
+                del unsent[file_range.offset]
+            yield file_range
+
+    protocol.send_copy(connection, _track_copy(verify_ranges(), progress.record_step))
     _receive_synced_sequence(connection, writer, progress)
+    return list(unsent.values())
 
 
-def _send_pieces(connection: BlockingConnection, replica: Replica, pieces: list[Piece]) -> int:
-    """Send the intact ones of `pieces`, and return their number."""
-    count = 0
+def _send_pieces(
+    connection: BlockingConnection, replica: Replica, pieces: list[Piece]
+) -> list[Piece]:
+    """Send the intact ones of `pieces`, and return the others."""
+    unsent: list[Piece] = []
     for piece in pieces:
         file_range = replica.export_piece(piece)
         if match_piece(piece, file_range.data):
             send_message(connection, file_range)
-            count += 1
-    return count
+        else:
+            unsent.append(piece)
+    return unsent
 
 
 def _send_frame(connection: BlockingConnection, replica: Replica, frame: Frame) -> None:
     pieces = [piece for piece in frame.piece_changes if piece[2] != REMOVED]
-    if _send_pieces(connection, replica, pieces) < len(pieces):
+    if _send_pieces(connection, replica, pieces):
         raise CorruptStoreError(f"a payload of log frame {frame.sequence} fails its checksum")
     send_message(connection, protocol.Append(frame))
 

@@ -83,7 +83,10 @@ class Fetch(_Message):
 
 
 class FetchPieces(_Message):
-    """Replaces `Open`. The reply is a copy of only those `pieces` that the mirror has intact."""
+    """Replaces `Open`. The reply is a copy of only those `pieces` that the mirror has intact.
+
+    An empty `FileRange` in it is the offset of a page that the mirror could not read.
+    """
 
     node: Offset
     pieces: list[Piece]

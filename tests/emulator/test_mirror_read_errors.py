@@ -1,0 +1,142 @@
+"""A payload survives disk errors at a node or its mirror while either replica has it."""
+
+import errno
+import os
+import shutil
+import threading
+from contextlib import closing, contextmanager
+from random import Random
+from unittest.mock import Mock, patch
+
+import pytest
+
+from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.payload_verifier import PayloadVerifier
+from tests.support.cluster import wait_until
+from tests.support.mirror_host import MirrorHost
+from tests.support.stores import damage_payload
+
+CONTENT = Random(1).randbytes(50_000)
+GREEN_HEADER = Mock(length=len(CONTENT), green_length=len(CONTENT), checksum=0)
+READ_CALLS = ("pread", "preadv")
+WRITE_CALLS = ("pwrite", "pwritev")
+
+
+def patch_file_calls(directory):
+    """Make a call fail with EIO while `directory` has an entry NAME-INODE for it and its file."""
+
+    def wrap_call(name, call):
+        def call_or_fail(fd, *arguments):
+            if (directory / f"{name}-{os.fstat(fd).st_ino}").exists():
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return call(fd, *arguments)
+
+        return call_or_fail
+
+    calls = {name: wrap_call(name, getattr(os, name)) for name in READ_CALLS + WRITE_CALLS}
+    return patch.multiple(os, **calls)
+
+
+def serve_with_faults(socket_directory, directory, *arguments):
+    with patch_file_calls(directory.parent):
+        serve_mirrors(socket_directory, directory, *arguments)
+
+
+@pytest.fixture
+def host(tmp_path):
+    with (
+        closing(MirrorHost(tmp_path / "mirrors", serve_with_faults)) as host,
+        patch_file_calls(tmp_path),
+    ):
+        yield host
+
+
+@pytest.fixture
+def add_fault(tmp_path):
+    """Return a function that makes calls on a replica's payload file fail, and returns an undo."""
+
+    def create_links(directory, names):
+        path = directory / "current/payload"
+        links = [tmp_path / f"{name}-{path.stat().st_ino}" for name in names]
+        for link in links:
+            link.hardlink_to(path)
+        return lambda: [link.unlink() for link in links]
+
+    return create_links
+
+
+@pytest.fixture
+def open_store(host, tmp_path):
+    """Return a function that opens a mirrored store with `CONTENT` at position 0."""
+    with closing(host.create_store(tmp_path / "store")) as store:
+        store.recover()
+        assert store.allocate_extent(len(CONTENT)) == 0
+        store.write_payload(0, CONTENT, mirrored=True)
+        store.commit(b"", b"", snapshot=True, wait=True)
+    host.wait_for_session_exit()
+
+    @contextmanager
+    def recover_store():
+        with closing(host.create_store(tmp_path / "store")) as store:
+            store.recover()
+            store.claim_extent(0, len(CONTENT))
+            yield store
+
+    return recover_store
+
+
+def read_payload(store):
+    return PayloadVerifier(store, Mock()).read_repaired(GREEN_HEADER, 0)
+
+
+def has_content(directory):
+    return CONTENT in (directory / "current/payload").read_bytes()
+
+
+@pytest.mark.parametrize("names", [READ_CALLS, READ_CALLS + WRITE_CALLS])
+def test_fetched_payload_is_served_from_memory(open_store, add_fault, tmp_path, names):
+    with open_store() as store:
+        add_fault(tmp_path / "store", names)
+        assert read_payload(store) == CONTENT
+        part = bytearray(20_000)
+        store.read_payload(7, memoryview(part))
+        assert (part, store.has_unstored_payloads()) == (CONTENT[7:20_007], True)
+        store.free_extent(0, len(CONTENT))
+        assert not store.has_unstored_payloads()
+
+
+def test_store_recovers_although_its_repair_fails(open_store, add_fault, tmp_path):
+    add_fault(tmp_path / "store", READ_CALLS + WRITE_CALLS)
+    with open_store() as store:
+        assert read_payload(store) == CONTENT
+
+
+def test_mirror_that_cannot_write_a_repair_is_replaced(open_store, add_fault, host):
+    damage_payload(host.directory / "0", CONTENT)
+    add_fault(host.directory / "0", WRITE_CALLS)
+    with open_store():
+        assert has_content(host.directory / "0")
+
+
+@pytest.mark.parametrize("is_mirror_lost", [False, True])
+def test_copy_is_completed_after_a_read_error(
+    open_store, add_fault, host, tmp_path, is_mirror_lost
+):
+    source, target = tmp_path / "store", host.directory / "0"
+    if not is_mirror_lost:
+        source, target = target, source
+    shutil.rmtree(target)
+    remove_fault = add_fault(source, READ_CALLS)
+    with open_store():
+        assert not has_content(target)
+        remove_fault()
+        wait_until(lambda: has_content(target), "the copy is complete")
+
+
+def test_repair_waits_for_an_unreadable_mirror(open_store, add_fault, host, tmp_path):
+    with open_store() as store:
+        damage_payload(tmp_path / "store", CONTENT)
+        timer = threading.Timer(1, add_fault(host.directory / "0", READ_CALLS))
+        timer.start()
+        assert read_payload(store) == CONTENT
+        timer.join()
