@@ -20,7 +20,9 @@
 - **Cause:** That link hid the relay from `limit_to_relays`. `FragmentSizer` found a size with a route, but doubled it until the
   endpoints could store the overhead, which overshot the relay. A pass could be overshot likewise.
 - **Fix:** If the doubled size has no route and the smallest storable size has one, the source takes that.
-- **Cost:** Up to two route searches for a submission that nearly fills an endpoint.
+- **Failed attempt:** At first a route for one fragment sufficed, so a short direct pass still stranded the rest (`clients14-short-pass-hides-small-relay`, by an
+  independent tester of 97fd3c9). Passes that are too few for the submission no longer count, also after the size was halved to find a route.
+- **Cost:** Up to two route searches for a submission that nearly fills an endpoint, and a second sizing for one whose planned size has no route.
 - **Test:** `test_fragments_fit_in_the_relay_although_a_direct_pass_has_ended`.
 - **Open:** If no size fits, such a link still makes the source accept the submission, which then waits like any other without
   a route. A refusal by time would be the node's alone, which is the failed attempt above, and a plan update can add a route.

@@ -209,18 +209,23 @@ def test_submission_whose_fragments_fit_no_relay_is_refused(tmp_path, endpoint, 
         assert len(client.open_receiver("earth").receive(TIMEOUT_S).payload) == 980_000
 
 
-def make_small_relay_scenario(source_storage, relay_storage):
-    """The plan has a path without the relay, but its only pass ends at once."""
-    contacts = both_ways("rover", "earth", 0, 0.001)
+def make_small_relay_scenario(source_storage, relay_storage, direct_pass=(0, 0.001)):
+    """The plan has a path without the relay, with one short pass."""
+    contacts = both_ways("rover", "earth", *direct_pass)
     for nodes in (("rover", "relay"), ("relay", "earth")):
         contacts += both_ways(*nodes, 0, PLAN_END, 1e8)
     storage = {"rover": source_storage, "relay": relay_storage}
     return make_scenario(contacts, end=PLAN_END, storage=storage)
 
 
-def test_fragments_fit_in_the_relay_although_a_direct_pass_has_ended():
-    run_config = build_run_config(make_small_relay_scenario(10_000_000, 50_000))
-    total_size, now, nodes = 9_820_000, 1000 * SECOND, run_config.plan.nodes
+@pytest.mark.parametrize(
+    ("direct_pass", "total_size"),
+    [((0, 0.001), 9_820_000), ((2000, 2003, 2e6), 9_830_000), ((2000, 2020, 2e6), 9_830_000)],
+)
+def test_fragments_fit_in_the_relay_although_a_direct_pass_has_ended(direct_pass, total_size):
+    """Or that pass is too short for the submission."""
+    run_config = build_run_config(make_small_relay_scenario(10_000_000, 50_000, direct_pass))
+    now, nodes = 1000 * SECOND, run_config.plan.nodes
     header = Header(0, 0, 1, 1, 1, 0, 1, NORMAL, now, 0, 100 * now, total_size, 0, total_size, 0)
     size = FragmentSizer(run_config, 0).limit_fragment_size(header, 1_000_000, now)
     assert compute_charge(total_size, size) <= nodes[0].bundle_capacity

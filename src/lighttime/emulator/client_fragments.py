@@ -110,12 +110,18 @@ class FragmentSizer:
             return planned_size
         min_size = max(MIN_FRAGMENT_SIZE, header.total_length // MAX_FRAGMENT_COUNT)
         size = max(min_size, size // _SIZE_DIVISOR)
-        return self._fit_endpoints(header, size, planned_size, now)
+        size = self._fit_endpoints(header, size, planned_size, now, ready_times)
+        if ready_times or size >= planned_size:
+            return size
+        return self.limit_fragment_size(header, size, now, stored_size)  # its passes may be too few
 
-    def _fit_endpoints(self, header: Header, size: int, planned_size: int, now: int) -> int:
+    def _fit_endpoints(
+        self, header: Header, size: int, planned_size: int, now: int, ready_times: dict[int, int]
+    ) -> int:
         """Increase `size` until the endpoints can store the overhead of all fragments.
 
-        It is doubled, unless only the smallest size that they can store has a route.
+        It is doubled, unless only the smallest size that they can store has a route after
+        `ready_times`, the passes that are too few for the submission.
         """
         capacity = get_endpoint_capacity(self._run_config.plan, header.source, header.destination)
         max_count = max(1, (capacity - header.total_length) // BUNDLE_STORAGE_OVERHEAD)
@@ -127,7 +133,7 @@ class FragmentSizer:
         size = min(size, planned_size)
         for candidate in (size, min(size, min_size)):
             length = min(candidate, header.total_length)
-            if self._find_route(header, length, now, {}, _get_deadline(header))[0] < NEVER:
+            if self._find_route(header, length, now, ready_times, _get_deadline(header))[0] < NEVER:
                 return candidate
         return size
 
