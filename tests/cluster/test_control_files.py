@@ -78,6 +78,7 @@ def test_run_names_a_disk_that_stays_full_and_resumes(testbed, fill_disk, host_n
     if name == "collector.json":
         run.wait_for_nodes("rover")
         run.command.process.terminate()
+    run.command.process.wait(20)  # far below the unpatched timeout
     assert "the disk at /" in run.command.wait_for_exit(1)
     marker_path.unlink()
     testbed.run_command("stop", "run")
