@@ -12,7 +12,12 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
-from lighttime.cluster.launch.provisioning import deploy_run, has_partial_service, renew_epoch
+from lighttime.cluster.launch.provisioning import (
+    create_assignment,
+    deploy_run,
+    has_partial_service,
+    renew_epoch,
+)
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
@@ -195,6 +200,8 @@ class Monitor:
 
         def reopen_host(index: int, host: Host) -> None:
             if index in ended:
+                if layout.is_self_mirrored():  # else its daemon deactivates a copied directory
+                    host.install_assignment(create_assignment(latest, index))
                 host.start_nodes(reopen=True)
 
         # A launcher that begins an epoch deactivates the hosts while it holds this lock.

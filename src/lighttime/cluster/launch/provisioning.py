@@ -258,6 +258,12 @@ def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deploy
     return plan_epoch(layout, hosts, inventories, record)
 
 
+def create_assignment(manifest: Manifest, host_index: int) -> Assignment:
+    hosts = [HostEntry(*host.get_identity()) for host in manifest.layout.hosts]
+    layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
+    return Assignment(layout, host_index, manifest.origin)
+
+
 def deploy_run(
     run_directory: Path, directory: Path, manifest: Manifest, deployment: Deployment
 ) -> None:
@@ -265,15 +271,14 @@ def deploy_run(
 
     `directory` is the result of `open_run(run_directory)`.
     """
-    hosts = [HostEntry(*host.get_identity()) for host in manifest.layout.hosts]
-    layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
+    layout = manifest.layout
 
     def install_assignment(index: int, host: Host) -> None:
         if isinstance(host, RemoteHost) and (
             host.get_status().epoch < 0 or _has_damaged_input(host)
         ):
             host.upload_input(directory / "input")
-        host.install_assignment(Assignment(layout, index, manifest.origin))
+        host.install_assignment(create_assignment(manifest, index))
         if manifest.is_stopping:
             host.stop_nodes(has_finished=manifest.has_finished)
 
