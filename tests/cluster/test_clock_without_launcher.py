@@ -10,6 +10,17 @@ LAUNCHER_WITHOUT_CLOCK = """
 from lighttime.cluster.launch.deployment import Deployment
 Deployment.synchronize_pace = lambda *arguments, **options: None
 """
+FAILED_SERVICE_WRITE = """
+import errno, os
+from lighttime.cluster.local import local_host
+write_record = local_host.write_record
+def write_record_or_fail(path, *arguments, **options):
+    if path.name == "served.json" and os.path.exists({marker!r}):
+        os.unlink({marker!r})
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    write_record(path, *arguments, **options)
+local_host.write_record = write_record_or_fail
+"""
 
 
 def submit_bundle(run):
@@ -34,6 +45,19 @@ def test_clock_starts_after_the_launcher_was_killed(testbed, customize_python, o
     run.command.kill()
     customize_python("")
     submit_bundle(run)
+    check_bundle_count(run, 1)
+
+
+def test_supervisor_retries_a_failed_write_of_the_served_epoch(testbed, customize_python, tmp_path):
+    marker_path = tmp_path / "fault"
+    marker_path.touch()
+    customize_python(LAUNCHER_WITHOUT_CLOCK + FAILED_SERVICE_WRITE.format(marker=str(marker_path)))
+    run = LiveRun(testbed, make_chain_scenario(), 1, ())
+    wait_for_status(run.directory, "running")
+    run.command.kill()
+    customize_python("")
+    submit_bundle(run)
+    assert not marker_path.exists()
     check_bundle_count(run, 1)
 
 

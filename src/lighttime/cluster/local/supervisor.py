@@ -63,6 +63,7 @@ from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.plan.directory_pin import pin_directory, resolve_pinned_paths
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
+from lighttime.transport.retry_log import RetryLog
 
 MAX_ERROR_COUNT: Final = 3
 _POLL_INTERVAL_S: Final = 0.05
@@ -113,6 +114,7 @@ class Supervisor:
         self._layout = assignment.layout
         self._node_indexes = assignment.get_nodes()
         self._children_by_pid: dict[int, Child] = {}
+        self._clock_log = RetryLog("starting the clock")
         node_count = len(self._layout.node_names)
         has_table = state.has_runtime_directory() and state.table_path.exists()
         # Another release has other shared memory and messages, so its processes are replaced.
@@ -228,8 +230,10 @@ class Supervisor:
             host.set_elapsed_time(layout.epoch, elapsed_time)
         except DiskFullTimeoutError as error:
             state.record_failure(str(error))
-        except RunError as error:  # a node has died, or the run has been deactivated
-            _logger.info("the clock has not started: %s", error)
+        except (OSError, RunError) as error:  # also if a node has died, or the run is inactive
+            self._clock_log.record_failure(error)
+        else:
+            self._clock_log.record_success()
 
     def _is_stop_due(self) -> bool:
         if not self._state.stop_path.exists():
