@@ -42,7 +42,7 @@ def test_expedited_file_passes_an_opposing_file_before_the_link_ends():
     assert measure_delivered_size(contacts, flows, storage) >= 62_674
 
 
-@pytest.mark.xfail(strict=True, reason="each eviction waits until every hop is overdue again")
+@pytest.mark.xfail(strict=True, reason="the deadlock is detected too late for the link")
 def test_evictions_deliver_one_of_two_opposing_files_before_the_link_ends():
     contacts = [
         *both_ways("a", "r", 100, END_S, 1e6, 30),
@@ -59,7 +59,7 @@ def test_evictions_deliver_one_of_two_opposing_files_before_the_link_ends():
     assert measure_delivered_size(contacts, flows, storage) >= 71_070
 
 
-@pytest.mark.xfail(strict=True, reason="without quotas, a relay keeps no storage for the flow")
+@pytest.mark.xfail(strict=True, reason="without quotas, the file fills the relay")
 def test_small_flow_passes_a_relay_that_holds_an_opposing_file():
     contacts = [
         *both_ways("a", "r", 100, 13_622, 1e6, 300),
