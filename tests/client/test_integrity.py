@@ -82,6 +82,7 @@ def test_mirrors_repair_damage_and_hosts_export_what_they_hold(tmp_path, capsys)
     write_files(tmp_path / "scenario", format_scenario(make_pair_scenario()))
     run_directory = tmp_path / "run"
     with Testbed(tmp_path) as testbed:
+        testbed.expected_exception = "^CorruptStoreError: .*nodes/earth.* was deleted or replaced"
         _, launcher = start_cluster(testbed, "scenario", 2, 1000)
         wait_for_status(run_directory, "running")
         (rover,), (earth,) = (tmp_path.glob(f"[ab]/**/nodes/{name}") for name in ("rover", "earth"))

@@ -313,6 +313,7 @@ def test_clock_does_not_start_for_a_node_that_lost_its_store_in_the_fast_forward
     else:
         run.signal_nodes([0], signal.SIGSTOP)
         assert host.get_status().nodes[0].phase < PHASE_RUNNING
+        testbed.expected_exception = "^CorruptStoreError: .* was deleted or replaced while"
         detached = directory.rename(testbed.directory / "detached")
         if fault == "replaced":
             shutil.copytree(detached, directory)

@@ -13,6 +13,7 @@ from lighttime.cluster.manifest import read_manifest, update_manifest
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.archives import extract_archive
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.restores import RESTORE_METHODS, restore_files
 from tests.support.scenarios import both_ways, make_scenario
 from tests.support.stores import flip_byte
 
@@ -450,6 +451,24 @@ def test_run_that_is_restored_under_a_live_daemon_continues(cluster, tmp_path):
     cluster.start_resume("")
     wait_for_status(cluster.run_directory, "running")
     cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("method", RESTORE_METHODS)
+def test_mirror_that_is_restored_while_open_survives_the_loss_of_the_store(
+    cluster, tmp_path, method
+):
+    cluster.start_run("ab")
+    (directory,) = tmp_path.glob("b/runs/*/mirrors")
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    cluster.submit_bundle("between")
+    restore_files(backup, directory, method)
+    cluster.submit_bundle("late")
+    with Client(cluster.run_directory) as client:  # the other node's mirror must catch up too
+        client.submit("earth", "rover", b"reply", name="reply")
+    cluster.names.add("reply")
+    cluster.daemons["a"].cut_power()
+    cluster.move_run("b")
     cluster.check_bundles()
 
 

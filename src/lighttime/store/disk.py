@@ -25,8 +25,9 @@ from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
 from lighttime.store.pieces import ignore_progress
+from lighttime.store.preservation import preserve_commits
 from lighttime.store.recovery import RecoveryState
-from lighttime.store.replica import open_replica
+from lighttime.store.replica import Replica, open_replica
 from lighttime.store.replicator import Replicator
 from lighttime.store.watermark import Watermark, read_watermark
 
@@ -104,7 +105,8 @@ class DiskStore:
                 resources.enter_context(closing(Watermark(path, is_synced=is_synced)))
                 for path, is_synced in self._list_watermarks()
             ]
-            self._writer = LogWriter(replica, state.term, watermarks)
+            preserve = None if identity is None else self._preserve_commits
+            self._writer = LogWriter(replica, state.term, watermarks, preserve)
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
@@ -131,6 +133,11 @@ class DiskStore:
         if self._replicator is None:  # nothing else tells a damaged last frame from a torn one
             watermarks.append((self._directory / WATERMARK_NAME, True))
         return watermarks
+
+    def _preserve_commits(self, replica: Replica, sequence: int) -> None:
+        assert self._identity is not None
+        paths = [path for path, _ in self._list_watermarks()]
+        preserve_commits(replica, sequence, self._identity, paths, self._report_progress)
 
     def _create_recovery_state(self) -> RecoveryState:
         stored = None
@@ -174,7 +181,7 @@ class DiskStore:
             self._snapshot_ticket = ticket
         # The marker outlasts a crash during the regeneration of payloads.
         if self._restored_marker and 0 < self._snapshot_ticket <= self._writer.durable_ticket:
-            self._restored_marker.unlink()
+            self._restored_marker.unlink(missing_ok=True)
             self._restored_marker = None
         self.trim_free_extents()
         return ticket

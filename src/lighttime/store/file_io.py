@@ -91,6 +91,14 @@ def open_or_create_file(path: Path) -> int:
     return create_entry(path, lambda path: os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
 
 
+def verify_path(fd: int, path: Path) -> None:
+    """Raise CorruptStoreError unless `path` still names the file `fd`."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        if os.path.samestat(os.stat(path), os.fstat(fd)):
+            return
+    raise CorruptStoreError(f"{path} was deleted or replaced while it was open")
+
+
 def _attempt_write(fd: int, offset: int, data: Buffer) -> str:
     try:
         while (size := os.pwrite(fd, data, offset)) < len(data):

@@ -66,6 +66,7 @@ class Segment:
     header: SegmentHeader
     frames: list[Frame]
     size: int  # the offset of the next frame
+    last_frame_header: tuple[int, bytes]  # its offset and bytes
 
 
 _encode_body: Final = msgspec.msgpack.Encoder().encode
@@ -77,6 +78,11 @@ def encode_frame(frame: Frame, salt: bytes) -> bytes:
     body = _encode_body(frame)
     padding = bytes(-(_FRAME_HEADER.size + len(body)) % SECTOR_SIZE)
     return b"".join((_FRAME_HEADER.pack(salt, len(body), xxh3_64_digest(body)), body, padding))
+
+
+def get_frame_header(data: LogData, offset: int) -> bytes:
+    """Return the header of the frame at `offset`, which identifies its segment and its body."""
+    return data[offset : offset + _FRAME_HEADER.size]
 
 
 def encode_segment(header: SegmentHeader, frames: Sequence[Frame]) -> bytes:
@@ -99,7 +105,7 @@ def parse_segment(data: LogData) -> Segment:
     """Return the frames of a log file, without a torn last frame."""
     header = parse_segment_header(data[:SECTOR_SIZE])
     frames: list[Frame] = []
-    size = offset = SECTOR_SIZE
+    size = offset = last_offset = SECTOR_SIZE
     while (offset := data.find(header.salt, offset)) >= 0:
         parsed = _parse_frame(data, offset)
         if parsed is None:
@@ -113,8 +119,9 @@ def parse_segment(data: LogData) -> Segment:
                 f" but frame {frame.sequence} follows it"
             )
         frames.append(frame)
+        last_offset = offset
         size = offset = end
-    return Segment(header, frames, size)
+    return Segment(header, frames, size, (last_offset, get_frame_header(data, last_offset)))
 
 
 def find_active_segment(

@@ -5,12 +5,14 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import ExitStack, suppress
 from typing import Final
 
+from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import sync_file
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Incarnation, Piece
-from lighttime.store.replica import Replica
+from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
 from lighttime.store.watermark import Watermark
 
 # Beyond this many frames that the mirror has not acknowledged, commits join the next frame.
@@ -48,9 +50,19 @@ class CommitGroup:
 
 
 class LogWriter:
-    """Writes on the caller's thread until a commit does not wait, and on its own thereafter."""
+    """Writes on the caller's thread until a commit does not wait, and on its own thereafter.
 
-    def __init__(self, replica: Replica, term: int, watermarks: list[Watermark]) -> None:
+    With `preserve_commits`, it verifies the replica's files after each frame and while it is idle.
+    If they have changed, it calls that function with the last confirmed sequence number, and fails.
+    """
+
+    def __init__(
+        self,
+        replica: Replica,
+        term: int,
+        watermarks: list[Watermark],
+        preserve_commits: Callable[[Replica, int], None] | None = None,
+    ) -> None:
         self.replica = replica
         self.replica_lock = threading.Lock()
         self.issued_ticket = 0
@@ -62,6 +74,8 @@ class LogWriter:
         self.is_confirming = False
         self._durable_sequence = 0
         self._watermarks = watermarks
+        self._preserve_commits = preserve_commits
+        self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
         self._thread: threading.Thread | None = None
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
@@ -88,7 +102,9 @@ class LogWriter:
             self._advance_durable_ticket()
 
     def report_failure(self, error: Exception) -> None:
-        """Make the committing thread raise `error`."""
+        """Make the committing thread raise `error`. The caller must not hold `replica_lock`."""
+        with self.replica_lock, suppress(CorruptStoreError, OSError):
+            self._verify_files()  # a change may have caused `error`, which ends the process
         with self._lock:
             self._error = error
             self._signal_descriptor()
@@ -155,16 +171,42 @@ class LogWriter:
             raise self._error
 
     def _write_groups(self) -> None:
-        while (group := self._take_group()) is not None:
-            self._write_group(group)
+        while not self._is_closing and self._error is None:
+            if (group := self._take_group()) is not None:
+                self._write_group(group)
+            elif self.replica_lock.acquire(blocking=False):  # a copy to the mirror may be stalled
+                try:
+                    with ExitStack() as stack:
+                        stack.callback(self.replica_lock.release)
+                        self._verify_files()
+                except Exception as error:
+                    self.report_failure(error)
+
+    def _verify_files(self) -> None:
+        """The caller holds `replica_lock`."""
+        if self._preserve_commits is None:
+            return
+        if self._has_changed_files:
+            raise CorruptStoreError(f"the files in {self.replica.files_directory} have changed")
+        try:
+            self.replica.verify_files()
+        except CorruptStoreError:
+            self._has_changed_files = True
+            sequence = self._durable_sequence if self.is_confirming else 0
+            if sequence := max(sequence, self.replica.confirmed_sequence):
+                self._preserve_commits(self.replica, sequence)
+            raise
 
     def _take_group(self) -> CommitGroup | None:
+        """Return None if the writer has ended, or its files are due for verification."""
+        timeout = None if self._preserve_commits is None else VERIFY_INTERVAL_SECONDS
         with self._lock:
             while not self._is_closing and self._error is None:
                 if self._pending is not None and len(self._in_flight) < _MAX_FRAMES_IN_FLIGHT:
                     group, self._pending = self._pending, None
                     return group
-                self._condition.wait()
+                if not self._condition.wait(timeout):
+                    break
         return None
 
     def _write_group(self, group: CommitGroup) -> None:
@@ -204,6 +246,7 @@ class LogWriter:
                     send_frame = None
                 sync_file(self.replica.payload_fd)
             self.replica.append_frame(frame, send_frame)
+            self._verify_files()
 
     def _advance_durable_ticket(self) -> None:
         while self._in_flight and (

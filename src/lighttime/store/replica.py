@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 from lighttime.store import layout, log_format
 from lighttime.store.errors import CorruptStoreError
-from lighttime.store.file_io import read_prefix, read_range, sync_file, write_range
+from lighttime.store.file_io import read_prefix, read_range, sync_file, verify_path, write_range
 from lighttime.store.history import History
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
@@ -25,6 +25,8 @@ from lighttime.store.pieces import (
 )
 from lighttime.store.reserved_file import RESERVE_SIZE, ReservedFile
 
+VERIFY_INTERVAL_SECONDS: Final = 0.5  # between the calls of `verify_files` on an idle replica
+_ARCHIVE_TAIL_SIZE: Final = 64
 _MIN_SEGMENT_SIZE: Final = 1 << 20
 _MAX_SEGMENT_SIZE: Final = 8 << 20
 _UNUSED_LOG: Final = log_format.encode_segment(SegmentHeader(b"unused\r\n", 0, 0), [])
@@ -67,9 +69,14 @@ class Replica:
         self._log = ReservedFile(files_directory / LOG_NAMES[index])
         self._spare_log = ReservedFile(files_directory / LOG_NAMES[1 - index])
         self._archive = ReservedFile(files_directory / ARCHIVE_NAME)
-        self.payload_fd = os.open(files_directory / PAYLOAD_NAME, os.O_RDWR)
+        self._payload_path = files_directory / PAYLOAD_NAME
+        self.payload_fd = os.open(self._payload_path, os.O_RDWR)
+        # Offsets and bytes that older content of the files lacks.
+        self._frame_header = self._previous_frame_header = segment.last_frame_header
+        self._archive_tail = (0, b"")
         try:
-            for _ in read_compressed_chunks(self._archive.fd, self._header.archive_size):
+            for chunk in read_compressed_chunks(self._archive.fd, self._header.archive_size):
+                self._archive_tail = _get_tail(chunk, self._header.archive_size)
                 report_progress()
             sync_file(self._log.fd)  # a killed writer may have left its last frame unsynced
             self.replenish_reserve()
@@ -96,6 +103,8 @@ class Replica:
         if not (frame.is_snapshot and self._start_segment(frame)):
             data = log_format.encode_frame(frame, self._header.salt)
             self._log.write_tail(self._log_size, data)
+            self._previous_frame_header = self._frame_header
+            self._frame_header = self._log_size, log_format.get_frame_header(data, 0)
             self._log_size += len(data)
             self._size_since_snapshot += len(data)
         self.replenish_reserve()
@@ -103,6 +112,26 @@ class Replica:
             before_sync(frame)
         sync_file(self._log.fd)
         self._apply_frame(frame)
+
+    def verify_files(self) -> None:
+        """Raise CorruptStoreError if a file was deleted or replaced, or `verify_content` fails."""
+        for file in (self._log, self._spare_log, self._archive):
+            verify_path(file.fd, file.path)
+        verify_path(self.payload_fd, self._payload_path)
+        self.verify_content()
+
+    def verify_content(self) -> None:
+        """Raise CorruptStoreError if the open log or ledger was overwritten with older content.
+
+        Call this after each `append_frame`, because only the last two frames are compared.
+        """
+        for file, (offset, expected) in (
+            (self._log, self._previous_frame_header),
+            (self._log, self._frame_header),
+            (self._archive, self._archive_tail),
+        ):
+            if read_range(file.fd, offset, len(expected)) != expected:
+                raise CorruptStoreError(f"{file.path} was overwritten while it was open")
 
     def replenish_reserve(self) -> None:
         """Try to allocate the space that commits use on a full disk, and set `has_reserve`."""
@@ -157,12 +186,14 @@ class Replica:
 
     def _start_segment(self, snapshot: Frame) -> bool:
         """Archive the ledger rows and write `snapshot` to the spare log, if there is space."""
-        archive_size = self._header.archive_size
+        self.verify_content()
+        archive_size, archive_tail = self._header.archive_size, self._archive_tail
         for chunk in encode_chunks(self.read_segment()):
             if not self._archive.reserve_space(archive_size + len(chunk)):
                 return False
             write_range(self._archive.fd, archive_size, chunk)
             archive_size += len(chunk)
+            archive_tail = _get_tail(chunk, archive_size)
         header = SegmentHeader(os.urandom(SALT_SIZE), snapshot.sequence, archive_size)
         data = log_format.encode_segment(header, [snapshot])
         if not self._spare_log.reserve_space(len(data)):
@@ -172,6 +203,10 @@ class Replica:
         self._log.write_tail(0, data)
         self._header = header
         self._log_size = len(data)
+        self._archive_tail = archive_tail
+        offset = log_format.SECTOR_SIZE
+        self._frame_header = offset, log_format.get_frame_header(data, offset)
+        self._previous_frame_header = self._frame_header
         return True
 
     def _apply_frame(self, frame: Frame) -> None:
@@ -233,6 +268,12 @@ def read_stored_pieces(directory: Path, pieces: Iterable[Piece]) -> Iterator[Fil
                 yield FileRange(PAYLOAD_NAME, piece[0], data)
             else:
                 yield from (FileRange(PAYLOAD_NAME, page) for page in unreadable_pages)
+
+
+def _get_tail(chunk: bytes | bytearray, end_offset: int) -> tuple[int, bytes]:
+    """Return the offset and the last bytes of a ledger `chunk` that ends at `end_offset`."""
+    tail = bytes(chunk[-_ARCHIVE_TAIL_SIZE:])
+    return end_offset - len(tail), tail
 
 
 def _generate_blank_files() -> Iterator[FileRange]:

@@ -13,6 +13,7 @@ _ZEROS: Final = bytes(128 << 10)
 
 class ReservedFile:
     def __init__(self, path: Path) -> None:
+        self.path = path
         self.fd = os.open(path, os.O_RDWR)
         self._allocated_size = os.fstat(self.fd).st_size
         self._initialized_size = 0

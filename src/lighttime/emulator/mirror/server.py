@@ -28,7 +28,13 @@ from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity,
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
-from lighttime.store.replica import Replica, install_replica, open_replica, read_stored_pieces
+from lighttime.store.replica import (
+    VERIFY_INTERVAL_SECONDS,
+    Replica,
+    install_replica,
+    open_replica,
+    read_stored_pieces,
+)
 from lighttime.transport.blocking import BlockingConnection, PeerClosedError
 from lighttime.transport.gateway import create_service_listener
 from lighttime.transport.sockets import accept_socket
@@ -156,11 +162,13 @@ class _Session:
         self._directory = directory
         self._min_epoch = min_epoch
         file_io.create_entry(directory, file_io.create_directory)
-        self._owner_fd = file_io.open_or_create_file(directory / "owner")
+        self._owner_path = directory / "owner"
+        self._owner_fd = file_io.open_or_create_file(self._owner_path)
         self._owner = b""
         self._identity = ReplicaIdentity("", 0, "", NO_EPOCH)
         self._replica: Replica | None = None
         self._staging: Path | None = None
+        self._payload_mtime = 0  # after this session's last change of the payload file
         self._is_payload_dirty = False
         self._is_disk_full = False
 
@@ -172,9 +180,8 @@ class _Session:
             claim = receive_message(self._connection)
         while True:
             fcntl.flock(self._owner_fd, fcntl.LOCK_UN)
-            is_idle = self._is_disk_full and not self._connection.wait_until_readable(
-                _DISK_POLL_SECONDS
-            )
+            timeout = _DISK_POLL_SECONDS if self._is_disk_full else VERIFY_INTERVAL_SECONDS
+            is_idle = not self._connection.wait_until_readable(timeout)
             request = None if is_idle else receive_message(self._connection)
             fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
             if os.pread(self._owner_fd, _OWNER.size, 0) != self._owner:
@@ -182,12 +189,30 @@ class _Session:
             if request is not None:
                 self._handle_request(request)
             elif self._replica is not None:
-                self._replica.replenish_reserve()
-                self._report_disk_status(self._replica)
+                self._verify_files(self._replica)
+                if self._is_disk_full:
+                    self._replica.replenish_reserve()
+                    self._report_disk_status(self._replica)
 
     def close(self) -> None:
         """Release the lock, which a failed request still holds."""
         os.close(self._owner_fd)
+
+    def _verify_files(self, replica: Replica) -> None:
+        """Raise CorruptStoreError if another process has changed the files, as a restore does.
+
+        The node then opens a new session, which brings the present files up to date.
+        """
+        file_io.verify_path(self._owner_fd, self._owner_path)
+        replica.verify_files()
+        self._verify_payload_mtime(replica)
+
+    def _verify_payload_mtime(self, replica: Replica) -> None:
+        if os.fstat(replica.payload_fd).st_mtime_ns != self._payload_mtime:
+            raise CorruptStoreError(f"another process changed the payloads in {self._directory}")
+
+    def _record_payload_mtime(self, replica: Replica) -> None:
+        self._payload_mtime = os.fstat(replica.payload_fd).st_mtime_ns
 
     def _report_progress(self) -> None:
         with contextlib.suppress(OSError):  # a complete copy is installed even without its node
@@ -225,7 +250,10 @@ class _Session:
         file_io.sync_file(self._owner_fd)
         if magic != _OWNER_MAGIC:
             sync_path(self._directory)
-        damaged_pieces = [] if self._replica is None else self._replica.find_damaged_pieces()
+        damaged_pieces = []
+        if self._replica is not None:
+            self._record_payload_mtime(self._replica)
+            damaged_pieces = self._replica.find_damaged_pieces()
         reply = protocol.Opened(history, self._identity.epoch, damaged_pieces)
         send_message(self._connection, reply)
         self._identity = msgspec.structs.replace(self._identity, host=request.host)
@@ -243,6 +271,7 @@ class _Session:
 
     def _acknowledge_frames(self, replica: Replica) -> None:
         """Send `Synced`, once the identity names the epoch in which `replica` is complete."""
+        self._verify_files(replica)
         epoch = replica.get_history().get_epoch()
         if epoch not in (NO_EPOCH, self._identity.epoch):
             self._identity = msgspec.structs.replace(self._identity, epoch=epoch)
@@ -259,7 +288,9 @@ class _Session:
         # A freed extent is reused in a later frame at the earliest.
         for position, size, checksum in frame.piece_changes:
             if checksum == REMOVED and size >= MIN_BACKING_SIZE:
+                self._verify_payload_mtime(replica)
                 file_io.punch_hole(replica.payload_fd, position, size)
+                self._record_payload_mtime(replica)
 
     def _handle_request(self, request: protocol.Message) -> None:
         replica, staging = self._replica, self._staging
@@ -271,7 +302,9 @@ class _Session:
             case FileRange() if staging:
                 layout.stage_ranges(staging, [request])
             case FileRange(layout.PAYLOAD_NAME, offset, data) if replica:
+                self._verify_payload_mtime(replica)
                 file_io.write_range(replica.payload_fd, offset, data)
+                self._record_payload_mtime(replica)
                 self._is_payload_dirty = True
             case protocol.BeginCopy():
                 self._staging = layout.create_staging_directory(self._directory)
@@ -279,6 +312,7 @@ class _Session:
                 if replica:
                     replica.close()
                 self._replica = install_replica(staging, self._report_progress)
+                self._record_payload_mtime(self._replica)
                 self._staging = None
                 self._acknowledge_frames(self._replica)
             case protocol.Fetch() if replica:
