@@ -3,7 +3,11 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from lighttime.cluster.local.host_state import HostState
+import pytest
+
+from lighttime.cluster.local.host_state import HostState, StatusTable
+from lighttime.cluster.local.process_lock import kill_holders
+from lighttime.emulator.context import PHASE_CLOSED, STATUS_PHASE
 from tests.support.cluster import find_local_hosts, wait_for_status
 from tests.support.live_run import make_chain_scenario, start_live_run
 
@@ -35,3 +39,23 @@ def test_no_supervisor_starts_while_the_runtime_directory_is_removed(tmp_path):
             host.kill_processes()
         wait_for_status(run.directory, "running")
         other_handle.kill_processes()
+
+
+@pytest.mark.parametrize("is_active", [True, False])
+def test_restarted_host_reports_no_progress_of_killed_nodes(tmp_path, is_active):
+    """The table of an inactive host may be the only record that its nodes have closed."""
+    with start_live_run(tmp_path, make_chain_scenario()) as run:
+        run.wait_for_nodes("rover")
+        run.command.kill()
+        (host,) = find_local_hosts(run.directory)
+        kill_holders([host.state.supervisor_lock])
+        host.state.kill_processes()
+        if not is_active:
+            host.state.deactivate()
+            table = StatusTable(host.state.table_path)
+            for node in host.get_status().nodes:
+                table.get_row(node.node)[STATUS_PHASE] = PHASE_CLOSED
+        assert host.get_status().progress
+        with patch.object(host, "restart_supervisor"):
+            host.start_nodes()
+        assert bool(host.get_status().progress) != is_active

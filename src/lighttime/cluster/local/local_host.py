@@ -18,6 +18,7 @@ from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import HostState, NodeStatus, StatusTable
 from lighttime.cluster.local.inventory import adopt_replicas, read_inventory
 from lighttime.cluster.local.process_lock import (
+    ProcessLock,
     get_process_state,
     hold_file_lock,
     is_process_paused,
@@ -159,7 +160,20 @@ class LocalHost:
                 elif reopen:
                     self.reopen_nodes()
             self.kill_other_release()
+            if not reopen:  # a stop that reopens a host has read its table already
+                self._remove_stale_table()
             self.restart_supervisor()
+
+    def _remove_stale_table(self) -> None:
+        """Remove the status table of killed nodes now, as the next supervisor would later.
+
+        A stop would take their progress as the maximum that the restarted nodes must exceed.
+        """
+        state = self.state
+        if state.active_path.exists() and state.table_path.exists() and not state.read_failure():
+            locks = map(ProcessLock, state.runtime_directory.glob("*.process"))
+            if not any(lock.get_holder() for lock in (state.supervisor_lock, *locks)):
+                self.kill_processes()
 
     def kill_other_release(self) -> None:
         """Kill the run's processes if their release, and so their messages, differ from ours."""
