@@ -8,7 +8,7 @@ import pytest
 from lighttime.client import Client
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.manifest import read_manifest
-from lighttime.emulator.context import PHASE_CLOSED, PHASE_RUNNING
+from lighttime.emulator.context import PHASE_CLOSED, PHASE_CONNECTING, PHASE_RUNNING
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import (
     find_local_hosts,
@@ -17,6 +17,7 @@ from tests.support.cluster import (
     read_summary,
     wait_for_phase,
     wait_for_status,
+    wait_until,
 )
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
@@ -153,3 +154,50 @@ def test_live_launcher_completes_a_stop_between_two_service_records(cut_power_be
     launcher.process.terminate()
     launcher.process.send_signal(signal.SIGCONT)
     launcher.wait_for_exit()
+
+
+@pytest.mark.parametrize(("log_fraction", "is_stopped"), [(0.5, False), (0, True)])
+def test_incomplete_frame_log_between_two_service_records_loses_no_bundle(
+    testbed, customize_python, log_fraction, is_stopped
+):
+    customize_python(DELAYED_CLOCK.format(path=str(testbed.directory / "start-clock")))
+    testbed.expected_exception = "^FencedError"
+    contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
+    scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
+    write_files(testbed.directory / "scenario", format_scenario(scenario))
+    run_directory = testbed.directory / "run"
+    daemons = {name: testbed.start_daemon(name) for name in "xyz"}
+    options = "--hosts", testbed.write_hosts_file(daemons.values()), "--fast-forward", "1000 s"
+    launcher = testbed.start_command("run", "scenario", "--out", "run", "--speed", 100, *options)
+    wait_for_status(run_directory, "running")
+    launcher.kill()
+    layout = read_manifest(run_directory).layout
+    assert len(set(layout.node_hosts)) == 3
+    source, relay, destination = (
+        find_local_hosts(daemons[layout.get_host_name(host)].directory)[0]
+        for host in layout.node_hosts
+    )
+    for daemon in daemons.values():
+        daemon.cut_power()
+    for host in (source, destination):
+        write_record(host.state.served_path, layout.epoch)
+        for path in host.state.frame_directory.glob("host-*"):
+            path.unlink()
+        if is_stopped:
+            host.state.stop_path.touch()
+    log_path = relay.state.frame_directory / "1"
+    os.truncate(log_path, int(log_path.stat().st_size * log_fraction))
+    for name, daemon in daemons.items():
+        testbed.start_daemon(name, daemon.port)
+    wait_until(
+        lambda: (status := relay.get_status()).failure or status.nodes[0].phase >= PHASE_RUNNING,
+        "the relay has restarted or failed",
+    )
+    assert "`lighttime resume`" in relay.get_status().failure
+    wait_for_phase(source, PHASE_CLOSED if is_stopped else PHASE_CONNECTING)
+    launcher = testbed.start_command("resume", "run")
+    if not is_stopped:
+        wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 1100)
+        testbed.run_command("stop", "run")
+    launcher.wait_for_exit()
+    assert read_summary(run_directory)["bundles"]["held"] == 50

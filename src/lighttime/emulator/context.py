@@ -76,6 +76,8 @@ class NodeContext:
     run_id: str = ""
     epoch: int = 0
     has_left_fast_forward: bool = False  # any paced run: its clock has started, or may at any time
+    # Exists once the node has finished this epoch's fast-forward. None if one host has all nodes.
+    completion_path: Path | None = None
 
 
 @dataclass(frozen=True)

@@ -33,6 +33,7 @@ from lighttime.emulator.node_loop import NodeLoop
 from lighttime.emulator.node_status import StatusWriter
 from lighttime.emulator.pattern import get_pad
 from lighttime.emulator.recomputation import (
+    check_completed_log,
     create_initial_node,
     discard_store,
     get_frame_log_path,
@@ -161,6 +162,7 @@ def _create_synchronizer(context: NodeContext, checkpoints: Checkpoints) -> Sync
             node = EmulatedNode(run_config, context.node, store, recovery)
             context.table.start_times[context.node] = node.now
             return Synchronizer(context, node, None)
+        check_completed_log(context, log)
         if recovery.records and ("closed" in state.values or not log.end_time):
             # The ledger cannot be continued. The frame log of another release counts as empty.
             store.clear()

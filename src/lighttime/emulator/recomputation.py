@@ -36,6 +36,33 @@ _PROTECTION_MARGIN: Final = HOUR
 _logger = logging.getLogger(__name__)
 
 
+class NewEpochRequiredError(Exception):
+    """The node can be recomputed only if all nodes are, which a launcher must decide."""
+
+
+def record_completion(context: NodeContext, log: FrameLog) -> None:
+    """Make the end of a fast-forward durable, before any host can record that it is over."""
+    log.sync_chunks()
+    sync_path(context.frame_directory)
+    if context.completion_path is not None:
+        create_entry(context.completion_path, Path.touch)
+        sync_path(context.completion_path.parent)
+
+
+def check_completed_log(context: NodeContext, log: FrameLog) -> None:
+    """Raise NewEpochRequiredError if `log` has lost frames of a finished fast-forward.
+
+    Nodes of other hosts may have left the fast-forward since, and would not repeat them.
+    """
+    path, run_config = context.completion_path, context.run_config
+    end_time = min(run_config.fast_forward, run_config.plan.end + 1)
+    if path is not None and log.end_time < end_time and path.exists():
+        raise NewEpochRequiredError(
+            f"its frame log ends at plan time {log.end_time}; expected {end_time}, the end of the "
+            "fast-forward, which other hosts may have left"
+        )
+
+
 def _delete_store(context: NodeContext) -> None:
     shutil.rmtree(context.store_directory, ignore_errors=True)
 

@@ -13,7 +13,7 @@ from lighttime.emulator.context import (
 )
 from lighttime.emulator.deferred_commits import DeferredCommits
 from lighttime.emulator.node_status import StatusWriter
-from lighttime.emulator.recomputation import check_store_location
+from lighttime.emulator.recomputation import check_store_location, record_completion
 from lighttime.emulator.sync.frame_log import FrameLog
 from lighttime.emulator.sync.synchronizer import MAX_STEP_BYTES, MAX_STEP_EVENTS, Synchronizer
 from lighttime.emulator.sync.table import HALTED_GENERATION, IS_CLOSING, SYNC_REQUEST
@@ -38,6 +38,7 @@ class UnpacedLoop:
         checkpoints: Checkpoints,
     ) -> None:
         run_config = context.run_config
+        self._context = context
         self._sync = sync
         self._status = status
         assert sync.inbox.log is not None
@@ -213,7 +214,7 @@ class UnpacedLoop:
                 self._has_finished = True
                 self._status.phase = PHASE_FINISHED
                 if self._pacing_time < NEVER:
-                    self._log.sync_chunks()
+                    record_completion(self._context, self._log)
                     # Once the clock has started, the store cannot be recomputed.
                     check_store_location(self._store_directory, self._sync.node.committer.store)
                     self._status.phase = PHASE_RUNNING

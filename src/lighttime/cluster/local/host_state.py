@@ -127,6 +127,10 @@ class HostState:
     def get_node_lock(self, node: int) -> ProcessLock:
         return ProcessLock(self.runtime_directory / f"node-{node}.process")
 
+    def get_completion_path(self, epoch: int, node: int) -> Path:
+        """Return the file that exists once `node` has finished the fast-forward of `epoch`."""
+        return self.control_directory / f"fast-forwarded-{epoch}-{node}"
+
     def get_release_path(self) -> Path:
         """Return the file that exists if a supervisor of this release made the shared memory."""
         from lighttime.emulator.sync.frame_log import get_checksum_seed  # imports NumPy

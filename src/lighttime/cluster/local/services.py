@@ -60,6 +60,7 @@ class HostServices:
             create_entry(state.frame_directory, create_directory)
 
     def run_node(self, node: int, status: memoryview) -> None:
+        completion_path = self._state.get_completion_path(self._layout.epoch, node)
         run_node(
             NodeContext(
                 run_config=self._run_config,
@@ -77,6 +78,7 @@ class HostServices:
                 run_id=self._layout.run_id,
                 epoch=self._layout.epoch,
                 has_left_fast_forward=self._has_left_fast_forward(),
+                completion_path=completion_path if len(set(self._layout.node_hosts)) > 1 else None,
             )
         )
 

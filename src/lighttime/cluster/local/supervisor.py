@@ -59,6 +59,7 @@ from lighttime.emulator.context import (
 )
 from lighttime.emulator.ledger_prefix import LedgerMismatchError
 from lighttime.emulator.node_process import warm_up
+from lighttime.emulator.recomputation import NewEpochRequiredError
 from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.plan.directory_pin import pin_directory, resolve_pinned_paths
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
@@ -314,6 +315,10 @@ class Supervisor:
         except LostFramesError as error:
             self._state.restart_path.touch()
             _logger.warning("restarting all nodes of the host: %s", error)
+        except NewEpochRequiredError as error:
+            self._state.record_failure(
+                f"{child.description}: {error}; `lighttime resume` recovers all nodes together"
+            )
         except LedgerMismatchError as error:
             self._state.record_failure(
                 f"{child.description} cannot be recomputed: {error}; its neighbors have acted on "
