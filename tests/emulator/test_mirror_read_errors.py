@@ -133,6 +133,22 @@ def test_copy_is_completed_after_a_read_error(
         wait_until(lambda: has_content(target), "the copy is complete")
 
 
+def test_unreadable_mirror_is_not_replaced_with_a_damaged_copy(
+    open_store, add_fault, host, tmp_path
+):
+    damage_payload(tmp_path / "store", CONTENT)
+    remove_fault = add_fault(host.directory / "0", READ_CALLS)
+    with open_store() as store:
+        remove_write_fault = add_fault(host.directory / "0", WRITE_CALLS)
+        store.write_payload(store.allocate_extent(3), b"new", mirrored=True)
+        timer = threading.Timer(1, remove_write_fault)
+        timer.start()
+        store.commit(b"", b"", snapshot=False, wait=True)
+        timer.join()
+        remove_fault()
+        assert read_payload(store) == CONTENT
+
+
 def test_repair_waits_for_an_unreadable_mirror(open_store, add_fault, host, tmp_path):
     with open_store() as store:
         damage_payload(tmp_path / "store", CONTENT)

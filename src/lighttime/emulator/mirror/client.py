@@ -292,7 +292,7 @@ class MirrorClient:
             check_replacement(opened.history, writer.replica.get_history(), *names)
             writer.full_mirror_disk = ""
             unsent = self._incomplete_pieces
-            if opened.damaged_pieces and self._has_server_failed:
+            if self._has_server_failed and _can_replace(writer.replica, opened.damaged_pieces):
                 # A bad sector may refuse the repair, and a copy goes to new files.
                 unsent.update(_send_replica(connection, writer, progress))
             else:
@@ -397,6 +397,17 @@ def _update_mirror(
                 progress.report_progress()  # no later attempt repeats a synced frame
             return
     unsent.update(_send_replica(connection, writer, progress))
+
+
+def _can_replace(replica: Replica, damaged_pieces: list[Piece]) -> bool:
+    """Return whether a mirror has `damaged_pieces`, and a copy of `replica` would repair them all.
+
+    A piece that the mirror cannot read may still be the only intact one.
+    """
+    return bool(damaged_pieces) and all(
+        match_piece(piece, replica.export_piece(piece).data)
+        for piece in set(damaged_pieces).intersection(replica.pieces.get_pieces())
+    )
 
 
 def _send_replica(
