@@ -17,14 +17,17 @@
   by an independent tester). Every launcher now does, unless its directory has begun a collection itself.
   It records the result on the hosts before it deploys, which can erase the evidence
   (`operator8-second-rebuild-repeats-bundles`, by an independent tester).
-  A stop that had reached only the host of the mirrors caused a needless refusal (`operator8-uncollected-run-refuses-first-recv`,
-  by an independent tester). An export follows the close of all nodes, which their mirrors have synced, so the marker
-  does not count beside a readable mirror that is still open.
+  The refusal can be needless (`operator8-uncollected-run-refuses-first-recv`), so it says "may have".
+- **Open:** That needless refusal, after a stop that reached only the host of the mirrors. Its test,
+  `test_stop_that_reached_only_the_mirrors_is_no_collection`, is expected to fail.
 - **Failed attempts:** Sending the acknowledgements to the hosts was examined, not built. `recv` must
   work without the hosts, so their record could never be known to be complete.
+  Ignoring the stop marker beside a mirror without the value `closed` removed the needless refusal, and was undone: a
+  damaged last frame, or a backup from between the marker and the close, looks the same, and `recv` then delivered a
+  bundle again (`core14-damaged-mirror-hides-collection`, by an independent tester of 60c8ed5, core part).
 - **Cost:** One request per host. The refusal also applies if the lost directory had delivered nothing,
   or had not finished its download. With those releases, it also applies to a directory whose own collection was
-  interrupted. A daemon reads the mirrors of such a stopped run whenever it lists its runs.
+  interrupted, and to a rebuilt one after a stop that reached only a host without nodes.
 - **Test:** `tests/cluster/test_collection.py`:
   `test_rebuilt_directory_repeats_no_bundle_that_the_lost_one_delivered`,
   `test_restored_directory_repeats_no_bundle_of_a_run_without_a_collector`,
@@ -34,4 +37,4 @@
   `test_host_without_nodes_counts_only_if_a_host_with_nodes_is_missing`,
   `test_host_with_nodes_and_no_stop_marker_cannot_rule_out_an_export`. `tests/cluster/test_returning_hosts.py`:
   `test_second_rebuild_remembers_the_export_of_an_earlier_release`,
-  `test_stop_that_reached_only_the_mirrors_is_no_collection`.
+  `test_open_mirrors_beside_a_stop_marker_cannot_rule_out_a_collection`.

@@ -250,6 +250,21 @@ def test_resume_confirms_the_epoch_of_a_sole_host_that_is_restored_under_its_dae
     cluster.check_bundles()
 
 
+def test_attached_launcher_stops_a_sole_host_whose_files_were_copied(cluster, tmp_path):
+    cluster.start_run("ab")
+    cluster.move_run("a")
+    cluster.submit_bundle("second")
+    cluster.daemons["a"].cut_power()
+    cluster.replace_disk("a", shutil.copytree(tmp_path / "a", tmp_path / "copy"))
+    assert not is_rejoined(cluster.daemons["a"])
+    read_log = cluster.daemons["a"].command.read_output
+    wait_until(lambda: "no longer active" in read_log(), "the daemon has left the run")
+    cluster.launcher.process.terminate()
+    cluster.launcher.wait_for_exit()
+    assert read_log().count("no other host can confirm") == 1
+    cluster.check_bundles()
+
+
 def test_swapped_addresses_are_refused_until_they_are_corrected(cluster):
     cluster.start_run("ab")
     cluster.launcher.kill()
@@ -347,8 +362,9 @@ def test_self_mirrored_host_of_an_earlier_release_waits_for_resume(cluster, tmp_
     cluster.check_bundles()
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, tmp_path, release):
+def stop_mirror_host(cluster, release):
+    """Start a run of `release` whose stop has reached only host b; return `resume`'s options."""
+    tmp_path = cluster.testbed.directory
     ports = cluster.unpack_run(f"{release}-paced")
     # Gather the stores on host a and the mirrors on host b.
     (node_directory,), (mirror_directory,) = (tmp_path.glob(f"{name}/runs/*") for name in "ab")
@@ -359,21 +375,33 @@ def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, tmp_path, 
         record["layout"].update(node_hosts=[0, 0], mirror_hosts=[1, 1])
         path.write_text(json.dumps(record))
     (mirror_directory / "control/stop").touch()
-    backup = shutil.copytree(tmp_path / "a", tmp_path / "backup")
+    shutil.copytree(tmp_path / "a", tmp_path / "backup")
     for name, port in ports.items():
         cluster.daemons[name] = cluster.testbed.start_daemon(name, port)
-    options = ("--run-id", node_directory.name, "--hosts", cluster.write_hosts_file("ab"))
-    marker_path = cluster.run_directory / "acknowledged/unknown"
     shutil.rmtree(cluster.run_directory)
-    cluster.testbed.run_command("resume", "run", *options)
-    assert not marker_path.exists()
+    return "--run-id", node_directory.name, "--hosts", cluster.write_hosts_file("ab")
 
-    # The closed mirrors are now the only evidence of a collection.
-    shutil.rmtree(cluster.run_directory)
-    (mirror_directory / "control/collector.json").unlink()
-    cluster.replace_disk("a", backup)
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
+def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster):
+    cluster.testbed.run_command("resume", "run", *stop_mirror_host(cluster, "0.3.0"))
+    assert not (cluster.run_directory / "acknowledged/unknown").exists()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_open_mirrors_beside_a_stop_marker_cannot_rule_out_a_collection(cluster, tmp_path, release):
+    options = stop_mirror_host(cluster, release)
+    cluster.daemons["b"].cut_power()
+    mirror_backup = shutil.copytree(tmp_path / "b", tmp_path / "mirror-backup")
+    cluster.start_daemons("b")
     cluster.testbed.run_command("resume", "run", *options)
-    assert marker_path.exists()
+
+    # The mirrors return without their last frames, as they also do if those are damaged.
+    shutil.rmtree(cluster.run_directory)
+    cluster.replace_disk("b", mirror_backup)
+    cluster.replace_disk("a", tmp_path / "backup")
+    cluster.testbed.run_command("resume", "run", *options)
+    assert (cluster.run_directory / "acknowledged/unknown").exists()
 
 
 def test_second_rebuild_remembers_the_export_of_an_earlier_release(cluster, tmp_path):

@@ -10,7 +10,7 @@ from lighttime.cluster.placement.layout import Assignment
 from lighttime.store.errors import StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity, write_identity
 from lighttime.store.layout import CURRENT_NAME, has_files, read_active_segment
-from lighttime.store.log_format import Frame, apply_records
+from lighttime.store.log_format import Frame
 
 
 class ReplicaVersion(NamedTuple):
@@ -61,20 +61,6 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
         is_mirror = directory.parent == state.mirror_directory
         versions.append(ReplicaVersion(identity.node, is_mirror, version))
     return versions
-
-
-def has_open_mirror(state: HostState, assignment: Assignment) -> bool:
-    """Return whether a readable mirror of `assignment` shows that its node has not closed."""
-    from lighttime.protocol.custody.recovery import DurableState  # imports Numba
-
-    for node, host in enumerate(assignment.layout.mirror_hosts):
-        frames = _read_frames(state.mirror_directory / str(node)) if host == assignment.host else []
-        records: list[bytes] = []
-        for frame in frames:
-            apply_records(records, frame)
-        if records and "closed" not in DurableState(records).values:
-            return True
-    return False
 
 
 def adopt_replicas(state: HostState, assignment: Assignment) -> None:

@@ -14,7 +14,6 @@ import msgspec
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.inventory import has_open_mirror
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError
 from lighttime.cluster.placement.layout import RUN_ID_PATTERN
@@ -101,9 +100,7 @@ class RunRegistry:
                 is_exported = any(state.ledger_directory.glob("*.parquet"))
                 # A host with only mirrors exports nothing, and up to 0.3.0 recorded no collector.
                 if not (assignment.get_nodes() or assignment.layout.has_identities):
-                    is_exported |= state.stop_path.exists() and not has_open_mirror(
-                        state, assignment
-                    )
+                    is_exported |= state.stop_path.exists()
                 flags = is_stopping, state.removed_path.exists(), is_exported
                 runs.append(StoredRun(assignment.layout, assignment.origin, *flags))
         return runs
