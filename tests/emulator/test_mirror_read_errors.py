@@ -6,18 +6,16 @@ import shutil
 import threading
 from contextlib import closing, contextmanager
 from random import Random
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import pytest
 
 from lighttime.emulator.mirror.server import serve_mirrors
-from lighttime.emulator.payload_verifier import PayloadVerifier
 from tests.support.cluster import wait_until
 from tests.support.mirror_host import MirrorHost
 from tests.support.stores import damage_payload
 
 CONTENT = Random(1).randbytes(50_000)
-GREEN_HEADER = Mock(length=len(CONTENT), green_length=len(CONTENT), checksum=0)
 READ_CALLS = ("pread", "preadv")
 WRITE_CALLS = ("pwrite", "pwritev")
 
@@ -86,7 +84,9 @@ def open_store(host, tmp_path):
 
 
 def read_payload(store):
-    return PayloadVerifier(store, Mock()).read_repaired(GREEN_HEADER, 0)
+    payload = store.reread_payload(0, len(CONTENT))
+    assert store.match_payload(0, payload) and store.copy_payload(0, len(CONTENT)) == payload
+    return payload
 
 
 def has_content(directory):
