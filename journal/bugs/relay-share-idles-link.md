@@ -9,7 +9,8 @@
 - **Cost:** A few plans lose up to 5 points. They were not traced.
 - **Second fix:** A plan keeps its quotas, as in 0.3.0, where their flow is accurate: with one source and priority, no planned loss, no expiry, and unconfirmed
   copies in at most half of a store. With both fixes, 64 of 600 fault-free plans are over 5 points better than with a35685f and none is worse. Of 500 with
-  outages, 36 are better and 6 worse, by up to 11 points.
+  outages, 36 are better and 6 worse, by up to 11 points. Other fault-free plans [do get worse](single-source-quotas-deliver-less.md), one by 35% (7.7 points):
+  of an independent tester's about 610 plans, some with unplanned loss, 53 differ in delivered bytes, 13 are over 10% worse and 6 over 10% better. Their sum is 1 to 2% lower.
 - **Open:** In other plans, until the first relay reports that it is full, the others get only half of their storage. Before the second fix, 83 of 1,000
   fault-free plans with one source and two or three small relays were over 5 points below 0.3.0, by up to 39, and 63 above.
 - **Failed attempts,** each together with the fix except the first, in plans that differ from a35685f by over 5 points:

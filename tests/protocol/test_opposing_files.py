@@ -73,3 +73,18 @@ def test_small_flow_passes_a_relay_that_holds_an_opposing_file():
     ]
     storage = {"a": 100_000, "r": 20_000, "b": 100_000, "y": 40_000, "z": 10_000}
     assert measure_delivered_size(contacts, flows, storage) >= 10 * 1500
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/continuous-link-eviction-livelock.md"
+)
+def test_opposing_files_pass_two_small_relays_on_continuous_links():
+    contacts = [
+        contact for hop in ("ar", "rs", "sb") for contact in both_ways(*hop, 100, END_S, 50_000)
+    ]
+    flows = [
+        make_flow("a", "b", size=42_741, start=10),
+        make_flow("b", "a", size=10_000, start=105),
+    ]
+    storage = {"a": 50_000, "r": 5000, "s": 5000, "b": 50_000}
+    assert measure_delivered_size(contacts, flows, storage) == 52_741

@@ -51,3 +51,24 @@ def test_partial_blocks_of_a_lossy_source_leave_a_relay_to_another_source():
     run = replay_audited(contacts, flows, storage=dict.fromkeys("bc", 4_800_000))
     size = sum(record.count * record.size for record in run.select_records(schema.DELIVER))
     assert size >= 10_000_000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/single-source-quotas-deliver-less.md"
+)
+def test_quotas_of_one_overloaded_source_do_not_lower_delivery():
+    """Without quotas, 45 submissions arrive."""
+    hops = [  # nodes, starts, duration, rate, delay
+        ("ab", range(2049, 16_000, 4000), 1500, 2133, 240),
+        ("ar", (2439, 10_439), 200, 80_000, 1),
+        ("rb", range(819, 12_000, 4000), 200, 104_000, 20),
+    ]
+    contacts = [
+        contact
+        for nodes, starts, duration, rate, delay in hops
+        for start in starts
+        for contact in both_ways(*nodes, start, start + duration, rate, delay)
+    ]
+    flows = [make_flow("a", "b", count=156, size=50_000, interval=51.3)]
+    run = replay_audited(contacts, flows, storage={"b": 200_000, "r": 2_000_000})
+    assert run.sum_field(schema.DELIVER) >= 45
