@@ -273,15 +273,15 @@ class RouteAssignment(Assignment):
         return None
 
     def _needs_booking(self, now: int, bundle_range: BundleRange) -> bool:
-        """Return whether this is a second copy of a submission that exceeds the route's passes.
+        """Return whether this is a second copy whose queued remainder exceeds the route's passes.
 
         Its excess would fill the relays, and displace first copies. Expedited bundles never wait.
         """
-        return (
-            bundle_range.is_speculative
-            and self._queue.priority != EXPEDITED
-            and not self.allocation.route.has_airtime(now, bundle_range.holding.total_length)
-        )
+        queue, holding = self._queue, bundle_range.holding
+        if not bundle_range.is_speculative or queue.priority == EXPEDITED:
+            return False
+        remaining_size = min(queue.size, holding.total_length - holding.offset)
+        return not self.allocation.route.has_airtime(now, remaining_size)
 
     def _find_send_end(self, now: int, size: int, radios: list[Radio]) -> int:
         """Return the earliest time at which one of `radios` could have sent `size` bytes."""
