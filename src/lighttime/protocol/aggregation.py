@@ -69,8 +69,7 @@ class Aggregator:
                 if found is not None:
                     assignment, head = found
                     timely = self._find_timely(assignment, head, transmitter)
-                    if timely is not None:
-                        key = min(key, assignment.get_key(timely))
+                    key = min(key, assignment.get_key(timely or head))
         return key
 
     def find_next_range(
