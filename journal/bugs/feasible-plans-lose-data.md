@@ -13,8 +13,8 @@
   with 9% of their passes damaged, 20 deliver more, and one a submission fewer. Of the 2,717 plans of the standard comparison, only 70844
   delivers more, and only the damaged small seed 70464 less, by 0.8%. The losses with damage were not traced.
 - **Fix of the second kind:** Partial. In 70330, a copy of 7.3 MB took a route whose passes carry 1.8 MB. The plan booked what fitted, and offered the rest as excess, which filled a relay.
-  Now a bulk or normal copy that is sent without evidence of loss takes no excess if its submission exceeds a pass of the route. Its booked part still leaves, and can replace part of a pass.
-  Against a35685f, on new seeds, no audit failed:
+  Now a bulk or normal copy that is sent without evidence of loss takes no excess while its [remainder](second-copy-remainder-withheld.md) exceeds a pass of the route. Its booked part still leaves, and can replace part of a pass.
+  The first version compared the whole submission. Against a35685f, on new seeds, no audit failed:
 
   | Plans | Better | Worse |
   |---|---|---|

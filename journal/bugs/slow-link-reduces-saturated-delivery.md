@@ -4,7 +4,7 @@
 - **Symptom:** With 30 kB bundles and 20 s of slack at 140% of a 1 Mbit/s link, 2,822 of 4,000 arrive. With an additional link of 64 kbit/s, 1,289 do.
 - **Cause:** A bundle is skipped only if it is late on every link, so the slow link started blocks that were late on it. On a saturated hop, that is each head of the queue.
 - **Fix:** A link takes the first bundle of the queue that is timely at its own rate and delay. The earlier ones stay queued for the other links. Without such a bundle it
-  takes the head as before, so no link idles, but the head interrupts no block on it. 2,805 arrive. This also covers a [failed faster link](unusable-link-disables-late-skip.md).
+  takes the head as before, so no link idles. The comparison below precedes a [correction](late-link-continues-blocks.md) of that case. 2,805 arrive. This also covers a [failed faster link](unusable-link-disables-late-skip.md).
 - **Failed attempts:** Judging by the link's rate alone gave bundles to a link whose delay exceeded their lifetime. Earlier ones, for the milder form, are in
   [parallel-link-estimate.md](parallel-link-estimate.md).
 - **Comparison:** Against a35685f, on plans with parallel links, many with loss or outages. The share is of the offered bytes. No audit failed.
