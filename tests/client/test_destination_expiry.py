@@ -11,7 +11,7 @@ from lighttime.client import Client, RunEndedError, Submission
 from lighttime.client.connection import NodeConnection
 from lighttime.client.endpoints import read_run_identity
 from lighttime.emulator.application import MAX_IDLE_CHECKS
-from lighttime.emulator.client_protocol import Entries, Receive
+from lighttime.emulator.client_protocol import MAX_WAIT_SECONDS, Entries, Receive
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.support.cluster import (
     TIMEOUT_S,
@@ -167,20 +167,22 @@ def test_receiver_that_connected_during_a_downtime_is_active_from_the_restart(
 
 def test_receiver_that_a_crash_disconnects_is_active_after_the_restart(tmp_path):
     """The paused node runs the arrival and the crash in one step, and then the expiry."""
-    crash_s = 20 * SPEED
-    contacts = both_ways("rover", "earth", 0, PLAN_END, 1e8, 11 * SPEED)
-    scenario = make_scenario(contacts, end=PLAN_END, crashes=[("earth", crash_s, 1)])
-    with start_live_run(tmp_path, scenario, speed=SPEED) as run, Client(run.directory) as client:
-        receipt = client.submit("rover", "earth", b"kept", lifetime=crash_s + 10)
+    speed, arrival_s = 120, 1500
+    contacts = both_ways("rover", "earth", 900, PLAN_END, 1e8, arrival_s - 900)
+    scenario = make_scenario(contacts, end=PLAN_END, crashes=[("earth", arrival_s + 20, 10)])
+    with start_live_run(tmp_path, scenario, speed=speed) as run, Client(run.directory) as client:
+        probes = [client.submit("rover", "rover:9", b"") for _ in range(3)]
+        client.submit("rover", "earth", b"kept", lifetime=arrival_s + 35 - probes[-1].creation_time)
         run_id = read_run_identity(run.directory).run_id
         with contextlib.closing(NodeConnection(run.directory, run_id, 1, "earth", 60)) as waiting:
             waiting.call(Receive("bundles", 1, 0, 1, 0), Entries)
-            waiting.send_request(Receive("bundles", 1, 0, 1, 60))
-            time_s = receipt.creation_time + SPEED
-            status = wait_for_status(run.directory, "running", lambda s: s.plan_time_s > time_s)
+            status = wait_for_status(run.directory, "running", lambda s: s.plan_time_s > 1300)
+            time.sleep(max(0, arrival_s - 40 - status.plan_time_s) / speed)
+            waiting.send_request(Receive("bundles", 1, 0, 1, MAX_WAIT_SECONDS))
+            time.sleep(0.1)
             os.kill(get_node_pids(status)["earth"], signal.SIGSTOP)
-            time.sleep(crash_s / SPEED)
+            time.sleep(0.7)  # the request still waits afterwards
             os.kill(get_node_pids(status)["earth"], signal.SIGCONT)
-            time.sleep(1)
+            time.sleep(2)
         bundles = client.open_receiver("earth").receive_many(timeout=10)
         assert [bundle.payload for bundle in bundles] == [b"kept"]
