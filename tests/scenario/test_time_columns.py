@@ -192,6 +192,8 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
         f"{PLAN_TITLES},Zone\n{DATED_ROW},America/Los_Angeles",
         f"{PLAN_TITLES},UTC offset (h)\n{DATED_ROW},-8",
         f"{PLAN_TITLES},time zone offset (h)\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},Local UTC offset (h)\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},zone offset\n{DATED_ROW},-8",
     ],
 )
 def test_other_time_zone_is_refused(tmp_path, text):
@@ -275,6 +277,7 @@ def test_unclear_end_beside_an_offset_is_refused(tmp_path, interval, message):
         "2030-01-01 1:50 PM,2:10",
         "11:50 pm,12:10",
         "2030-01-01 1:50 UTC,2:10 PM UTC",
+        "2030/02/13-01:50:00,2030/02/13-02:10:00 PM",
     ],
 )
 def test_unclear_meridiem_on_one_end_is_refused(tmp_path, interval):
@@ -293,6 +296,7 @@ def test_clear_meridiem_is_accepted(tmp_path, interval):
     [
         ("2030-01-01 8:00 AM -08:00,2030-01-02 8:00 AM -08:00", "note", "x"),
         ("2030-01-01T08:00Z,2030-01-02T08:00Z", "station time zone", "America/Los_Angeles"),
+        ("2030-01-01 2:00 PM -08:00,2030-01-02 14:00 -08:00", "note", "x"),
         ("2030-01-01 08:00,2030-01-02 08:00", "TAI-UTC offset (s)", "37"),
     ],
 )

@@ -26,7 +26,7 @@ _DAY_TITLE: Final = re.compile(
 )
 _DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
 _DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
-_OFFSET_TITLE: Final = re.compile(r"(?i)(utc|gmt|tz|time[\W_]*zone)[\W_]*offset")
+_OFFSET_TITLE: Final = re.compile(r"(?i)(?!.*(tai|ut1|gps|tdb)).*(utc|gmt|tz|zone)[\W_]*offset")
 _REGION_CELL: Final = re.compile(
     r"(Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/\S+"
 )
@@ -341,7 +341,8 @@ class TimeParser:
         start, end = (table.cells[meaning].cast(pl.String) for meaning in ("start", "end"))
         for marked, other in ((start, end), (end, start)):
             is_partial = marked.str.contains(_MARKED_TIME) & ~other.str.contains(_MARKED_TIME)
-            is_partial &= other.str.contains(r"(^|[^:\d+-])(0?[1-9]|1[0-2]):\d\d")
+            hours = other.str.extract(r"(?:^|\D)(\d\d?):\d\d").cast(pl.Int64)
+            is_partial &= hours.is_between(1, 12)
             table.reject_cells(
                 "end",
                 is_partial.fill_null(False).to_numpy() & (durations > 12 * HOUR) & table.is_valid,
