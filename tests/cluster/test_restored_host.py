@@ -1,0 +1,109 @@
+"""A host without mirrors whose disk is restored from a backup made before the clock started."""
+
+import shutil
+
+import pytest
+
+from lighttime.client import Client
+from lighttime.cluster.manifest import read_manifest
+from lighttime.scenario.writer import format_scenario, write_files
+from tests.cluster.test_clock_start import DELAYED_CLOCK
+from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
+from tests.support.scenarios import both_ways, make_flow, make_scenario
+
+ROLLBACK_ERROR = "the store of node b on "
+
+
+class UnmirroredRun:
+    """Node b has accepted a bundle since its host's directory was copied to `backup`."""
+
+    def __init__(self, testbed, permission_path):
+        self.testbed, self.directory = testbed, testbed.directory / "run"
+        contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
+        scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
+        write_files(testbed.directory / "scenario", format_scenario(scenario))
+        self.daemons = {name: testbed.start_daemon(name) for name in "xyz"}
+        hosts_path = testbed.write_hosts_file(self.daemons.values())
+        hosts_path.write_text("mirror = false\n" + hosts_path.read_text())
+        options = "--hosts", hosts_path, "--speed", 100, "--fast-forward", "1000 s"
+        self.launcher = testbed.start_command("run", "scenario", "--out", "run", *options)
+        wait_for_status(self.directory, "running")
+        layout = read_manifest(self.directory).layout
+        assert len(set(layout.node_hosts)) == 3
+        self.relay = self.daemons[layout.get_host_name(layout.node_hosts[1])]
+        self.relay.cut_power()
+        shutil.copytree(self.relay.directory, testbed.directory / "backup")
+        self.start_daemons([self.relay.directory.name])
+        permission_path.touch()
+        with Client(self.directory) as client:
+            for node in "ab":
+                client.submit(f"{node}:9", "c:9", b"committed under the clock")
+
+    def start_daemons(self, names):
+        for name in names:
+            self.daemons[name] = self.testbed.start_daemon(name, self.daemons[name].port)
+
+    def cut_power(self, names):
+        for name in names:
+            self.daemons[name].cut_power()
+
+    def swap_relay_directory(self):
+        backup, temporary = (self.testbed.directory / name for name in ("backup", "temporary"))
+        self.relay.directory.rename(temporary)
+        backup.rename(self.relay.directory)
+        temporary.rename(backup)
+
+    def count_held_bundles(self):
+        launcher = self.testbed.start_command("resume", "run")
+        wait_for_status(self.directory, "running", lambda status: status.plan_time_s > 1100)
+        self.testbed.run_command("stop", "run")
+        launcher.wait_for_exit()
+        return read_summary(self.directory)["bundles"]["held"]
+
+
+@pytest.fixture
+def run(testbed, customize_python):
+    permission_path = testbed.directory / "start-clock"
+    customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
+    testbed.expected_exception = "^FencedError"
+    return UnmirroredRun(testbed, permission_path)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/restored-host-skips-fast-forward.md")
+@pytest.mark.parametrize("has_launcher", [False, True])
+@pytest.mark.parametrize("is_only_loss", [False, True])
+def test_restored_host_fails_the_run_until_its_disk_returns(
+    testbed, run, has_launcher, is_only_loss
+):
+    if not has_launcher:
+        run.launcher.kill()
+    names = [run.relay.directory.name] if is_only_loss else list(run.daemons)
+    run.cut_power(names)
+    run.swap_relay_directory()
+    run.start_daemons(names)
+    (host,) = find_local_hosts(run.relay.directory)
+    wait_until(
+        lambda: (
+            (status := host.get_status()).has_served
+            or status.failure
+            or read_manifest(run.directory).failure
+        ),
+        "the relay's host has the clock, or the run has failed",
+    )
+    assert not host.get_status().has_served
+    if has_launcher:
+        assert ROLLBACK_ERROR in run.launcher.wait_for_exit(1)
+    assert ROLLBACK_ERROR in testbed.run_command("resume", "run", expected_status=1)
+    run.cut_power([run.relay.directory.name])
+    run.swap_relay_directory()
+    run.start_daemons([run.relay.directory.name])
+    assert run.count_held_bundles() == 52
+
+
+def test_deleted_service_record_is_no_rollback(run):
+    run.launcher.kill()
+    run.cut_power(run.daemons)
+    (host,) = find_local_hosts(run.relay.directory)
+    host.state.served_path.unlink()
+    run.start_daemons(list(run.daemons))
+    assert run.count_held_bundles() == 52
