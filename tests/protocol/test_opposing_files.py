@@ -1,6 +1,6 @@
-"""Opposing traffic on chains of small stores whose links end early.
+"""Opposing traffic on chains of small stores.
 
-Each test expects what 0.3.0 delivers (journal/bugs/opposing-files-deliver-less.md).
+The first three tests expect what 0.3.0 delivers (journal/bugs/opposing-files-deliver-less.md).
 """
 
 import pytest
@@ -88,3 +88,16 @@ def test_opposing_files_pass_two_small_relays_on_continuous_links():
     ]
     storage = {"a": 50_000, "r": 5000, "s": 5000, "b": 50_000}
     assert measure_delivered_size(contacts, flows, storage) == 52_741
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/continuous-link-eviction-livelock.md"
+)
+def test_file_passes_the_fragment_that_a_full_source_cannot_store():
+    contacts = both_ways("a", "r", 100, END_S, 50_000) + both_ways("r", "b", 100, END_S, 50_000)
+    flows = [
+        make_flow("a", "b", size=42_057, start=10, priority=BULK),
+        make_flow("b", "a", size=5000, start=5),
+    ]
+    storage = {"a": 50_000, "r": 2500, "b": 50_000}
+    assert measure_delivered_size(contacts, flows, storage) == 47_057
