@@ -6,13 +6,14 @@ from contextlib import closing, suppress
 
 import pytest
 
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import CorruptStoreError, StoreError
-from lighttime.store.identity import ReplicaIdentity
+from lighttime.store.identity import ReplicaIdentity, verify_identity
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.replica import open_replica
 from tests.support.cluster import TIMEOUT_S, wait_until
-from tests.support.mirror_host import MirrorHost
+from tests.support.mirror_host import KEY, MirrorHost
 from tests.support.restores import RESTORE_METHODS, restore_files
 from tests.support.stores import Workload, wait_until_durable
 
@@ -122,3 +123,67 @@ def test_changed_store_fails_and_recovers_all_commits(host, tmp_path, method):
     wait_for_failure(store)
     with closing(host.create_store(tmp_path / "disk/store")) as store:
         workload.verify_recovery(store)
+
+
+@pytest.mark.parametrize("method", ["replaced", "deleted"])
+def test_store_without_a_commit_since_its_recovery_is_rewritten(tmp_path, method):
+    with closing(create_unmirrored_store(tmp_path)) as store:
+        workload = fill_store(store, tmp_path)
+    store = create_unmirrored_store(tmp_path)
+    store.recover()
+    restore_directory(tmp_path, ".", method)
+    wait_for_failure(store)
+    with closing(create_unmirrored_store(tmp_path)) as store:
+        assert list(filter(None, store.recover().records)) == workload.records
+
+
+def test_overwritten_store_requires_the_last_frame_of_its_previous_incarnation(tmp_path):
+    workload = Workload(1)
+    with closing(create_unmirrored_store(tmp_path)) as store:
+        store.recover()
+        workload.commit_record(store)
+        shutil.copytree(tmp_path / "disk", tmp_path / "backup")
+        workload.commit_record(store)
+    store = create_unmirrored_store(tmp_path)
+    store.recover()
+    restore_directory(tmp_path, ".", "overwritten")
+    wait_for_failure(store)
+    with pytest.raises(StoreError, match="is out of date"):
+        create_unmirrored_store(tmp_path).recover()
+
+
+@pytest.mark.parametrize("method", ["replaced", "deleted"])
+def test_store_that_waits_for_its_mirror_is_rewritten(host, tmp_path, monkeypatch, method):
+    directory = tmp_path / "disk/store"
+    with closing(host.create_store(directory)) as store:
+        workload = fill_store(store, tmp_path)
+    client = MirrorClient(host.address, KEY, "run", 0, 1)
+    attempts = []
+
+    def refuse_connection(*arguments):
+        assert not attempts, "the store was not verified before the second attempt"
+        attempts.append(arguments)
+        restore_directory(tmp_path, "store", method)
+        raise ConnectionRefusedError
+
+    monkeypatch.setattr("socket.socket.connect", refuse_connection)
+    identity = ReplicaIdentity("run", 0, "node-host", 1)
+    with pytest.raises(CorruptStoreError):
+        DiskStore(directory, replicator=client, identity=identity).recover()
+    assert verify_identity(directory, identity).epoch == 0
+    assert b"".join(read_ledger_chunks(directory)) == workload.rows
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/replica-restored-while-open.md")
+def test_mirrored_store_that_is_killed_before_its_next_verification_keeps_its_commits(
+    host, tmp_path
+):
+    with closing(host.create_store(tmp_path / "disk/store")) as store:
+        workload = fill_store(store, tmp_path)
+    # A kill directly after the restore leaves the files of the backup, and the mirror is lost.
+    with (
+        closing(MirrorHost(tmp_path / "new_mirrors")) as new_host,
+        closing(new_host.create_store(tmp_path / "backup/store", 1, required_epoch=0)) as store,
+        suppress(StoreError),
+    ):
+        assert list(filter(None, store.recover().records)) == workload.records

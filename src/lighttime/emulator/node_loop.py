@@ -63,6 +63,7 @@ class NodeLoop:
             sync.read_input()
             if sync.clock.safe_time:
                 break
+            node.committer.store.get_durable_ticket()  # raises if the store's files have changed
             sync.report_times(node.now, -1)
             self._status.write_status(node.now)
             sync.wait_for_input(SECOND)

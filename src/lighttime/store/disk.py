@@ -71,6 +71,7 @@ class DiskStore:
         self._identity = identity
         self._stored_identity: ReplicaIdentity | None = None
         self._required_epoch = required_epoch
+        self._watermark_sequence = 0  # before the recovery
         self._is_clock_running = is_clock_running
         self._report_progress = report_progress
         self._resources = ExitStack()
@@ -110,6 +111,8 @@ class DiskStore:
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
+            if identity is not None:
+                self._writer.start_thread()
             if self._replicator is not None:
                 self._restore_pieces(replica.find_damaged_pieces(), self._payloads.restore_range)
                 self._replicator.start_replication(self._writer)
@@ -137,7 +140,10 @@ class DiskStore:
     def _preserve_commits(self, replica: Replica, sequence: int) -> None:
         assert self._identity is not None
         paths = [path for path, _ in self._list_watermarks()]
-        preserve_commits(replica, sequence, self._identity, paths, self._report_progress)
+        # No frame records that the last one of the previous incarnation was confirmed.
+        sequence = max(sequence, self._watermark_sequence)
+        identity = self._stored_identity or self._identity  # its epoch may not be complete yet
+        preserve_commits(replica, sequence, identity, paths, self._report_progress)
 
     def _create_recovery_state(self) -> RecoveryState:
         stored = None
@@ -145,7 +151,8 @@ class DiskStore:
             stored = self._stored_identity = verify_identity(self._directory, self._identity)
         is_expected = self._expect_existing or (stored is not None and not stored.is_disposable)
         sequences = [read_watermark(path) for path, _ in self._list_watermarks()]
-        required_sequence = max([int(is_expected), *sequences])
+        self._watermark_sequence = max([0, *sequences])
+        required_sequence = max(int(is_expected), self._watermark_sequence)
         identity_epoch = NO_EPOCH if stored is None else stored.epoch
         return RecoveryState(
             self._directory,
@@ -153,6 +160,7 @@ class DiskStore:
             self._required_epoch,
             required_sequence,
             self._report_progress,
+            None if stored is None else self._preserve_commits,
         )
 
     def _store_identity(self, identity: ReplicaIdentity) -> None:

@@ -78,6 +78,7 @@ class LogWriter:
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
         self._thread: threading.Thread | None = None
+        self._is_asynchronous = False  # `_thread` writes all further groups
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
         self._condition = threading.Condition(self._lock)
         self._pending: CommitGroup | None = None
@@ -87,6 +88,12 @@ class LogWriter:
         self._is_observed = False  # by a caller of `get_notification_descriptor`
         self._is_notified = False
         self._is_closing = False
+
+    def start_thread(self) -> None:
+        """Start the idle verification, unless a commit has started it. `close` joins the thread."""
+        if self._thread is None:
+            self._thread = threading.Thread(target=self._write_groups, daemon=True)
+            self._thread.start()
 
     def attach_mirror(self, send_frame: Callable[[Frame], None]) -> None:
         """Call `send_frame`, with `replica_lock` held, before each frame is synced locally.
@@ -114,18 +121,17 @@ class LogWriter:
         """Return the ticket of `group`; with `wait`, once it is durable."""
         self._raise_failure()
         self.issued_ticket = group.ticket = self.issued_ticket + 1
-        if wait and self._thread is None:
+        if wait and not self._is_asynchronous:
             self._write_group(group)
         else:
             with self._lock:
+                self._is_asynchronous = True
                 if self._pending is None:
                     self._pending = group
                     self._condition.notify_all()
                 else:
                     self._pending.merge_group(group)
-            if self._thread is None:
-                self._thread = threading.Thread(target=self._write_groups, daemon=True)
-                self._thread.start()
+            self.start_thread()
         if wait and self.durable_ticket < self.issued_ticket:
             self._wait_until_durable()
         return self.issued_ticket
@@ -133,7 +139,7 @@ class LogWriter:
     def get_notification_descriptor(self) -> int:
         """Until this is called, a commit saves the two system calls of its notification."""
         with self._lock:
-            if self._thread is not None and not self._is_observed:
+            if self._is_asynchronous and not self._is_observed:
                 self._signal_descriptor()
             self._is_observed = True
         return self._notification_fd
@@ -257,7 +263,7 @@ class LogWriter:
                 self._confirm_frame(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
-            if self._thread is not None and self._is_observed:
+            if self._is_asynchronous and self._is_observed:
                 self._signal_descriptor()
 
     def _confirm_frame(self, sequence: int) -> None:

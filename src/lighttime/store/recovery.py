@@ -21,7 +21,7 @@ _logger: Final = logging.getLogger(__name__)
 
 
 class RecoveryState:
-    """The local replica during recovery. `ReplicaSelection` explains the parameters."""
+    """The local replica during recovery. `ReplicaSelection` and `LogWriter` have the parameters."""
 
     def __init__(
         self,
@@ -30,8 +30,10 @@ class RecoveryState:
         required_epoch: int,
         required_sequence: int,
         report_progress: Callable[[], None],
+        preserve_commits: Callable[[Replica, int], None] | None = None,
     ) -> None:
         self._directory = directory
+        self._preserve_commits = preserve_commits
         self._replica: Replica | None = None
         self._corruption: CorruptStoreError | None = None
         self.restored_marker = directory / layout.CURRENT_NAME / RESTORED_NAME
@@ -48,6 +50,17 @@ class RecoveryState:
         # Of the new incarnation. Its mirrors may raise the term.
         self.term = history.term + 1
         self.nonce = secrets.randbits(_NONCE_BITS)
+
+    def verify_files(self) -> None:
+        """Preserve the confirmed frames and raise CorruptStoreError if their files have changed."""
+        replica = self._replica
+        if replica is None or not replica.confirmed_sequence or self._preserve_commits is None:
+            return
+        try:
+            replica.verify_files()
+        except CorruptStoreError:
+            self._preserve_commits(replica, replica.confirmed_sequence)
+            raise
 
     def restore_files(
         self, ranges: Iterable[FileRange], report_progress: Callable[[], None]

@@ -115,12 +115,18 @@ class MirrorClient:
         self._has_server_failed = False  # in the last session that failed
 
     def catch_up(self, state: RecoveryState) -> None:
+        def connect_mirror(
+            address: MirrorAddress,
+        ) -> contextlib.AbstractContextManager[BlockingConnection]:
+            state.verify_files()
+            return self._connect_mirror(address)
+
         self._closing.clear()
         self._nonce = state.nonce
         for address in (*self._previous_addresses, self._address):
             progress = _SessionProgress(self._report_progress)
             fetch_if_newer = partial(self._fetch_if_newer, state, address.host, progress)
-            self._retry_session(address, fetch_if_newer, self._connect_mirror)
+            self._retry_session(address, fetch_if_newer, connect_mirror)
             self._record_success()
 
     def start_replication(self, writer: LogWriter) -> None:
