@@ -75,9 +75,6 @@ def test_small_flow_passes_a_relay_that_holds_an_opposing_file():
     assert measure_delivered_size(contacts, flows, storage) >= 10 * 1500
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/continuous-link-eviction-livelock.md"
-)
 def test_opposing_files_pass_two_small_relays_on_continuous_links():
     contacts = [
         contact for hop in ("ar", "rs", "sb") for contact in both_ways(*hop, 100, END_S, 50_000)

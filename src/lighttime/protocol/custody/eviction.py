@@ -380,12 +380,22 @@ class Evictor(Timer):
         self, grantee: EvictionPeer | None, ranges: list[BundleRange], shortage: Claim
     ) -> list[EvictionPeer]:
         """Return the peers to evict to. One whose links end early is the last resort."""
+        if not self._can_free_storage(ranges):
+            return []
         targets = [peer for peer in self.peers if self._can_evict_to(peer, grantee)]
         if len(targets) == len(self.peers) or any(
             self._list_evictable(peer, ranges, shortage) for peer in targets
         ):
             return targets
         return [peer for peer in self.peers if peer.can_answer(peer.find_duplicate_check_time())]
+
+    def _can_free_storage(self, ranges: list[BundleRange]) -> bool:
+        """Return whether the grant's next bundle fits beside the `ranges` that it cannot evict."""
+        grant = self._grant
+        if grant is None or grant.depth:
+            return True
+        kept = [other for other in ranges if _get_range_precedence(other) <= grant.precedence]
+        return sum([other.get_charge() for other in kept]) + grant.charge <= self._budget.capacity
 
     def _can_evict_to(self, peer: EvictionPeer, grantee: EvictionPeer | None) -> bool:
         """Return False if the links of `peer` end long before those of `grantee`.
