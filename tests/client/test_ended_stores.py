@@ -139,6 +139,18 @@ def test_recv_passes_bundles_without_any_intact_copy(directory, save_files):
     ]
 
 
+@pytest.mark.parametrize("command", ["recv", "extract"])
+def test_zeroed_acknowledgement_file_is_named(stopped_run, directory, save_files, command):
+    assert save_files("recv")[::2] == (0, stopped_run[1])
+    (path,) = directory.glob("acknowledged/*-bundles-*")
+    content = path.read_bytes()
+    path.write_bytes(bytes(len(content)))
+    status, output, files = save_files(command)
+    assert (status, files) == (2, {}) and f"{path.name} is damaged" in output
+    path.write_bytes(content)
+    assert save_files("recv")[::2] == (0, {})
+
+
 def truncate_log(directory):
     """Keep only the first frame of earth's log, as in an early backup of the whole run."""
     files_directory = directory / "nodes/earth" / layout.CURRENT_NAME

@@ -97,7 +97,11 @@ class EndedNode(MailboxReader):
                 f"another receiver is reading the {kind} of {self._node_name}:{service}"
             ) from None
         sync_path(self._directory)
-        self.remove_acknowledged(kind, service)
+        try:
+            self.remove_acknowledged(kind, service)
+        except InputError:
+            self.close()
+            raise
         mailbox, marker_path = (
             self.get_mailbox(kind, service),
             self._directory / UNKNOWN_MARKER_NAME,
@@ -114,7 +118,14 @@ class EndedNode(MailboxReader):
     def remove_acknowledged(self, kind: MailboxKind, service: int) -> list[tuple[int, ...]]:
         """Remove and return the entries that receivers have acknowledged since the run's end."""
         path = self._directory / f"{self._node}-{kind}-{service}"
-        number = int(path.read_bytes() or 0) if path.exists() else 0
+        try:
+            number = int(path.read_bytes() or 0) if path.exists() else 0
+        except ValueError:
+            raise InputError(
+                f"{path} is damaged, so it is unknown which {kind} of {self._node_name}:{service} "
+                "were acknowledged since the run's end. Write the last acknowledged number to the "
+                "file, or delete it to get the acknowledged ones again"
+            ) from None
         return self.get_mailbox(kind, service).acknowledge(number)
 
     def list_services(self, kind: MailboxKind) -> list[int]:
