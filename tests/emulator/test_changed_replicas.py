@@ -64,6 +64,21 @@ def test_changed_mirror_catches_up_before_the_next_commit(host, tmp_path, method
     host.verify_mirror(workload)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("name", ["store", "mirrors/0"])
+def test_identity_is_rewritten_before_the_next_commit(host, tmp_path, name, is_deleted):
+    path = tmp_path / "disk" / name / "identity"
+    with closing(host.create_store(tmp_path / "disk/store")) as store:
+        workload = fill_store(store, tmp_path)
+        expected = path.read_bytes()
+        if is_deleted:
+            path.unlink()
+        else:
+            path.write_bytes(bytes(len(expected)))
+        workload.commit_record(store)
+        assert path.read_bytes() == expected
+
+
 @pytest.mark.parametrize("method", RESTORE_METHODS)
 def test_changed_mirror_of_an_idle_node_catches_up(host, tmp_path, method):
     def has_all_rows():

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import threading
+import time
 from contextlib import closing, contextmanager
 from random import Random
 from unittest.mock import patch
@@ -11,6 +12,7 @@ from unittest.mock import patch
 import pytest
 
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.store.replica import VERIFY_INTERVAL_SECONDS
 from tests.support.cluster import wait_until
 from tests.support.mirror_host import MirrorHost
 from tests.support.stores import damage_payload
@@ -53,10 +55,11 @@ def host(tmp_path):
 def add_fault(tmp_path):
     """Return a function that makes calls on a replica's payload file fail, and returns an undo."""
 
-    def create_links(directory, names):
-        path = directory / "current/payload"
-        links = [tmp_path / f"{name}-{path.stat().st_ino}" for name in names]
-        for link in links:
+    def create_links(directory, names, pattern="current/payload"):
+        paths = list(directory.glob(pattern))
+        links = {tmp_path / f"{name}-{p.stat().st_ino}": p for name in names for p in paths}
+        assert links
+        for link, path in links.items():
             link.hardlink_to(path)
         return lambda: [link.unlink() for link in links]
 
@@ -147,6 +150,47 @@ def test_unreadable_mirror_is_not_replaced_with_a_damaged_copy(
         timer.join()
         remove_fault()
         assert read_payload(store) == CONTENT
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern"),
+    [("store", "current/*"), ("mirrors/0", "current/*"), ("mirrors/0", "owner")],
+)
+def test_read_errors_of_an_open_replica_are_not_a_change(
+    open_store, add_fault, tmp_path, caplog, name, pattern
+):
+    with open_store() as store:
+        remove_fault = add_fault(tmp_path / name, READ_CALLS, pattern)
+        time.sleep(3 * VERIFY_INTERVAL_SECONDS)
+        if pattern != "owner":  # a request requires the fencing check
+            store.commit(b"", b"", snapshot=False, wait=True)
+        remove_fault()
+        store.commit(b"", b"", snapshot=False, wait=True)
+        assert "lost its mirror connection" not in caplog.text
+
+
+@pytest.mark.parametrize("names", [("store", "mirrors/0"), ("mirrors/0", "store")])
+def test_replica_with_an_unreadable_log_is_not_replaced_with_a_damaged_copy(
+    open_store, add_fault, tmp_path, names
+):
+    damage_payload(tmp_path / names[0], CONTENT)
+    timer = threading.Timer(1, add_fault(tmp_path / names[1], READ_CALLS, "current/*"))
+    timer.start()
+    with open_store() as store:
+        timer.join()
+        assert has_content(tmp_path / names[1]) and read_payload(store) == CONTENT
+
+
+def test_unreadable_mirror_is_replaced_once_its_payload_file_is_deleted(
+    open_store, add_fault, host
+):
+    damage_payload(host.directory.parent / "store", CONTENT)
+    add_fault(host.directory / "0", READ_CALLS, "current/*")
+    timer = threading.Timer(1, (host.directory / "0/current/payload").unlink)
+    timer.start()
+    with open_store():
+        timer.join()
+        assert not has_content(host.directory / "0")
 
 
 def test_repair_waits_for_an_unreadable_mirror(open_store, add_fault, host, tmp_path):

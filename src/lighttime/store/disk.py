@@ -3,6 +3,7 @@
 import fcntl
 import logging
 import os
+import threading
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -18,7 +19,13 @@ from lighttime.store.file_io import (
     has_payload_space,
     wait_for_space,
 )
-from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity, write_identity
+from lighttime.store.identity import (
+    NO_EPOCH,
+    ReplicaIdentity,
+    repair_identity,
+    verify_identity,
+    write_identity,
+)
 from lighttime.store.interface import BarrierFactory, Buffer, Recovery
 from lighttime.store.layout import WATERMARK_NAME, FileRange
 from lighttime.store.log_format import Piece
@@ -70,6 +77,7 @@ class DiskStore:
         self._replicator = replicator
         self._identity = identity
         self._stored_identity: ReplicaIdentity | None = None
+        self._identity_lock = threading.Lock()  # the writer's thread repairs the file
         self._required_epoch = required_epoch
         self._watermark_sequence = 0  # before the recovery
         self._is_clock_running = is_clock_running
@@ -107,7 +115,9 @@ class DiskStore:
                 for path, is_synced in self._list_watermarks()
             ]
             preserve = None if identity is None else self._preserve_commits
-            self._writer = LogWriter(replica, state.term, watermarks, preserve)
+            self._writer = LogWriter(
+                replica, state.term, watermarks, preserve, self._repair_identity
+            )
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
             resources.callback(self._writer.close)
@@ -166,8 +176,14 @@ class DiskStore:
     def _store_identity(self, identity: ReplicaIdentity) -> None:
         self._identity = identity
         if identity != self._stored_identity:
-            write_identity(self._directory, identity)
-            self._stored_identity = identity
+            with self._identity_lock:
+                write_identity(self._directory, identity)
+                self._stored_identity = identity
+
+    def _repair_identity(self) -> None:
+        with self._identity_lock:
+            if self._stored_identity is not None:
+                repair_identity(self._directory, self._stored_identity)
 
     def _begin_confirming(self) -> None:
         if self._identity is not None and self._identity.is_disposable:

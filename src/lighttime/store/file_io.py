@@ -91,6 +91,12 @@ def open_or_create_file(path: Path) -> int:
     return create_entry(path, lambda path: os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
 
 
+def raise_unless_read_error(error: OSError) -> None:
+    """Return only if `error` is EIO, which is no evidence that a file has changed."""
+    if error.errno != errno.EIO:
+        raise error
+
+
 def verify_path(fd: int, path: Path) -> None:
     """Raise CorruptStoreError unless `path` still names the file `fd`."""
     with contextlib.suppress(FileNotFoundError, NotADirectoryError):

@@ -46,6 +46,12 @@ def verify_identity(directory: Path, expected: ReplicaIdentity) -> ReplicaIdenti
     return identity
 
 
+def repair_identity(directory: Path, identity: ReplicaIdentity) -> None:
+    """Write `identity`, which `directory` had, again if its file is absent or damaged."""
+    if read_identity(directory) is None:
+        write_identity(directory, identity)
+
+
 def write_identity(directory: Path, identity: ReplicaIdentity) -> None:
     """Durably replace the identity. On a full disk, wait for free space."""
     body = msgspec.msgpack.encode(identity)

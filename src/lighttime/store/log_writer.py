@@ -54,6 +54,7 @@ class LogWriter:
 
     With `preserve_commits`, it verifies the replica's files after each frame and while it is idle.
     If they have changed, it calls that function with the last confirmed sequence number, and fails.
+    If they have not, it calls `repair_identity`.
     """
 
     def __init__(
@@ -62,6 +63,7 @@ class LogWriter:
         term: int,
         watermarks: list[Watermark],
         preserve_commits: Callable[[Replica, int], None] | None = None,
+        repair_identity: Callable[[], None] | None = None,
     ) -> None:
         self.replica = replica
         self.replica_lock = threading.Lock()
@@ -75,6 +77,7 @@ class LogWriter:
         self._durable_sequence = 0
         self._watermarks = watermarks
         self._preserve_commits = preserve_commits
+        self._repair_identity = repair_identity
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
         self._thread: threading.Thread | None = None
@@ -202,6 +205,8 @@ class LogWriter:
             if sequence := max(sequence, self.replica.confirmed_sequence):
                 self._preserve_commits(self.replica, sequence)
             raise
+        if self._repair_identity is not None:
+            self._repair_identity()
 
     def _take_group(self) -> CommitGroup | None:
         """Return None if the writer has ended, or its files are due for verification."""

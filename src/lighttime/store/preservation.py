@@ -60,4 +60,4 @@ def _install_open_files(replica: Replica, report_progress: Callable[[], None]) -
         layout.stage_ranges(staging, [file_range])
         report_progress()
     replica.verify_content()  # the copy of an overwritten log may be valid, but old
-    install_replica(staging, report_progress).close()
+    install_replica(staging, report_progress, can_retry=False).close()

@@ -1,5 +1,6 @@
 """One copy of a store on a disk: the node's own, or its mirror."""
 
+import errno
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
@@ -8,7 +9,14 @@ from typing import Final, NamedTuple
 
 from lighttime.store import layout, log_format
 from lighttime.store.errors import CorruptStoreError
-from lighttime.store.file_io import read_prefix, read_range, sync_file, verify_path, write_range
+from lighttime.store.file_io import (
+    raise_unless_read_error,
+    read_prefix,
+    read_range,
+    sync_file,
+    verify_path,
+    write_range,
+)
 from lighttime.store.history import History
 from lighttime.store.layout import ARCHIVE_NAME, LOG_NAMES, PAYLOAD_NAME, FileName, FileRange
 from lighttime.store.ledger_archive import encode_chunks, read_compressed_chunks
@@ -124,14 +132,18 @@ class Replica:
         """Raise CorruptStoreError if the open log or ledger was overwritten with older content.
 
         Call this after each `append_frame`, because only the last two frames are compared.
+        A range that the disk cannot read is skipped.
         """
         for file, (offset, expected) in (
             (self._log, self._previous_frame_header),
             (self._log, self._frame_header),
             (self._archive, self._archive_tail),
         ):
-            if read_range(file.fd, offset, len(expected)) != expected:
-                raise CorruptStoreError(f"{file.path} was overwritten while it was open")
+            try:
+                if os.pread(file.fd, len(expected), offset) != expected:
+                    raise CorruptStoreError(f"{file.path} was overwritten while it was open")
+            except OSError as error:
+                raise_unless_read_error(error)
 
     def replenish_reserve(self) -> None:
         """Try to allocate the space that commits use on a full disk, and set `has_reserve`."""
@@ -243,14 +255,23 @@ def create_replica(directory: Path, history: History) -> Replica:
 
 
 def install_replica(
-    staging: Path, report_progress: Callable[[], None] = ignore_progress
+    staging: Path, report_progress: Callable[[], None] = ignore_progress, *, can_retry: bool = True
 ) -> Replica:
     """Verify the copy in `staging`, then make it the current replica.
 
-    The pieces that are damaged in the copy are taken from the replica that it replaces.
+    The pieces that are damaged in the copy are taken from the replica that it replaces. If one is
+    unreadable there, it may be intact: with `can_retry`, raise OSError and keep that replica.
     """
     with closing(Replica(staging, report_progress)) as copy:
-        layout.stage_ranges(staging, read_stored_pieces(staging.parent, copy.find_damaged_pieces()))
+        for file_range in read_stored_pieces(staging.parent, copy.find_damaged_pieces()):
+            if can_retry and not file_range.data:
+                raise OSError(
+                    errno.EIO,
+                    f"cannot read {staging.parent / layout.CURRENT_NAME / PAYLOAD_NAME} at offset "
+                    f"{file_range.offset}, and the other replica's payload there is damaged; "
+                    "to continue without the payloads that only this file has, delete it",
+                )
+            layout.stage_ranges(staging, [file_range])
     return Replica(layout.install_files(staging), report_progress)
 
 

@@ -24,7 +24,13 @@ from lighttime.store import file_io, layout
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 from lighttime.store.extents import MIN_BACKING_SIZE
 from lighttime.store.history import History
-from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, verify_identity, write_identity
+from lighttime.store.identity import (
+    NO_EPOCH,
+    ReplicaIdentity,
+    repair_identity,
+    verify_identity,
+    write_identity,
+)
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame
 from lighttime.store.pieces import REMOVED
@@ -184,8 +190,14 @@ class _Session:
             is_idle = not self._connection.wait_until_readable(timeout)
             request = None if is_idle else receive_message(self._connection)
             fcntl.flock(self._owner_fd, fcntl.LOCK_EX)
-            if os.pread(self._owner_fd, _OWNER.size, 0) != self._owner:
-                return
+            try:
+                if os.pread(self._owner_fd, _OWNER.size, 0) != self._owner:
+                    return
+            except OSError as error:
+                if request is not None:  # it must not be handled by a fenced session
+                    raise
+                file_io.raise_unless_read_error(error)
+                continue
             if request is not None:
                 self._handle_request(request)
             elif self._replica is not None:
@@ -206,6 +218,8 @@ class _Session:
         file_io.verify_path(self._owner_fd, self._owner_path)
         replica.verify_files()
         self._verify_payload_mtime(replica)
+        if self._identity.epoch != NO_EPOCH:
+            repair_identity(self._directory, self._identity)
 
     def _verify_payload_mtime(self, replica: Replica) -> None:
         if os.fstat(replica.payload_fd).st_mtime_ns != self._payload_mtime:
