@@ -12,7 +12,8 @@
   The rule is the node's own, so it also holds under a live launcher, for a short log and for another release's log.
 - **Rejected:** Asking the other hosts when a daemon starts. One of them can write its record after the answer, and a
   supervisor restarts nodes without asking.
-- **Not covered:** A disk that is restored from a backup made during the fast-forward lacks the file. This was not tested.
+- **Not covered:** A disk that is restored from a backup made during the fast-forward lacks the file;
+  see [that bug](restored-host-skips-fast-forward.md).
 - **Cost:** Two directory syncs per node and fast-forward. Such a damaged log needs `resume` even if no host has the record;
   a `resume` that itself starts that node fails, and the next one succeeds.
 - **Test:** `test_incomplete_frame_log_between_two_service_records_loses_no_bundle`.

@@ -69,7 +69,6 @@ def run(testbed, customize_python):
     return UnmirroredRun(testbed, permission_path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restored-host-skips-fast-forward.md")
 @pytest.mark.parametrize("has_launcher", [False, True])
 @pytest.mark.parametrize("is_only_loss", [False, True])
 def test_restored_host_fails_the_run_until_its_disk_returns(

@@ -1,16 +1,17 @@
 """All hosts of one epoch of a run, operated in parallel."""
 
 import subprocess
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Self, TypeVar
 
-from lighttime.cluster.errors import DiskFullTimeoutError
+from lighttime.cluster.errors import DiskFullTimeoutError, RolledBackHostError
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.local.host_state import NodeStatus, compute_initial_elapsed_time
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest, RunError
+from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_RUNNING
@@ -147,6 +148,17 @@ class Deployment:
         outdated = current.keys() - {index for index in origins if origins[index] <= max_origin}
         if speed is None or not outdated:
             return
+        if not all(current[i].has_served for i in outdated if self.layout.get_nodes(i)) and (
+            origins or is_recorded or any(status.has_served for status in current.values())
+        ):
+            try:
+                self.check_rollback(
+                    self.layout, current, has_clock=bool(origins), is_recorded=is_recorded
+                )
+            except RolledBackHostError:
+                raise
+            except (OSError, RunError):  # the next call repeats the check
+                return
         source = current[min(origins, key=origins.__getitem__)] if origins else HostStatus()
         nodes = merge_node_statuses(self.layout, statuses)
         if source.elapsed_time is None and (
@@ -162,6 +174,47 @@ class Deployment:
                 host.set_elapsed_time(self.layout.epoch, source.get_elapsed_time() or initial_time)
 
         self.notify_hosts(set_elapsed_time)
+
+    def check_rollback(
+        self, layout: Layout, indexes: Container[int], *, has_clock: bool, is_recorded: bool
+    ) -> None:
+        """Raise `RolledBackHostError` if a host in `indexes` has a disk from before the clock.
+
+        The clock of `layout` starts only after every host with nodes has recorded the epoch.
+        `has_clock` says that a host had that clock; `is_recorded` is as in `synchronize_pace`.
+        """
+        if layout.speed is None or layout.mirror_hosts or not layout.hosts:
+            return
+        if not layout.has_identities:  # releases up to 0.3.0 started the clock without a record
+            return
+
+        def read_inventories() -> list[HostInventory]:
+            inventories = self.map_hosts(
+                lambda index, host: host.get_inventory() if index in indexes else HostInventory()
+            )
+            return [item for item in inventories if item.epoch == layout.epoch]
+
+        # In a later epoch, a confirmed frame may be that of an earlier clock.
+        if not (
+            has_clock
+            or (is_recorded and not layout.lacks_replicas)
+            or (layout.epoch == 0 and any(i.confirmed_epoch == 0 for i in read_inventories()))
+        ):
+            return
+        # These are read after the proof, so that a concurrent start of the clock cannot be missed.
+        names = {
+            item.name
+            for item in read_inventories()
+            if max(item.served_epoch, item.confirmed_epoch) < layout.epoch
+        }
+        if errors := [
+            f"the store of {layout.describe_node(node)} is out of date and it has no mirror: the "
+            f"host's directory is from before the clock of epoch {layout.epoch} started, so the "
+            "custody records and ledger rows since then are missing"
+            for node, host in enumerate(layout.node_hosts)
+            if layout.get_host_name(host) in names
+        ]:
+            raise RolledBackHostError("\n".join(errors))
 
     def _record_service(self, statuses: dict[int, HostStatus]) -> bool:
         """Return whether every host with a replica has recorded that this epoch may serve."""

@@ -241,6 +241,9 @@ def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deploy
         has_served = manifest.has_started or layout.has_stores
         is_deployed = (run_directory / ENDPOINTS_FILE_NAME).exists()
         record = LaunchRecord(is_deployed, has_served, has_reached_all_hosts=record.has_served)
+    deployment.check_rollback(
+        layout, range(len(deployment.hosts)), has_clock=False, is_recorded=record.has_served
+    )
     inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
     # A refusal at this point leaves the nodes running.
     next_layout = plan_epoch(layout, hosts, inventories, record)

@@ -11,6 +11,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.cluster.errors import RolledBackHostError
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
 from lighttime.cluster.local.host_state import HostState
@@ -208,5 +209,9 @@ class RunRegistry:
                 _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
                 host.kill_nodes(layout.epoch)
                 return True
-            deployment.synchronize_pace(statuses)
+            try:
+                deployment.synchronize_pace(statuses)
+            except RolledBackHostError as error:
+                host.state.record_failure(str(error))
+                return True
         return layout.speed is None or statuses[assignment.host].elapsed_time is not None
