@@ -237,6 +237,10 @@ def test_distant_congested_network_drains(seed):
     assert check_seed(seed, is_distant=True).failures == []
 
 
+def test_eviction_avoids_an_early_link_for_which_no_bundle_waits():
+    assert check_seed(1_301_266, is_distant=True).failures == []
+
+
 def test_progress_check_detects_a_sender_that_stops():
     run_config = make_run_config(
         both_ways("a", "b", 100, 5 * DAY_S, 1e6, 600), [make_flow("a", "b")]

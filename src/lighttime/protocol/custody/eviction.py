@@ -379,7 +379,10 @@ class Evictor(Timer):
     def _list_targets(
         self, grantee: EvictionPeer | None, ranges: list[BundleRange], shortage: Claim
     ) -> list[EvictionPeer]:
-        """Return the peers to evict to. One whose links end early is the last resort."""
+        """Return the peers to evict to.
+
+        One whose links end early is the last resort, if bundles need those links in any case.
+        """
         if not self._can_free_storage(ranges):
             return []
         targets = [peer for peer in self.peers if self._can_evict_to(peer, grantee)]
@@ -387,7 +390,12 @@ class Evictor(Timer):
             self._list_evictable(peer, ranges, shortage) for peer in targets
         ):
             return targets
-        return [peer for peer in self.peers if peer.can_answer(peer.find_duplicate_check_time())]
+        return [
+            peer
+            for peer in self.peers
+            if peer in targets
+            or (self._waiting.get(peer) and peer.can_answer(peer.find_duplicate_check_time()))
+        ]
 
     def _can_free_storage(self, ranges: list[BundleRange]) -> bool:
         """Return whether the grant's next bundle fits beside the `ranges` that it cannot evict."""
