@@ -383,9 +383,21 @@ def stop_mirror_host(cluster, release):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/rebuilt-run-delivered-again.md")
-def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster):
-    cluster.testbed.run_command("resume", "run", *stop_mirror_host(cluster, "0.3.0"))
+@pytest.mark.parametrize("release", RELEASES)
+def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, release):
+    cluster.testbed.run_command("resume", "run", *stop_mirror_host(cluster, release))
     assert not (cluster.run_directory / "acknowledged/unknown").exists()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_closed_mirrors_prove_a_collection(cluster, tmp_path, release):
+    options = stop_mirror_host(cluster, release)
+    cluster.testbed.run_command("resume", "run", *options)
+    shutil.rmtree(cluster.run_directory)
+    next(tmp_path.glob("b/runs/*/control/collector.json")).unlink()
+    cluster.replace_disk("a", tmp_path / "backup")
+    cluster.testbed.run_command("resume", "run", *options)
+    assert (cluster.run_directory / "acknowledged/unknown").exists()
 
 
 @pytest.mark.parametrize("release", RELEASES)

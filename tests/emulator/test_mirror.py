@@ -13,7 +13,7 @@ import pytest
 from lighttime.emulator.mirror import client, protocol
 from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
-from lighttime.store.errors import DiskFullError, FencedError, StoreError
+from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
 from lighttime.store.layout import FileRange
 from lighttime.store.ledger_archive import read_ledger_chunks
 from lighttime.store.log_format import Frame
@@ -202,6 +202,22 @@ def test_store_that_is_damaged_while_open_is_whole_after_close(host, tmp_path, n
     assert b"".join(read_ledger_chunks(directory)) == workload.rows
     with closing(DiskStore(directory)) as store:
         workload.verify_recovery(store)
+
+
+def test_commit_that_a_deleted_store_refuses_leaves_it_whole(host, tmp_path):
+    directory = tmp_path / "store"
+    workload = create_damaged_store(lambda: host.create_store(directory), directory, "none")
+    store = host.create_store(directory)
+    workload.verify_recovery(store)
+    workload.commit_record(store)
+    shutil.rmtree(directory)
+    with pytest.raises(CorruptStoreError):
+        store.commit(b"", b"", snapshot=False, wait=True)
+    with suppress(CorruptStoreError):
+        store.close()
+    with closing(DiskStore(directory)) as store:
+        assert list(filter(None, store.recover().records)) == list(filter(None, workload.records))
+    assert b"".join(read_ledger_chunks(directory)) == workload.rows
 
 
 def test_regenerated_bytes_inside_a_mirrored_range_reach_the_mirror(host, tmp_path):
