@@ -194,6 +194,10 @@ def test_days_that_the_plan_does_not_number_are_refused(tmp_path, plan, title, d
         f"{PLAN_TITLES},time zone offset (h)\n{DATED_ROW},-8",
         f"{PLAN_TITLES},Local UTC offset (h)\n{DATED_ROW},-8",
         f"{PLAN_TITLES},zone offset\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},UTC offset (Mountain)\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},UTC offset (GPS receiver)\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},Taiwan UTC offset\n{DATED_ROW},-8",
+        f"{PLAN_TITLES},Scott UTC offset\n{DATED_ROW},-8",
     ],
 )
 def test_other_time_zone_is_refused(tmp_path, text):
@@ -298,6 +302,9 @@ def test_clear_meridiem_is_accepted(tmp_path, interval):
         ("2030-01-01T08:00Z,2030-01-02T08:00Z", "station time zone", "America/Los_Angeles"),
         ("2030-01-01 2:00 PM -08:00,2030-01-02 14:00 -08:00", "note", "x"),
         ("2030-01-01 08:00,2030-01-02 08:00", "TAI-UTC offset (s)", "37"),
+        ("2030-01-01 08:00,2030-01-02 08:00", "TT-UTC offset", "37"),
+        ("2030-01-01 08:00,2030-01-02 08:00", "SCLK to UTC offset (s)", "37"),
+        ("2030-01-01 08:00,2030-01-02 08:00", "Doppler Hertz offset", "37"),
     ],
 )
 def test_clear_times_are_accepted_beside_offsets_and_zones(tmp_path, interval, title, cell):

@@ -26,7 +26,10 @@ _DAY_TITLE: Final = re.compile(
 )
 _DAY_CELL: Final = re.compile(r"(?i)\d|^(mo|tu|we|th|fr|sa|su)")
 _DATE_CELL: Final = re.compile(rf"(?i)\d{{1,4}}([-/. ])(\d\d?|{MONTH})\1\d{{2,4}}|\d\d?[- ]{MONTH}")
-_OFFSET_TITLE: Final = re.compile(r"(?i)(?!.*(tai|ut1|gps|tdb)).*(utc|gmt|tz|zone)[\W_]*offset")
+_OFFSET_TITLE: Final = re.compile(  # the offset between another time scale and UTC is no zone
+    r"(?i)(?!.*(?<![a-z])(tai|ut1|gps|tdb|tt|sclk)[\W_]*(to|minus)?[\W_]*utc)"
+    r".*(utc|gmt|(?<!her)tz|zone)[\W_]*offset"
+)
 _REGION_CELL: Final = re.compile(
     r"(Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/\S+"
 )
