@@ -1,5 +1,7 @@
 """A host without mirrors whose disk is restored from a backup made before the clock started."""
 
+import errno
+import os
 import shutil
 
 import pytest
@@ -17,7 +19,7 @@ ROLLBACK_ERROR = "the store of node b on "
 class UnmirroredRun:
     """Node b has accepted a bundle since its host's directory was copied to `backup`."""
 
-    def __init__(self, testbed, permission_path):
+    def __init__(self, testbed, permission_path, epoch=0):
         self.testbed, self.directory = testbed, testbed.directory / "run"
         contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
         scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
@@ -28,7 +30,14 @@ class UnmirroredRun:
         options = "--hosts", hosts_path, "--speed", 100, "--fast-forward", "1000 s"
         self.launcher = testbed.start_command("run", "scenario", "--out", "run", *options)
         wait_for_status(self.directory, "running")
+        if epoch:  # a disk that is replaced before the clock starts loses nothing
+            self.launcher.kill()
+            self.erase_host("x")
+            self.launcher = testbed.start_command("resume", "run")
+            wait_until(lambda: read_manifest(self.directory).layout.epoch, "epoch 1 has begun")
+            wait_for_status(self.directory, "running")
         layout = read_manifest(self.directory).layout
+        assert layout.epoch == epoch
         assert len(set(layout.node_hosts)) == 3
         self.relay = self.daemons[layout.get_host_name(layout.node_hosts[1])]
         self.relay.cut_power()
@@ -47,6 +56,11 @@ class UnmirroredRun:
         for name in names:
             self.daemons[name].cut_power()
 
+    def erase_host(self, name):
+        self.cut_power([name])
+        shutil.rmtree(self.daemons[name].directory)
+        self.start_daemons([name])
+
     def swap_relay_directory(self):
         backup, temporary = (self.testbed.directory / name for name in ("backup", "temporary"))
         self.relay.directory.rename(temporary)
@@ -62,15 +76,20 @@ class UnmirroredRun:
 
 
 @pytest.fixture
-def run(testbed, customize_python):
+def run(request, testbed, customize_python):
+    epoch = getattr(request, "param", 0)
     permission_path = testbed.directory / "start-clock"
-    customize_python(DELAYED_CLOCK.format(path=str(permission_path)))
+    source = DELAYED_CLOCK.replace("layout.epoch", f"layout.epoch > {epoch}")
+    customize_python(source.format(path=str(permission_path)))
     testbed.expected_exception = "^FencedError"
-    return UnmirroredRun(testbed, permission_path)
+    return UnmirroredRun(testbed, permission_path, epoch)
 
 
-@pytest.mark.parametrize("has_launcher", [False, True])
-@pytest.mark.parametrize("is_only_loss", [False, True])
+@pytest.mark.parametrize(
+    ("run", "has_launcher", "is_only_loss"),
+    [(0, False, False), (0, False, True), (0, True, False), (0, True, True), (1, False, False)],
+    indirect=["run"],
+)
 def test_restored_host_fails_the_run_until_its_disk_returns(
     testbed, run, has_launcher, is_only_loss
 ):
@@ -106,3 +125,41 @@ def test_deleted_service_record_is_no_rollback(run):
     host.state.served_path.unlink()
     run.start_daemons(list(run.daemons))
     assert run.count_held_bundles() == 52
+
+
+def test_existing_service_record_is_synced_before_it_is_acknowledged(run, monkeypatch):
+    """The writer of the record may have failed between its rename and its directory sync."""
+    (host,) = find_local_hosts(run.relay.directory)
+
+    def fail_directory_sync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), host.state.control_directory.stat()):
+            raise OSError(errno.EIO, "injected")
+
+    assert host.state.read_served_epoch() == 0
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_directory_sync)
+        with pytest.raises(OSError, match="injected"):
+            host.record_service(0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-after-failed-resume.md"
+)
+def test_host_restored_after_a_failed_resume_fails_the_run(testbed, run):
+    testbed.expected_exception = "^FencedError|is empty and it has no mirror"
+    name = run.relay.directory.name
+    run.launcher.kill()
+    run.erase_host(name)
+    testbed.run_command("resume", "run", expected_status=1)
+    run.cut_power([name])
+    run.swap_relay_directory()
+    run.start_daemons([name])
+    launcher = testbed.start_command("resume", "run")
+    wait_until(
+        lambda: (
+            launcher.process.poll() is not None or read_manifest(run.directory).served_epoch > 1
+        ),
+        "resume has failed, or the clock of epoch 2 has started",
+    )
+    assert launcher.process.poll() == 1, "the run continues from the backup"
+    assert ROLLBACK_ERROR in launcher.wait_for_exit(1)

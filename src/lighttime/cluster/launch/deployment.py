@@ -194,11 +194,14 @@ class Deployment:
             )
             return [item for item in inventories if item.epoch == layout.epoch]
 
-        # In a later epoch, a confirmed frame may be that of an earlier clock.
+        # With `has_stores`, a confirmed frame may be that of an earlier epoch's clock.
         if not (
             has_clock
             or (is_recorded and not layout.lacks_replicas)
-            or (layout.epoch == 0 and any(i.confirmed_epoch == 0 for i in read_inventories()))
+            or (
+                not layout.has_stores
+                and any(i.confirmed_epoch == layout.epoch for i in read_inventories())
+            )
         ):
             return
         # These are read after the proof, so that a concurrent start of the clock cannot be missed.

@@ -218,6 +218,7 @@ class LocalHost:
             if not (assignment and assignment.layout.epoch == epoch and state.active_path.exists()):
                 raise RunError(f"{state.directory.resolve()} is not active in epoch {epoch}")
             if state.read_served_epoch() == epoch:
+                sync_path(state.control_directory)  # its writer may have failed after the rename
                 return
             statuses = state.read_statuses(assignment.get_nodes())
             if any(self._get_live_phase(status) < min_phase for status in statuses):
