@@ -30,9 +30,11 @@ def format_gmat(unit, start, stop):
 
 @pytest.fixture
 def load_report(tmp_path):
-    def load(text, delay=None):
+    def load(text, delay=None, time_reference=()):
         (tmp_path / "report.txt").write_text(text)
-        return load_plan_file(tmp_path / "report.txt", PlanOptions(rate=8, delay=delay))[0]
+        return load_plan_file(
+            tmp_path / "report.txt", PlanOptions(rate=8, delay=delay, time_reference=time_reference)
+        )[0]
 
     return load
 
@@ -70,7 +72,7 @@ def test_time_since_the_epoch_is_plan_time(load_report, values):
 
 
 def test_mean_range_gives_the_delay(load_report):
-    contacts = load_report(format_gmat("UTCGregorian", START, STOP))
+    contacts = load_report(format_gmat("UTCGregorian", START, STOP), time_reference=("b",))
     assert (contacts.delay.tolist(), contacts.warnings) == ([2 * SECOND] * 2, [])
 
 

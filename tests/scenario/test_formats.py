@@ -34,7 +34,7 @@ EQUIVALENT_PLANS = {
     "1\t2\t0:01:00\t10 min\t32 kB/s\t4m\n",
     "plan.ionrc": "1 1 ''\ns\na contact +60 +600 1 2 32000\r\na range +0 +9999 1 2 240\n"
     "a contact +0 +9 1 1 5\na contact -1 0 2 2 0\nm horizon +0\n",
-    "host.rc": "## begin ionadmin\n@ +30\n@ +30\na contact +0 +540 1 2 1\na range +0 +1 1 2 240\n"
+    "host.rc": "## begin ionadmin\n@ +30\n@ +30\na contact +0 +540 1 2 1\na range +0 +540 1 2 240\n"
     "c contact +0 1 2 32000\na contact +0 +5 2 1 1\nd contact * 2 1\n## end ionadmin\n"
     "## begin bpadmin\na scheme ipn 'ipnfw' 'ipnadminep'\n## end bpadmin\n",
     "ion.txt": "a contact +60 +600 1 2 32000 1.0\na range +60 +600 1 2 240\n",
@@ -199,13 +199,14 @@ def test_ion_range_that_overlaps_an_earlier_one_is_ignored(load_text, later_rang
 
 def test_ion_values_are_read_as_ion_reads_them_and_programs_are_not_run(load_text, tmp_path):
     text = (
-        f"r 'touch {tmp_path}/executed'\n@ 2030/01/01-00:00:00\na range +0 +99 1 2 1.9\n"
+        f"r 'touch {tmp_path}/executed'\n@ 2030/01/01-00:00:00\na range +0 +99.9 1 2 1\n"
         "a contact +010 2030/01/01-00:01:00 1 2 1\n"
     )
     contacts, _ = load_text("a.ionrc", text)
     assert list_rows(contacts) == [("1", "2", 8, 60, 8, 1)]
     assert contacts.epoch == parse_timestamp("2030-001")
     assert "a.ionrc:3: read as ION does" in contacts.warnings[0]
+    assert "(2 lines in all)" in contacts.warnings[0]
     assert not (tmp_path / "executed").exists()
 
 

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from lighttime.cli.options import DelayOption, FormatOption, RateOption
+from lighttime.cli.options import DelayOption, FormatOption, RateOption, TimeReferenceOption
 from lighttime.plan.errors import InputError
 
 
@@ -18,6 +18,7 @@ def convert_command(
     plan_format: FormatOption = None,
     rate: RateOption = None,
     delay: DelayOption = None,
+    time_reference: TimeReferenceOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Convert a contact plan, and list what the target format loses."""
@@ -26,7 +27,7 @@ def convert_command(
     from lighttime.scenario.formats.reader import get_format_name
     from lighttime.scenario.writer import write_files
 
-    options = parse_plan_options(plan_format, rate, delay)
+    options = parse_plan_options(plan_format, rate, delay, time_reference or ())
     format_name = target or get_format_name(output)
     if format_name is None:
         raise InputError(f"{output}: use the extension .csv, .ionrc, .json or .ccp, or pass --to")
@@ -37,6 +38,9 @@ def convert_command(
     if format_name == "ion" and output.suffix.lower() == ".rc":
         text = f"## begin ionadmin\n{text}## end ionadmin\n"
     write_files(output.parent, {output.name: text}, overwrite=force)
-    typer.echo(f"Wrote {output}. The {format_name} format loses{':' if losses else ' nothing.'}")
+    summary = f"The {format_name} format loses{':' if losses else ' nothing.'}"
+    if contacts.warnings and not losses:
+        summary = "It has the plan as it was read; the warnings say what that changed or omitted."
+    typer.echo(f"Wrote {output}. {summary}")
     for loss in losses:
         typer.echo(f"  - {loss}")

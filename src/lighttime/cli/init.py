@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from lighttime.cli.options import DelayOption, FormatOption, RateOption
+from lighttime.cli.options import DelayOption, FormatOption, RateOption, TimeReferenceOption
 from lighttime.plan.errors import InputError
 
 
@@ -20,6 +20,7 @@ def init_command(
     plan_format: FormatOption = None,
     rate: RateOption = None,
     delay: DelayOption = None,
+    time_reference: TimeReferenceOption = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
 ) -> None:
     """Write a commented scenario around a contact plan."""
@@ -28,7 +29,7 @@ def init_command(
     from lighttime.scenario.template import format_initial_scenario
     from lighttime.scenario.writer import write_files
 
-    options = parse_plan_options(plan_format, rate, delay)
+    options = parse_plan_options(plan_format, rate, delay, time_reference or ())
     path = output if output.suffix.lower() == ".toml" else output / SCENARIO_FILE_NAME
     with contextlib.suppress(FileNotFoundError):
         path.stat()  # raises OSError for a loop of symbolic links

@@ -32,6 +32,10 @@ FormatOption = Annotated[
 RateOption = Annotated[
     str | None, typer.Option(help="The rate of contacts that state none, such as 2Mbit/s.")
 ]
+TimeReferenceOption = Annotated[
+    list[str] | None,
+    typer.Option(help="The nodes at which the plan's times hold, such as 'DSS-*'; repeatable."),
+]
 DelayOption = Annotated[
     str | None, typer.Option(help="The one-way delay of contacts that state none, such as 5ms.")
 ]

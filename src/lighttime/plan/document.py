@@ -4,6 +4,7 @@ A struct field annotated with `Meta(extra={"unit": ...})` is read as a quantity 
 """
 
 import difflib
+import re
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cache
@@ -65,7 +66,7 @@ def read_text(path: Path) -> str:
     if path.suffix.lower() in (".xlsx", ".xls", ".ods"):
         raise InputError(f"{path}: workbooks are not supported; save the sheet as UTF-8 CSV")
     try:
-        return path.read_text(encoding="utf-8-sig")
+        text = path.read_text(encoding="utf-8-sig")
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
@@ -73,6 +74,12 @@ def read_text(path: Path) -> str:
         raise InputError(f"{path}:{line}: not UTF-8 text; save the file as UTF-8") from error
     except ValueError as error:
         raise InputError(f"{str(path)!r}: {error}") from error
+    if re.match(r"\s*<[?!\w]", text) and text.rstrip().endswith(">"):
+        raise InputError(
+            f"{path}:1: XML files, such as CCSDS simple schedules, are not supported; "
+            "export the rows as UTF-8 CSV"
+        )
+    return text
 
 
 def describe_unknown_name(kind: str, name: str, known_names: Iterable[str]) -> str:
@@ -177,6 +184,8 @@ class Document:
                     for name, table in value.items()
                 }
             case msgspec.inspect.LiteralType(values=choices) if value not in choices:
+                if isinstance(value, str) and value.strip().lower() in choices:
+                    return value.strip().lower()
                 raise InputError(f"expected one of {', '.join(map(str, choices))}, got {value!r}")
         quantity = schema.unit.parse(str(value)) if schema.unit and value is not None else value
         try:

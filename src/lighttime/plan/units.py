@@ -33,7 +33,19 @@ _PREFIXES: Final = {
 _TERM: Final = re.compile(
     r"\s*((?:\d++(?:_\d++)*+(?:\.\d*+)?+|\.\d++)(?:[eE][+-]?\d\d?)?+)\s*+([A-Za-z\u00b5\u03bc/]*+)\s*+"
 )
-_CLOCK_DURATION: Final = re.compile(r"(?:T\+)?(\d{1,5}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)")
+_NUMBER: Final = r"\d{1,12}(?:[.,]\d+)?"
+# The group names are keys of `DURATION_UNITS`.
+_DURATION_FORMATS: Final = (
+    re.compile(
+        r"(?:T\+)?(?:(?P<d>\d{1,5})(?:[T:]| ?(?:d|days?),? +)(?=(?:[01]?\d|2[0-3]):))?"
+        r"(?P<h>\d{1,5}):(?P<min>[0-5]\d):(?P<s>[0-5]\d(?:[.,]\d+)?)"
+    ),
+    re.compile(  # ISO 8601; years and months have no fixed length
+        rf"P(?=.)(?:0+Y)?(?:0+M)?(?:(?P<w>{_NUMBER})W)?(?:(?P<d>{_NUMBER})D)?"
+        rf"(?:T(?=.)(?:(?P<h>{_NUMBER})H)?(?:(?P<min>{_NUMBER})M)?(?:(?P<s>{_NUMBER})S)?)?",
+        re.IGNORECASE,
+    ),
+)
 _SIZE_UNIT: Final = re.compile(r"((?:[kmgt]i?)?)(?:bytes?|(?-i:B))", re.IGNORECASE)
 _RATE_UNIT: Final = re.compile(
     r"((?:[kmgt]i?)?)(?:(bytes?/s|(?-i:B/s))(?:ec)?|(?:bits?|(?-i:b))(?:/s|/sec|ps)|bit)",
@@ -60,11 +72,16 @@ def _round_quantity(value: Decimal, text: str) -> int:
 
 
 def parse_duration(text: str) -> int:
-    """Parse "90 s", "1.5h", "1h30m", "1:30:00" or "T+1:30:00". A bare number is seconds."""
-    if clock := _CLOCK_DURATION.fullmatch(text):
-        seconds = Decimal(clock[3].replace(",", "."))
-        return int(clock[1]) * HOUR + int(clock[2]) * MINUTE + round(seconds * SECOND)
+    """Parse "90 s", "1h30m", "1:30:00", "T+1:30:00", "1 days 02:00:00", "001T02:00:00" or "PT2H".
+
+    A bare number is seconds.
+    """
     total = Decimal(0)
+    for pattern in _DURATION_FORMATS:
+        if match := pattern.fullmatch(text):
+            for unit, amount in match.groupdict("0").items():
+                total += Decimal(amount.replace(",", ".")) * DURATION_UNITS[unit]
+            return _round_quantity(total, text)
     position = 0
     while match := _TERM.match(text, position):
         scale = (

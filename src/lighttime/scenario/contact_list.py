@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lighttime.plan.model import ContactTable, FloatArray, Flow, IntArray, Node, Plan
+from lighttime.scenario.formats.reference_statements import ReferenceStatement
 from lighttime.scenario.intervals import select_rows
 
 DEFAULT_LINK_TYPE: Final = "default"
@@ -53,6 +54,13 @@ class ContactList:
     warnings: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # the rows that they name are omitted
     acquisition_time: IntArray | None = None  # `UNSTATED` for an empty cell
+    reference_statements: list[ReferenceStatement] = field(default_factory=list)
+    has_two_way_passes: bool = False  # whether one interval gives both directions' times
+    time_reference: NDArray[np.bool_] | None = None  # the nodes at which the file's times hold
+    last_receive_time: int | None = None  # the latest end that the file gives as a receive time
+    # The source, destination and link type of the rows that their status excludes.
+    skipped_links: list[tuple[str, str, str]] = field(default_factory=list)
+    losses: list[str] = field(default_factory=list)  # what its source has and no plan file holds
 
     @cached_property
     def link_order(self) -> tuple[IntArray, IntArray]:

@@ -22,6 +22,7 @@ from lighttime.scenario.formats.options import NO_OPTIONS, PlanOptions
 from lighttime.scenario.formats.reader import read_contacts
 from lighttime.scenario.formats.times import format_timestamp
 from lighttime.scenario.loader import derive_nodes, load_scenario
+from lighttime.scenario.time_reference import convert_to_transmit_times, match_reference_nodes
 
 _LOSSY_FORMATTERS: Final = {"ion": format_ion, "hdtn": format_hdtn, "ccp": format_ccp}
 
@@ -31,7 +32,15 @@ def load_plan_file(path: Path, options: PlanOptions = NO_OPTIONS) -> tuple[Conta
     contacts = read_contacts(path, options)
     problems = check_not_empty(contacts)
     nodes = derive_nodes(contacts, problems)
-    contacts = remove_invalid_contacts(resolve_node_labels(contacts, nodes))
+    contacts = resolve_node_labels(contacts, nodes)
+    if nodes:
+        try:
+            patterns = options.time_reference
+            reference = match_reference_nodes(patterns, nodes) if patterns else None
+        except InputError as error:
+            raise InputError(*problems, f"{path}: --time-reference: {error}") from error
+        contacts = convert_to_transmit_times(contacts, nodes, reference, may_move_epoch=True)
+    contacts = remove_invalid_contacts(contacts)
     raise_problems(problems + contacts.problems)
     return contacts, nodes
 
@@ -43,13 +52,16 @@ def load_planned_contacts(
     if not path.is_dir() and path.suffix.lower() != ".toml":
         return load_plan_file(path, options)
     if options != NO_OPTIONS:
-        raise InputError(f"{path}: a scenario takes `format`, `rate` and `delay` under [files]")
+        raise InputError(
+            f"{path}: a scenario takes `format`, `rate`, `delay` and `time_reference` under [files]"
+        )
     scenario = load_scenario(path)
     plan = scenario.plan
     epoch = plan.start_unix_time if plan.has_epoch else None
     usable = mark_acquired(plan.contacts, plan.get_scheduled_plan().contacts)
     contacts = list_table_contacts(plan, usable)
-    return replace(contacts, epoch=epoch, warnings=scenario.warnings), plan.nodes
+    losses = ["all of the scenario except its planned contacts, which are in transmit times"]
+    return replace(contacts, epoch=epoch, warnings=scenario.warnings, losses=losses), plan.nodes
 
 
 def format_plan(
@@ -70,4 +82,8 @@ def format_plan(
         raise InputError(describe_unknown_name("format", format_name, ["csv", *_LOSSY_FORMATTERS]))
     if contacts.epoch is not None and format_name != "ion":
         losses.append(f"dates: times are seconds since {format_timestamp(contacts.epoch)}")
-    return text, losses
+    if contacts.last_receive_time is not None:
+        losses.append(
+            "the time reference: all times are transmit times, so use none with this file"
+        )
+    return text, contacts.losses + losses

@@ -22,7 +22,7 @@ from lighttime.plan.units import describe_size, format_duration
 from lighttime.scenario.formats.csv_table import CsvTable
 from lighttime.scenario.formats.submission_times import parse_submission_times
 from lighttime.scenario.formats.times import MAX_PLAN_TIME, describe_plan_time, format_timestamp
-from lighttime.scenario.nodes import NodeResolver
+from lighttime.scenario.nodes import MAX_SERVICE, NodeResolver
 from lighttime.scenario.traffic import derive_name_stem
 
 ValueT = TypeVar("ValueT")
@@ -152,18 +152,19 @@ def _group_rows(
 ) -> list[tuple[Flow, IntArray]]:
     """Return each flow of the valid `rows` of `table`, with the line of each of its submissions."""
     resolver = NodeResolver(plan.nodes)
+    find_endpoint = partial(resolver.find_endpoint, max_service=MAX_SERVICE)
     nodes, node_indexes = list[int](), np.zeros_like(rows.times)
     if "node" in table.cells:
         nodes, node_indexes = _parse_labels(table, "node", resolver.find_node)
     classes, class_indexes = _parse_labels(table, "flow", partial(unicodedata.normalize, "NFC"))
-    sources, source_indexes = _parse_labels(table, "source", resolver.find_endpoint)
-    destinations, destination_indexes = _parse_labels(table, "destination", resolver.find_endpoint)
+    sources, source_indexes = _parse_labels(table, "source", find_endpoint)
+    destinations, destination_indexes = _parse_labels(table, "destination", find_endpoint)
     priorities, priority_indexes = _parse_labels(table, "priority", _parse_priority)
     report_tos, report_to_indexes, green_sizes = sources, source_indexes, np.zeros_like(rows.times)
     if "node" in table.cells:
         green_sizes = _parse_green_sizes(table, rows.sizes)
     if "report_to" in table.header.columns:
-        report_tos, report_to_indexes = _parse_labels(table, "report_to", resolver.find_endpoint)
+        report_tos, report_to_indexes = _parse_labels(table, "report_to", find_endpoint)
     if "part_of" in table.header.columns and rows.lifetimes is not None:
         shared_columns = [class_indexes, destination_indexes, rows.times, rows.lifetimes]
         rows = structs.replace(rows, part_groups=_parse_part_groups(table, shared_columns))

@@ -14,7 +14,7 @@ from lighttime.plan.constants import DAY, DTN_EPOCH, MILLISECOND, NEVER
 from lighttime.plan.document import Document, KeyPath, StructT, raise_problems, read_text
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.plan.model import ContactTable, IntArray, Node, Plan
-from lighttime.plan.overrides import matches_pattern
+from lighttime.plan.overrides import WILDCARD, matches_pattern
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import apply_settings_table, load_settings
 from lighttime.plan.toml_file import read_toml
@@ -31,7 +31,6 @@ from lighttime.scenario.contact_checks import (
 )
 from lighttime.scenario.contact_list import (
     ContactList,
-    build_actual_table,
     build_contact_list,
 )
 from lighttime.scenario.faults import build_faults
@@ -43,16 +42,29 @@ from lighttime.scenario.formats.submission_file import read_backlog_table, read_
 from lighttime.scenario.later_start import shift_scenario
 from lighttime.scenario.listed_flows import build_backlog_flows, build_listed_flows
 from lighttime.scenario.model import ErrorModel, Scenario
-from lighttime.scenario.nodes import NodeResolver, build_nodes, parse_node_number
+from lighttime.scenario.nodes import (
+    NodeResolver,
+    build_nodes,
+    format_node_number,
+    parse_node_number,
+)
+from lighttime.scenario.partial_files import (
+    apply_coverage,
+    describe_partial_updates,
+)
 from lighttime.scenario.pass_losses import list_loss_warnings
 from lighttime.scenario.revisions import (
     PlanUpdate,
     build_revised_plan,
-    describe_absent_additions,
     merge_revisions,
 )
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.schema import Entry
+from lighttime.scenario.time_reference import (
+    NodeMask,
+    convert_to_transmit_times,
+    match_reference_nodes,
+)
 from lighttime.scenario.traffic import build_flows, build_policies
 from lighttime.scenario.usable_time import reduce_to_usable_time
 
@@ -67,7 +79,7 @@ def derive_nodes(contacts: ContactList, problems: list[str]) -> list[Node]:
     entries: dict[int | str, Entry[schema.NodeTable]] = {}
     for label, row in find_first_rows(contacts).items():
         number = parse_node_number(label)
-        table = schema.NodeTable(str(number) if number and ":" in label else label)
+        table = schema.NodeTable(format_node_number(number) if number and ":" in label else label)
         entry = Entry(table, document, (row,), {})
         first_name = entries.setdefault(number or label.casefold(), entry).table.name
         if not number and first_name != label:
@@ -109,6 +121,7 @@ class _ScenarioLoader:
             raise InputError(*group_messages(self.problems))
         self.table = table
         self.first_day: int | None = None  # of the planned contacts
+        self.time_reference: NodeMask | None = None  # of files that state none
         self.epoch = self._parse_key("epoch", lambda value: times.parse_timestamp(str(value)))
 
     def _parse_key(self, key: str, parse: Callable[[Any], int]) -> int | None:
@@ -214,8 +227,20 @@ class _ScenarioLoader:
             None if self.epoch % DAY else times.convert_to_datetime(self.epoch).timetuple().tm_yday
         )
 
-    def _check_contacts(self, contacts: ContactList, nodes: list[Node] | None) -> ContactList:
-        """Index `contacts` by `nodes`, align them with the epoch and record their problems."""
+    def _read_time_reference(self, nodes: list[Node]) -> NodeMask | None:
+        value = self.table.files.time_reference
+        if value is None or value == []:
+            return None
+        try:
+            return match_reference_nodes(value if isinstance(value, list) else [value], nodes)
+        except InputError as error:
+            self.document.report_problem(("files", "time_reference"), f"time_reference: {error}")
+            return match_reference_nodes([WILDCARD], nodes)
+
+    def _check_contacts(
+        self, contacts: ContactList, nodes: list[Node] | None, *, sets_epoch: bool = False
+    ) -> ContactList:
+        """Return `contacts` indexed by `nodes` and in plan time, and record their problems."""
         if nodes is not None:
             contacts = resolve_node_labels(contacts, nodes)
         if contacts.first_day is not None:
@@ -228,6 +253,18 @@ class _ScenarioLoader:
                 )
             else:
                 contacts = times.shift_times(contacts, contacts.epoch - self.epoch)
+        if nodes:
+            contacts = convert_to_transmit_times(
+                contacts, nodes, self.time_reference, may_move_epoch=sets_epoch
+            )
+        is_inherited = self.time_reference is not None and not self.table.files.time_reference
+        if is_inherited and not contacts.reference_statements:
+            self.warnings.append(
+                f"{contacts.path}: the file states no time reference, so it takes that of the "
+                "planned contacts; to confirm that, set `time_reference` under [files]"
+            )
+        if sets_epoch:
+            self.epoch = contacts.epoch
         contacts = remove_invalid_contacts(contacts)
         self.problems += contacts.problems
         self.warnings += contacts.warnings
@@ -260,7 +297,8 @@ class _ScenarioLoader:
     ) -> int:
         end = self._parse_key("end", lambda value: parse_duration(str(self._replace_date(value))))
         if end is None:
-            end = times.find_last_end(contacts, *(update.contacts for update in updates))
+            lists = [contacts, *(update.contacts for update in updates)]
+            end = max(times.find_last_end(*lists), *(item.last_receive_time or 0 for item in lists))
             if (contacts.end == NEVER).any():  # permanent contacts can carry later traffic
                 end = max([end, *(entry.table.end or 0 for entry in flows)])
             if (contacts.end == NEVER).all():
@@ -327,7 +365,7 @@ class _ScenarioLoader:
         self, plan: Plan, entries: list[Entry[schema.FlowTable]]
     ) -> tuple[Plan, dict[str, str]]:
         """Return `plan` with its periodic and listed flows, and their locations by name."""
-        flows = build_flows(entries, plan)
+        flows = build_flows(entries, plan, self.warnings)
         plan = replace(plan, flows=[flow for flow, _ in flows])
         locations = {flow.name: entry.locate_key() for flow, entry in flows}
         if submissions := self._read_file(self.table.files.submissions, read_submission_table):
@@ -352,10 +390,9 @@ class _ScenarioLoader:
     def _build_actual(
         self, actual: ContactList, plan: Plan, revisions: list[PlanRevision]
     ) -> ContactTable:
-        table = build_actual_table(plan, actual)
+        table, warnings = apply_coverage(plan, revisions, actual, self.table.files.actual_coverage)
         self.warnings += describe_unplanned_contacts(actual, merge_revisions(plan, revisions))
-        for warning in describe_absent_additions(plan, revisions, table):
-            self.warnings.append(f"{actual.path}: {warning}")
+        self.warnings += [f"{actual.path}: {warning}" for warning in warnings]
         return table
 
     def load_files(self) -> Scenario:
@@ -368,12 +405,16 @@ class _ScenarioLoader:
         actual = (
             self._read_file(files.actual_contacts, lambda _: pending.result()) if pending else None
         )
+        sets_epoch = self.epoch is None
         if planned:
             self.epoch = self.epoch or planned.epoch
             self.first_day = self._find_first_day(planned)
             self.problems += check_not_empty(planned)
         nodes = self._read_nodes(planned or build_contact_list([]))
-        planned = planned and self._check_contacts(planned, nodes)
+        self.time_reference = self._read_time_reference(nodes) if nodes else None
+        planned = planned and self._check_contacts(planned, nodes, sets_epoch=sets_epoch)
+        if planned and self.time_reference is None:
+            self.time_reference = planned.time_reference
         actual = actual and self._check_contacts(actual, nodes or None)
         flow_entries = self._read_entries("flows", schema.FlowTable, files.traffic)
         policy_entries = self._read_entries("policies", schema.PolicyTable, files.policy)
@@ -392,6 +433,7 @@ class _ScenarioLoader:
             if entry.table.at >= end:
                 entry.report_problem("at", f"the plan has ended by then, at {format_duration(end)}")
         plan, revisions = build_revised_plan(nodes, planned, updates, end)
+        self.warnings += describe_partial_updates(plan, updates, revisions)
         if self.epoch is not None:
             plan = replace(
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True

@@ -12,6 +12,9 @@ from lighttime.plan.model import Endpoint, Node
 from lighttime.scenario.schema import MAX_IPN_NUMBER, Entry, NodeReference, NodeTable
 
 DEFAULT_SERVICE: Final = 1
+MAX_SERVICE: Final = (1 << 32) - 1
+MAX_CLIENT_SERVICE: Final = 999_999_999  # the mailboxes of external nodes have the higher ones
+_LOCAL_NODE: Final = (1 << 32) - 1  # "ipn:!" in RFC 9758
 MAX_NODE_COUNT: Final = 1 << STREAM_NODE_BITS
 # A name is used as a directory name and in "SOURCE->DESTINATION" keys.
 _NODE_NAME: Final = re.compile(r"\w([\w .()+-]{0,61}[\w)])?")
@@ -22,9 +25,9 @@ def _normalize_name(reference: NodeReference) -> str:
 
 
 def parse_node_number(reference: NodeReference) -> int | None:
-    """Return the node number in "7", "7.0", "ipn:7", "ipn:7.0" or "ALLOCATOR.7", or None."""
-    text = str(reference).strip().lower()
-    if match := re.fullmatch(r"ipn:([0-9.]+?)(?:\.[0-9]{1,9})?", text):
+    """Return the node number in "7", "7.0", "ALLOCATOR.7", "ipn:7" or an ipn URI, or None."""
+    text = str(reference).strip().lower().replace("ipn:!", f"ipn:{_LOCAL_NODE}")
+    if match := re.fullmatch(r"ipn:([0-9.]+?)(?:\.[0-9]+)?", text):
         text = match[1]
     else:  # a whole number that was saved as a float
         text = re.sub(r"^([0-9]+)\.0+$", r"\1", text)
@@ -34,6 +37,16 @@ def parse_node_number(reference: NodeReference) -> int | None:
         return None
     number = (int(match[1] or 0) << 32) + int(match[2])
     return number if 0 < number <= MAX_IPN_NUMBER else None
+
+
+def format_node_number(number: int) -> str:
+    """Return "NODE" or "ALLOCATOR.NODE". "7.0" would be read as node 7, so node 0 has no dot."""
+    allocator, node = divmod(number, 1 << 32)
+    return f"{allocator}.{node}" if allocator and node else str(number)
+
+
+def format_ipn_uri(number: int, service: int = 0) -> str:
+    return f"ipn:{format_node_number(number)}.{service}"
 
 
 def assign_node_numbers(references: list[NodeReference]) -> list[int]:
@@ -60,6 +73,12 @@ def build_nodes(entries: list[Entry[NodeTable]]) -> list[Node]:
             )
         if node_id is not None and parse_node_number(node_id) is None:
             entry.report_problem("id", f"{node_id!r} is not a node ID such as 'ipn:10.0'")
+        if number == _LOCAL_NODE:
+            entry.report_problem(
+                "id",
+                f"node number {number} is LocalNode (ipn:!), whose bundles must not leave a node "
+                "(RFC 9758); choose another number",
+            )
         if name in nodes:
             entry.report_problem("name", f"duplicate node name {name!r}")
         elif names_by_number.setdefault(number, name) != name:
@@ -89,14 +108,18 @@ class NodeResolver:
             raise InputError(f"unknown node {name!r}; no node has number {number}")
         return self._by_number[number]
 
-    def find_endpoint(self, reference: NodeReference) -> Endpoint:
-        """Resolve "ipn:NODE.SERVICE", "NAME:SERVICE" or a node, which means service 1."""
+    def find_endpoint(
+        self, reference: NodeReference, max_service: int = MAX_CLIENT_SERVICE
+    ) -> Endpoint:
+        """Resolve an ipn URI, "NAME:SERVICE" or a node, which means service 1."""
         text = str(reference).strip()
         separator = r"\." if text.lower().startswith("ipn:") else ":"
-        if match := re.fullmatch(rf"(.+){separator}([0-9]{{1,9}})", text):
+        if match := re.fullmatch(rf"(.+){separator}([0-9]{{1,20}})", text):
+            if int(match[2]) > max_service:
+                raise InputError(f"the service number of {text!r} exceeds {max_service:,}")
             return Endpoint(self.find_node(text if separator != ":" else match[1]), int(match[2]))
         return Endpoint(self.find_node(text), DEFAULT_SERVICE)
 
 
 def format_endpoint(nodes: list[Node], endpoint: Endpoint) -> str:
-    return f"ipn:{nodes[endpoint.node].number}.{endpoint.service}"
+    return format_ipn_uri(nodes[endpoint.node].number, endpoint.service)

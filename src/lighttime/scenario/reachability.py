@@ -117,8 +117,8 @@ class _SourceChecker:
         plan, nodes = self._plan, self._plan.nodes
         source, destination = flow.source.node, flow.destination.node
         count = flow.count_submissions(plan.end)
-        if not count:
-            return ["it submits nothing, because it does not start before it ends"]
+        if not count:  # the loader warns of those that neither `--duration` nor `start` empties
+            return []
         warnings = self._check_size(flow)
         last_departure = self._finder.list_last_departures(destination).item(source)
         routed_count = flow.count_submissions(min(plan.end, last_departure + 1))

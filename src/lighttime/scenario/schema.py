@@ -35,6 +35,8 @@ class FilesTable(msgspec.Struct):
     format: str | None = None
     rate: Rate | None = None
     delay: PlanTime | None = None
+    time_reference: list[NodeReference] | NodeReference | None = None
+    actual_coverage: Literal["complete", "listed_links"] | None = None
 
 
 CCSDS_FILES: Final = FilesTable(

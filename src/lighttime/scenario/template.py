@@ -16,6 +16,7 @@ from lighttime.scenario.contact_list import build_plan
 from lighttime.scenario.conversion import load_plan_file
 from lighttime.scenario.formats.options import PlanOptions
 from lighttime.scenario.formats.times import MAX_PLAN_TIME, find_last_end, format_timestamp
+from lighttime.scenario.nodes import format_ipn_uri
 from lighttime.solvers.arrivals import ArrivalFinder
 
 _SAMPLE_FLOW_COUNT: Final = 10
@@ -46,6 +47,7 @@ def format_initial_scenario(
         keep_trailing_newline=True,
     )
     environment.filters["toml"] = format_toml_value
+    environment.filters["ipn_uri"] = format_ipn_uri
     text = environment.get_template("scenario.toml.j2").render(
         name=plan_path.stem,
         epoch=contacts.epoch and format_timestamp(contacts.epoch),
@@ -55,6 +57,7 @@ def format_initial_scenario(
             "format": options.format,
             "rate": options.rate and format_rate(options.rate),
             "delay": options.delay is not None and format_duration(options.delay),
+            "time_reference": options.time_reference,
         },
         nodes=nodes,
         source=nodes[source].name,

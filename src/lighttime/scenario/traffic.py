@@ -10,9 +10,9 @@ from lighttime.plan.document import describe_unknown_name
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import Endpoint, Flow, Plan, Policy
 from lighttime.plan.submissions import MAX_FLOW_SUBMISSIONS, MAX_SUBMISSION_SIZE
-from lighttime.plan.units import describe_size
+from lighttime.plan.units import describe_size, format_duration
 from lighttime.scenario.formats.times import MAX_PLAN_TIME
-from lighttime.scenario.nodes import NodeResolver
+from lighttime.scenario.nodes import MAX_SERVICE, NodeResolver
 from lighttime.scenario.schema import Entry, FlowTable, PolicyTable
 
 
@@ -20,7 +20,7 @@ def _find_endpoints(entry: Entry[Any], resolver: NodeResolver, *keys: str) -> li
     endpoints = []
     for key in keys:
         try:
-            endpoints.append(resolver.find_endpoint(getattr(entry.table, key)))
+            endpoints.append(resolver.find_endpoint(getattr(entry.table, key), MAX_SERVICE))
         except InputError as error:
             entry.report_problem(key, str(error))
     return endpoints if len(endpoints) == len(keys) else None
@@ -53,7 +53,9 @@ def _derive_flow_name(description: str, used_names: set[str | None], counts: Cou
     return name
 
 
-def build_flows(entries: list[Entry[FlowTable]], plan: Plan) -> list[tuple[Flow, Entry[FlowTable]]]:
+def build_flows(
+    entries: list[Entry[FlowTable]], plan: Plan, warnings: list[str]
+) -> list[tuple[Flow, Entry[FlowTable]]]:
     """Return each valid flow, with a unique name, and the entry that declares it."""
     resolver = NodeResolver(plan.nodes)
     used_names = {entry.table.name for entry in entries}
@@ -94,6 +96,13 @@ def build_flows(entries: list[Entry[FlowTable]], plan: Plan) -> list[tuple[Flow,
         if flow.count_submissions(plan.end) > MAX_FLOW_SUBMISSIONS:
             entry.report_problem(
                 "interval", f"the flow exceeds {MAX_FLOW_SUBMISSIONS:,} submissions"
+            )
+        if table.start >= plan.end or table.start == table.end:
+            reason = "it ends when it starts"
+            if table.start >= plan.end:
+                reason = f"the plan ends at {format_duration(plan.end)}, before it starts"
+            warnings.append(
+                f"{entry.locate_key()}: flow {name!r}: it submits nothing, because {reason}"
             )
         flows[name] = (flow, entry)
     return list(flows.values())

@@ -32,7 +32,7 @@ from lighttime.scenario.formats.csv_plan import format_csv
 from lighttime.scenario.formats.times import format_decimal, format_timestamp
 from lighttime.scenario.later_start import restore_start
 from lighttime.scenario.model import Scenario
-from lighttime.scenario.nodes import format_endpoint
+from lighttime.scenario.nodes import format_endpoint, format_ipn_uri
 from lighttime.scenario.revisions import merge_revisions
 from lighttime.scenario.run_config import PlanRevision
 from lighttime.scenario.usable_time import restore_schedule
@@ -175,7 +175,7 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     nodes = [
         schema.NodeTable(
             node.name,
-            f"ipn:{node.number}.0",
+            format_ipn_uri(node.number),
             node.storage_bytes,
             node.name,
             node.transit,
@@ -206,6 +206,9 @@ def format_scenario(scenario: Scenario, header: str = "") -> dict[str, str]:
     comments = {}
     if scenario.actual and names.actual_contacts:
         tables[names.actual_contacts] = scenario.actual
+        has_idle_link = not np.diff(scenario.actual.offsets).all()
+        if has_idle_link or (plan.contacts.start >= scenario.actual.end.max(initial=0)).any():
+            names = msgspec.structs.replace(names, actual_coverage="complete")
         comments["error_model"] = (
             "The probabilities of silent damage per pass that produced actual_contacts.csv. "
             "The tuner draws fresh samples from them."

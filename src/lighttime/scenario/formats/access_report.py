@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from dataclasses import replace
 from typing import Final
 
 from lighttime.plan.constants import DAY, MILLISECOND, SECOND
@@ -11,6 +12,7 @@ from lighttime.scenario.formats import times
 from lighttime.scenario.formats.csv_header import parse_range
 from lighttime.scenario.formats.line_reader import LineReader, parse_number
 from lighttime.scenario.formats.options import PlanOptions
+from lighttime.scenario.formats.reference_statements import remove_reference_term
 
 _STK_CLASS: Final = (
     "(?:Satellite|Facility|Place|Target|Aircraft|Ship|GroundVehicle|LaunchVehicle|Planet)"
@@ -139,7 +141,7 @@ class _ReportParser:
             texts = list(filter(_TIMESTAMP.fullmatch, cells))
         if len(texts) < 2:
             raise InputError(_ROW_MESSAGE)
-        units = [self._columns.get(title, (0, ""))[1] for title in titles]
+        units = [remove_reference_term(self._columns.get(title, (0, ""))[1]) for title in titles]
         start, end = map(_parse_time, texts, units)
         if units[0].lower() in _UNIX_EPOCH_DAYS and "duration" in row:
             scale = times.TIME_UNITS.get(self._columns["duration"][1].lower(), SECOND)
@@ -177,4 +179,4 @@ def parse_access_report(path: str, text: str, options: PlanOptions) -> ContactLi
     for line_number, line in enumerate(text.split("\n"), 1):
         with reader.read_line(line_number):
             parser.parse_line(line.strip(' \t",;'))
-    return reader.build_list()
+    return replace(reader.build_list(), has_two_way_passes=True)

@@ -80,7 +80,8 @@ def _classify_rows(text: str, header: Header) -> pl.Expr:
     if not header.allows_comments or "#" not in text:
         return pl.lit(RowKind.DATA.value)
     first_cell = pl.col("0")
-    cells = [(pl.col(str(item.position)), item) for item in header.columns.values()]
+    columns = {key: item for key, item in header.columns.items() if item.kind != "status"}
+    cells = [(pl.col(str(item.position)), item) for item in columns.values()]
     filled = [cell != "" for cell, item in cells if item.position]
     numeric = [cell.str.contains(r"^\+?\d") for cell, item in cells if item.kind in QUANTITY_KINDS]
     is_complete = (pl.sum_horizontal(filled) >= 3) & pl.any_horizontal(False, *numeric)
@@ -92,9 +93,7 @@ def _classify_rows(text: str, header: Header) -> pl.Expr:
         .when(first_cell.str.contains(_SPREADSHEET_ERROR))
         .then(RowKind.DATA.value)
     )
-    if any(
-        item.position == 0 and key not in _TEXT_MEANINGS for key, item in header.columns.items()
-    ):
+    if any(item.position == 0 and key not in _TEXT_MEANINGS for key, item in columns.items()):
         return kinds.otherwise(RowKind.COMMENT.value)
     quoted_lines = pl.Series(text.split("\n")).str.contains(r'^\s*"#').arg_true() + 1
     is_numbered = first_cell.str.contains(r"^#\d+$") & first_cell.str.contains(r"^\d+$").any()

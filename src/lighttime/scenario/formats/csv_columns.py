@@ -1,4 +1,4 @@
-"""The columns of a CSV file that hold no field: those of units, and those that are ignored."""
+"""The columns of a CSV file that hold no field: units, statuses and ignored ones."""
 
 import re
 from dataclasses import replace
@@ -13,6 +13,8 @@ from lighttime.scenario.formats.csv_header import (
     find_meaning,
     get_scale,
 )
+from lighttime.scenario.formats.csv_status import StatusVocabulary, is_status_column
+from lighttime.scenario.formats.reference_statements import find_title_statements, is_reference_cell
 
 
 def _describe_titles(meanings: list[str], columns: dict[str, Column]) -> str:
@@ -65,12 +67,22 @@ def _find_unit_targets(
     return unitless or adjacent or sizes
 
 
-def assign_other_columns(path: str, text: str, header: Header, fields: dict[str, Field]) -> Header:
-    """Return `header` with its unit columns, and with the cells of the ignored columns."""
+def assign_other_columns(
+    path: str, text: str, header: Header, fields: dict[str, Field], statuses: StatusVocabulary
+) -> Header:
+    """Return `header` with its unit and status columns, and with the cells of the ignored ones."""
     columns, other_cells = dict(header.columns), {}
+    statements = list(header.reference_statements)
     for position, cells in read_other_cells(path, text, header).items():
+        title = header.titles[position]
+        if cells and is_status_column(title, cells, statuses):
+            columns[f"status{position}"] = Column(position, title, "status", "", None)
+            continue
+        if cells and all(map(is_reference_cell, cells)):
+            statements += find_title_statements(header.line, cells)
+            continue
         try:
-            targets = _find_unit_targets(position, header.titles[position], cells, columns, fields)
+            targets = _find_unit_targets(position, title, cells, columns, fields)
         except InputError as error:
             description = header.describe_column(position)
             raise InputError(f"{path}:{header.line}: {description} {error}") from error
@@ -82,4 +94,6 @@ def assign_other_columns(path: str, text: str, header: Header, fields: dict[str,
             columns[meaning] = column._replace(unit_position=position, scale=scale)
         if cells and not targets:
             other_cells[position] = cells
-    return replace(header, columns=columns, other_cells=other_cells)
+    return replace(
+        header, columns=columns, other_cells=other_cells, reference_statements=tuple(statements)
+    )

@@ -12,10 +12,17 @@ from typing import Final, Literal, NamedTuple
 from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.plan.units import get_rate_scale, parse_size
+from lighttime.scenario.formats.reference_statements import (
+    ReferenceStatement,
+    find_text_statements,
+    remove_reference_term,
+)
 from lighttime.scenario.formats.time_zones import ZoneStatement, find_zone_statement
 from lighttime.scenario.formats.times import LOCAL_FORMATS, TIME_UNITS, UTC_FORMATS
 
-Kind = Literal["label", "text", "date", "time", "duration", "rate", "size", "range", "probability"]
+Kind = Literal[
+    "label", "text", "status", "date", "time", "duration", "rate", "size", "range", "probability",
+]  # fmt: skip
 QUANTITY_KINDS: Final = ("time", "duration", "rate", "size", "range", "probability")
 
 _SPEED_OF_LIGHT_KM_PER_S: Final = 299_792.458
@@ -24,7 +31,7 @@ _RANGE_UNITS_KM: Final = {"km": 1.0, "au": 149_597_870.7}
 _UNSCALED_UNIT: Final = re.compile(rf"{UTC_FORMATS}|{LOCAL_FORMATS}|[kmg]?bps", re.IGNORECASE)
 # Formats that the cells show themselves. "mm/dd/yyyy" and "hh:mm" are not among them.
 _TIME_FORMAT: Final = re.compile(
-    r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ])?h+:mm:ss(\.[sf]+)?z?|yyyy[-/](ddd|doy|mm[-/]dd)",
+    r"(yyyy[-/](ddd|doy|mm[-/]dd)[-t ]|d+[t: ])?h+:mm:ss(\.[sf]+)?z?|yyyy[-/](ddd|doy|mm[-/]dd)",
     re.IGNORECASE,
 )
 _UNSUPPORTED_UNITS: Final = ("local", "tai", "tdb", "gps", "sol", "sols", "kb", "mb", "gb", "bits")
@@ -66,6 +73,7 @@ class Header:
     other_cells: dict[int, list[str]]  # distinct non-empty cells of every other column, by position
     allows_comments: bool = True
     zone_statement: ZoneStatement | None = None
+    reference_statements: tuple[ReferenceStatement, ...] = ()  # except those in the titles
 
     def describe_column(self, position: int) -> str:
         title = self.titles[position]
@@ -107,8 +115,9 @@ def get_scale(kind: Kind, unit: str) -> float | None:
 
 
 def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str, Column]]:
-    columns = []
-    for position, title in enumerate(titles):
+    columns, plain_meanings = [], set()
+    for position, full_title in enumerate(titles):
+        title = remove_reference_term(full_title)
         words = _WORD.findall(_TIME_FORMAT.sub("UTC", title))
         name = "".join(word for word in words[:-1] if word not in ("in", "UTC"))
         unit = words[-1] if words else ""
@@ -121,8 +130,15 @@ def _parse_titles(titles: list[str], fields: dict[str, Field]) -> list[tuple[str
         kind = fields[meaning].kind
         scale = get_scale(kind, unit)
         if scale or (kind != "range" and (not unit or _is_unscaled(kind, unit))):
-            columns.append((meaning, Column(position, title, kind, unit, scale)))
-    return columns
+            columns.append((meaning, Column(position, full_title, kind, unit, scale)))
+            if title == full_title:
+                plain_meanings.add(meaning)
+    # Beside `start (UTC)`, a column `start (ERT)` is additional information.
+    return [
+        (meaning, column)
+        for meaning, column in columns
+        if meaning not in plain_meanings or remove_reference_term(column.title) == column.title
+    ]
 
 
 def _is_unscaled(kind: Kind, unit: str) -> bool:
@@ -187,13 +203,21 @@ def _remove_comment(title: str, fields: dict[str, Field]) -> str:
 def _is_unit_row(cells: list[str]) -> bool:
     return any(cells) and all(
         _UNSCALED_UNIT.fullmatch(unit) or any(get_scale(kind, unit) for kind in QUANTITY_KINDS)
-        for unit in (cell.strip("()[]-") for cell in cells)
+        for unit in (remove_reference_term(cell).strip("()[]- ") for cell in cells)
     )
 
 
 def _append_unit(title: str, cell: str) -> str:
     unit = cell.strip("()[]-")
     return title if unit in ("", *_WORD.findall(title)[1:]) else f"{title} {cell}"
+
+
+def _list_remarks(title_rows: list[str], text: str) -> list[tuple[int, str]]:
+    """Return `title_rows` and the comments of the file `text`, with their line numbers."""
+    lines = list(enumerate(title_rows, 1))
+    if "\n#" in text:
+        lines += [item for item in enumerate(text.split("\n"), 1) if item[1].startswith("#")]
+    return lines
 
 
 def find_header(
@@ -216,5 +240,10 @@ def find_header(
                 titles = list(itertools.starmap(_append_unit, pairs))
                 last_line += line_count
             header = build_header(path, last_line, separator, titles, fields)
-            return replace(header, zone_statement=find_zone_statement(lines[:index], text))
+            remarks = _list_remarks(lines[:index], text)
+            return replace(
+                header,
+                zone_statement=find_zone_statement(remarks),
+                reference_statements=tuple(find_text_statements(remarks)),
+            )
     return None

@@ -22,6 +22,7 @@ from lighttime.scenario.formats.csv_header import (
     build_header,
     find_header,
 )
+from lighttime.scenario.formats.csv_status import CONTACT_STATUSES
 from lighttime.scenario.formats.csv_table import PROBABILITY_SCALE, CsvTable
 from lighttime.scenario.formats.csv_times import TimeParser
 from lighttime.scenario.formats.options import PlanOptions, describe_option
@@ -79,6 +80,7 @@ def _find_contact_header(path: str, text: str) -> Header:
         header = replace(
             build_header(path, header.line, header.separator, titles, _FIELDS),
             zone_statement=header.zone_statement,
+            reference_statements=header.reference_statements,
         )
     if (rate := header.columns["rate"]).unit == "BPS":
         header.columns["rate"] = rate._replace(scale=1)
@@ -140,7 +142,9 @@ def _parse_acquisition_times(table: CsvTable) -> IntArray:
 
 
 def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
-    header = assign_other_columns(path, text, _find_contact_header(path, text), _FIELDS)
+    header = assign_other_columns(
+        path, text, _find_contact_header(path, text), _FIELDS, CONTACT_STATUSES
+    )
     columns = header.columns
     has_range = "range" in columns and "delay" not in columns
     if not has_range:
@@ -153,7 +157,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     if options.delay is not None:
         defaults["delay"] = f"{options.delay} ns"
     warnings = _check_header(path, header, defaults)
-    table = CsvTable(path, text, header, defaults)
+    table = CsvTable(path, text, header, defaults, CONTACT_STATUSES)
     table.reject_empty_cells("source", "destination")
     labels, (source, destination) = table.encode_labels("source", "destination")
     link_types, (link_type,) = table.encode_labels("link_type")
@@ -176,6 +180,7 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
     warnings += [
         item for item in table.list_warnings() if item.removesuffix(" is ignored") not in explained
     ]
+    skipped_links = table.skipped_cells.select("source", "destination", "link_type").unique()
     contacts = ContactList(
         node_names if len(set(node_names)) == len(labels) else labels,
         link_types,
@@ -195,6 +200,11 @@ def parse_csv(path: str, text: str, options: PlanOptions) -> ContactList:
         first_day=parser.first_day,
         has_days_of_year="day_of_year" in columns and "date" not in columns,
         acquisition_time=_parse_acquisition_times(table) if "acquisition_time" in columns else None,
+        reference_statements=table.list_reference_statements("start", "end"),
+        skipped_links=[
+            (remove_stk_path(source), remove_stk_path(destination), link_type)
+            for source, destination, link_type in skipped_links.iter_rows()
+        ],
     )
     if problems := table.list_problems():
         contacts = replace(contacts.select_rows(table.is_valid), problems=problems)

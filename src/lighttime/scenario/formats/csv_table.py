@@ -16,6 +16,7 @@ from lighttime.plan.errors import MAX_SIMILAR_MESSAGES, InputError, describe_omi
 from lighttime.plan.model import FloatArray, IntArray
 from lighttime.plan.units import (
     describe_fractional_size,
+    format_count,
     parse_duration,
     parse_probability,
     parse_rate,
@@ -24,6 +25,16 @@ from lighttime.plan.units import (
 from lighttime.scenario.formats.csv_cells import OPEN_MEANINGS, RowKind, read_cells
 from lighttime.scenario.formats.csv_header import Header, Kind, get_scale, parse_range
 from lighttime.scenario.formats.csv_numbers import GROUP_SPACE, NumberFormat
+from lighttime.scenario.formats.csv_status import (
+    Status,
+    StatusVocabulary,
+    classify_cell,
+    find_cancellation,
+)
+from lighttime.scenario.formats.reference_statements import (
+    ReferenceStatement,
+    find_title_statements,
+)
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS
 
 PROBABILITY_SCALE: Final = 10**15  # probabilities are parsed as fixed-point integers
@@ -67,23 +78,57 @@ def _split_hours(cells: pl.Series) -> tuple[pl.Series, IntArray]:
     return cells.str.replace(_CLOCK_TIME, "${1}:00:00${4}"), remainders.to_numpy()
 
 
+def _describe_ignored_column(header: Header, position: int) -> str:
+    message = f"{header.describe_column(position)} is ignored"
+    if cell := find_cancellation(header.other_cells[position]):
+        message += f", so rows with {cell!r} count; a column 'status' can mark rows as cancelled"
+    return message
+
+
+def _describe_values(cells: pl.Series) -> str:
+    values = cells.unique(maintain_order=True)
+    return ", ".join(map(repr, values[:5])) + ", ..." * (len(values) > 5)
+
+
 class CsvTable:
     """The non-empty rows of a file and the problems found in them."""
 
-    def __init__(self, path: str, text: str, header: Header, defaults: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        path: str,
+        text: str,
+        header: Header,
+        defaults: Mapping[str, str],
+        statuses: StatusVocabulary,
+    ) -> None:
         """`defaults` gives, by meaning, the text of empty cells and of absent columns."""
         self.path = path
         self.header = header
         self._problems: list[tuple[int, str]] = []
         self._warnings = [
-            (header.line, f"{header.describe_column(position)} is ignored")
+            (header.line, _describe_ignored_column(header, position))
             for position in header.other_cells
         ]
         numeric = [key for key, column in header.columns.items() if column.kind in _CELL_PARSERS]
         # Only quoted cells, or another separator, allow a comma inside a number.
         is_localized = '"' in text or header.separator != ","
         self.cells = read_cells(path, text, header, defaults, () if is_localized else numeric)
+        self.skipped_cells = self.cells.clear()  # the rows that their status excludes
+        unknown_cells = {
+            meaning: self._apply_status(meaning, statuses)
+            for meaning, column in header.columns.items()
+            if column.kind == "status"
+        }
         self.is_valid = np.ones(len(self.cells), dtype=np.bool_)
+        for meaning, values in unknown_cells.items():
+            self.reject_cells(
+                meaning,
+                self.cells[meaning].is_in(values),
+                lambda cell: (
+                    f"unknown status {cell!r}; write 'scheduled' or 'cancelled', or rename the "
+                    "column to keep all rows"
+                ),
+            )
         message = "more cells than the header has columns; quote values that contain the separator"
         self.reject_rows(self.cells["has_excess"], lambda _: message)
         self.reject_rows(
@@ -95,6 +140,41 @@ class CsvTable:
         )
         if is_localized:
             self._normalize_numbers(numeric)
+
+    def _apply_status(self, meaning: str, vocabulary: StatusVocabulary) -> list[str]:
+        """Remove the rows that the column `meaning` excludes, and return its unknown values."""
+        title, cells = self.header.columns[meaning].title, self.cells[meaning]
+        values: dict[Status, list[str]] = {status: [] for status in Status}
+        for cell in cells.unique():
+            values[classify_cell(title, cell, vocabulary)].append(cell)
+        if any(values[Status.PRESENT]):
+            values[Status.ABSENT] += values[Status.OFFERED]
+        effects = {
+            Status.ABSENT: "skipped",
+            Status.UNCERTAIN: "kept; to omit a row, write 'cancelled'",
+        }
+        for status, effect in effects.items():
+            rows = self.cells.filter(cells.is_in(values[status]))
+            if len(rows):
+                message = (
+                    f"{format_count(len(rows), 'row')} of {len(cells):,} with "
+                    f"{_describe_values(rows[meaning])} under {title!r} "
+                    f"{'is' if len(rows) == 1 else 'are'} {effect}"
+                )
+                self._warnings.append((rows["line"][0], message))
+        if values[Status.ABSENT]:
+            is_skipped = cells.is_in(values[Status.ABSENT])
+            self.skipped_cells = pl.concat([self.skipped_cells, self.cells.filter(is_skipped)])
+            self.cells = self.cells.filter(~is_skipped)
+        return values[Status.UNKNOWN]
+
+    def list_reference_statements(self, *meanings: str) -> list[ReferenceStatement]:
+        """Return what the file says about where the times in the columns `meanings` hold."""
+        columns = self.header.columns
+        titles = [columns[key].title for key in (*meanings, "date") if key in columns]
+        if "time_zone" in columns:
+            titles += self.cells["time_zone"].unique(maintain_order=True).to_list()
+        return [*self.header.reference_statements, *find_title_statements(self.header.line, titles)]
 
     def list_problems(self) -> list[str]:
         return [f"{self.path}:{line}: {message}" for line, message in sorted(self._problems)]

@@ -12,6 +12,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import IntArray
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.csv_table import CsvTable, parse_offset
+from lighttime.scenario.formats.reference_statements import is_reference_cell
 from lighttime.scenario.formats.time_zones import MONTH, ZONE_NAME, ZoneStatement
 
 _TIME_OF_DAY: Final = r"^\d\d?:\d\d"
@@ -124,7 +125,9 @@ class TimeParser:
         table = self._table
         for meaning, column in table.header.columns.items():
             if meaning == "time_zone":
-                is_utc = table.cells[meaning].str.contains(_UTC_ZONE)
+                cells = table.cells[meaning]
+                is_utc = cells.str.contains(_UTC_ZONE)
+                is_utc |= cells.is_in(list(filter(is_reference_cell, cells.unique())))
             elif re.fullmatch(times.LOCAL_FORMATS, column.unit, re.IGNORECASE):
                 is_utc = table.cells[meaning].cast(pl.String).str.contains(times.UTC_OFFSET)
             else:

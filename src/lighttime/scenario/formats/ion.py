@@ -1,7 +1,7 @@
 """ION contact plans, and the dialects of dtnsim and pyCGR.
 
-ION's own files are `ionrc` files and the `ionadmin` sections of combined `.rc` files. Their values
-are read as `ionadmin` reads them. Commands that run programs are skipped.
+ION's own files are `ionrc` files and the `ionadmin` sections of combined `.rc` files. The values
+that `ionadmin` accepts are read as it reads them. Commands that run programs are skipped.
 """
 
 import bisect
@@ -20,8 +20,14 @@ from lighttime.plan.model import Node
 from lighttime.scenario.contact_list import Contact, ContactList
 from lighttime.scenario.formats import times
 from lighttime.scenario.formats.export import reduce_for_flight_software
-from lighttime.scenario.formats.line_reader import LineReader, parse_number, require_node_number
+from lighttime.scenario.formats.line_reader import (
+    OPEN_END,
+    LineReader,
+    parse_number,
+    require_node_number,
+)
 from lighttime.scenario.formats.options import PlanOptions, describe_option
+from lighttime.scenario.nodes import format_node_number
 
 # "generic" has only what ION and dtnsim share; its numbers are decimal.
 Dialect = Literal["ion", "dtnsim", "pycgr", "generic"]
@@ -29,6 +35,7 @@ Dialect = Literal["ion", "dtnsim", "pycgr", "generic"]
 # Commands that do not change the contact plan.
 _OTHER_COMMANDS: Final = frozenset("1smelw!rivhq?txb")
 _MAX_DATE: Final = (1 << 31) * SECOND  # 2038-01-19
+_MAX_INTEGER: Final = (1 << 32) - 1  # of a rate or range
 _SYNTAX: Final = {
     ("a", "contact"): "START END FROM TO BYTES_PER_SECOND [CONFIDENCE]",
     ("a", "range"): "START END FROM TO SECONDS",
@@ -58,6 +65,7 @@ class _IonReader(LineReader):
         self._has_ranges = False
         self.reference_dates: list[int] = []
         self._reference_time = 0
+        self._labels: dict[int, str] = {}  # by node number
         # Contacts and ranges by (kind, source, destination), sorted by start.
         self._entries: dict[tuple[str, int, int], list[Contact]] = defaultdict(list)
 
@@ -71,6 +79,25 @@ class _IonReader(LineReader):
         if ion_value != value:
             self.add_warning("read as ION does: a leading 0 means octal, and fractions are dropped")
         return ion_value
+
+    def _parse_integer(self, name: str, word: str, scale: int) -> int:
+        """Parse a rate or range. One that ION rejects is read as a decimal number."""
+        if self._dialect != "ion":
+            return parse_number(name, word, scale)
+        is_integer = re.fullmatch(r"\+?(0[0-7]*|[1-9][0-9]*)", word)
+        if is_integer and (value := self._parse_value(name, word, scale)) <= _MAX_INTEGER * scale:
+            return value
+        value = parse_number(name, word, scale)
+        self.add_warning(
+            f"ION 4.2 rejects this line, because its {name} is not an unsigned 32-bit integer, "
+            "and earlier versions truncate it; it is read as a decimal number"
+        )
+        return value
+
+    def _assign_label(self, number: int, word: str) -> str:
+        """Return the label of node `number`, which has an allocator if its first `word` does."""
+        label = format_node_number(number) if "." in word else str(number)
+        return self._labels.setdefault(number, label)
 
     def _parse_time(self, word: str) -> int:
         if word.startswith("+") or (self._dialect != "ion" and "/" not in word):
@@ -90,7 +117,7 @@ class _IonReader(LineReader):
             self.add_warning(f"confidence {advice}")
         elif self._dialect in ("dtnsim", "generic") and value not in (0, 1):
             self.add_warning(f"the failure percentage or confidence {advice}")
-        return self._parse_value("rate", rate, 8)
+        return self._parse_integer("rate", rate, 8)
 
     def run_command(self, words: list[str]) -> None:
         command = words[0][0]  # `ionadmin` looks at the first character only
@@ -125,14 +152,16 @@ class _IonReader(LineReader):
         if start == "0" and kind == "contact" and self._dialect == "ion":
             self.add_warning("a contact with start 0, unlike +0, is hypothetical and is skipped")
             return
+        if end == "-1" and kind == "range" and self._dialect == "ion":
+            self.add_warning("ION rejects a range with the end -1; it is read as permanent")
         pair = require_node_number(source), require_node_number(destination)
         entry = Contact(
-            str(pair[0]),
-            str(pair[1]),
+            self._assign_label(pair[0], source),
+            self._assign_label(pair[1], destination),
             self._parse_time(start),
-            self._parse_time(end),
+            OPEN_END if end == "-1" else self._parse_time(end),
             rate=self._parse_rate(*values) if kind == "contact" else 0,
-            delay=self._parse_value("range", values[0], SECOND) if kind == "range" else 0,
+            delay=self._parse_integer("range", values[0], SECOND) if kind == "range" else 0,
             line=self.line,
         )
         self._has_ranges |= kind == "range" and pair[0] != pair[1]
@@ -188,31 +217,63 @@ class _IonReader(LineReader):
         ranges = self._find_ranges(source, destination, start, start + 1)
         return any(item.start == start for item in ranges)
 
-    def _find_delay(self, source: int, destination: int, contact: Contact) -> int | None:
-        """Return the delay of `contact`, or None if it is to be skipped for lack of a range."""
+    def _list_contact_ranges(
+        self, source: int, destination: int, contact: Contact
+    ) -> list[Contact]:
+        """Return the disjoint parts of ranges that give the delays of `contact`, by start."""
+        ranges, time = [], contact.start
+        # A part that started any later would be taken for a date, or exceed the longest plan.
+        end = min(contact.end, times.MAX_PLAN_TIME + (time > times.MAX_PLAN_TIME) * time)
+        end = max(end, time + 1)
+        for own in [*self._find_ranges(source, destination, time, end), None]:
+            gap_end = own.start if own else end
+            if time < gap_end:
+                for reverse in self._find_ranges(destination, source, time, gap_end):
+                    if destination > source:
+                        self.add_warning(
+                            "the contact takes the range of the opposite direction; ION itself "
+                            "applies a range from the higher node number one way only"
+                        )
+                    start = max(time, reverse.start)
+                    ranges.append(reverse._replace(start=start, end=min(gap_end, reverse.end)))
+            if own:
+                ranges.append(own)
+                time = own.end
+        if ranges and ranges[0].start > contact.start:
+            self.add_warning("no range at the contact's start, so it takes the next one")
+        if ranges and ranges[0].end < end:
+            self._warn_of_range_end(ranges, end)
+        return ranges
+
+    def _warn_of_range_end(self, ranges: list[Contact], contact_end: int) -> None:
+        starts = [*(item.start for item in ranges[1:]), contact_end]
+        has_gap = any(item.end < start for item, start in zip(ranges, starts, strict=True))
+        effect = "its delay is kept while no range applies" if has_gap else "later ranges apply"
+        if self._dialect != "dtnsim":
+            effect += "; ION itself stops routing over the contact there, unless it is split"
+        elif not has_gap:
+            return
+        self.add_warning(f"a range ends during the contact, and {effect}")
+
+    def _add_contact_parts(self, source: int, destination: int, contact: Contact) -> None:
+        """Add `contact`, split where its delay changes."""
         if self._dialect == "pycgr":
-            return contact.delay
-        start = contact.start
-        if ranges := self._find_ranges(source, destination, start, start + 1):
-            return ranges[0].delay
-        if ranges := self._find_ranges(destination, source, start, start + 1):
-            if destination > source:
-                self.add_warning(
-                    "the contact takes the range of the opposite direction; ION itself applies "
-                    "a range from the higher node number one way only"
-                )
-            return ranges[0].delay
-        for pair in ((source, destination), (destination, source)):
-            if ranges := self._find_ranges(*pair, start, contact.end):
-                self.add_warning("no range at the contact's start, so it takes the next one")
-                return ranges[0].delay
-        if self._has_ranges and self._dialect != "dtnsim" and self.options.delay is None:
+            self.add_contact(contact)
+        elif ranges := self._list_contact_ranges(source, destination, contact):
+            part = contact._replace(delay=ranges[0].delay)
+            for item in ranges[1:]:
+                if item.delay != part.delay:
+                    self.add_contact(part._replace(end=item.start))
+                    part = part._replace(start=item.start, delay=item.delay)
+            self.add_contact(part)
+        elif self._has_ranges and self._dialect != "dtnsim" and self.options.delay is None:
             self.add_warning(
                 "as in ION, a contact with no range is skipped; add `a range`, or give "
                 + describe_option("delay")
             )
-            return None
-        return self.get_default_delay("the contact has no range")
+        else:
+            delay = self.get_default_delay("the contact has no range")
+            self.add_contact(contact._replace(delay=delay))
 
     def apply_ranges(self) -> None:
         for (kind, source, destination), entries in self._entries.items():
@@ -220,9 +281,8 @@ class _IonReader(LineReader):
                 with self.read_line(contact.line):
                     if contact.rate == 0:
                         self.add_warning("a contact with rate 0 carries nothing and is skipped")
-                        continue
-                    if (delay := self._find_delay(source, destination, contact)) is not None:
-                        self.add_contact(contact._replace(delay=delay))
+                    else:
+                        self._add_contact_parts(source, destination, contact)
 
 
 def detect_dialect(text: str) -> Dialect:
@@ -305,7 +365,7 @@ def format_ion(contacts: ContactList, nodes: list[Node]) -> tuple[str, list[str]
     """Return `ionrc` commands for `contacts`, which are indexed by `nodes`, and what they lose."""
     losses: list[str] = []
     contacts = reduce_for_flight_software(contacts, nodes, losses)
-    byte_rates = np.clip(contacts.rate // 8, 1, (1 << 32) - 1)
+    byte_rates = np.clip(contacts.rate // 8, 1, _MAX_INTEGER)
     if count := np.count_nonzero(byte_rates * 8 != contacts.rate):
         losses.append(f"{count} rates that are not a 32-bit number of whole bytes per second")
     lines = [

@@ -7,14 +7,18 @@ from dataclasses import replace
 from decimal import Decimal
 from functools import lru_cache
 from operator import attrgetter
+from typing import Final
 
-from lighttime.plan.constants import SECOND
+from lighttime.plan.constants import NEVER, SECOND
 from lighttime.plan.errors import InputError
 from lighttime.scenario.contact_list import Contact, ContactList, build_contact_list
 from lighttime.scenario.formats.options import PlanOptions, describe_option
 from lighttime.scenario.formats.times import MAX_UNIX_SECONDS, anchor_times
 from lighttime.scenario.nodes import parse_node_number
 from lighttime.scenario.schema import MAX_RATE
+
+# The end of a permanent contact until `build_list`: `NEVER` is lower than today's Unix times.
+OPEN_END: Final = MAX_UNIX_SECONDS * SECOND + 1
 
 
 def parse_number(name: str, value: object, scale: int = 1) -> int:
@@ -124,4 +128,5 @@ class LineReader:
                 for message, lines in self._warning_lines.items()
             ],
         )
+        contacts.end[contacts.end == OPEN_END] = NEVER
         return anchor_times(contacts)

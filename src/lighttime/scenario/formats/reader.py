@@ -1,7 +1,8 @@
 """Reading a contact plan in any supported format."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -16,6 +17,7 @@ from lighttime.scenario.formats.csv_plan import parse_csv
 from lighttime.scenario.formats.hdtn import parse_hdtn
 from lighttime.scenario.formats.ion import detect_dialect, parse_ion
 from lighttime.scenario.formats.options import PlanOptions
+from lighttime.scenario.formats.reference_statements import find_text_statements
 from lighttime.scenario.formats.simulator_json import parse_pons, parse_tvg
 
 FORMATS_BY_EXTENSION: Final = {
@@ -25,7 +27,8 @@ FORMATS_BY_EXTENSION: Final = {
     "json": "hdtn",
     "ccp": "ccp",
 }
-_PARSERS: Final[dict[str, Callable[[str, str, PlanOptions], ContactList]]] = {
+_Parser = Callable[[str, str, PlanOptions], ContactList]
+_PARSERS: Final[dict[str, _Parser]] = {
     "csv": parse_csv,
     "ion": partial(parse_ion, dialect="ion"),
     "dtnsim": partial(parse_ion, dialect="dtnsim"),
@@ -64,9 +67,7 @@ def _match_content(text: str, patterns: dict[str, str], default: str) -> str:
     )
 
 
-def read_contacts(path: Path, options: PlanOptions) -> ContactList:
-    """Read the plan at `path` in the format of `options`, of its extension or of its content."""
-    text = read_text(path).replace("\N{NO-BREAK SPACE}", " ")
+def _select_parser(path: Path, text: str, options: PlanOptions) -> _Parser:
     format_name = get_format_name(path)
     if options.format is not None:
         format_name = _check_format_name(options.format)
@@ -75,5 +76,18 @@ def read_contacts(path: Path, options: PlanOptions) -> ContactList:
     elif format_name is None:
         format_name = _match_content(text, _CONTENT_PATTERNS, "csv")
         if format_name == "ion":
-            return parse_ion(str(path), text, options, detect_dialect(text))
-    return _PARSERS[format_name](str(path), text, options)
+            return partial(parse_ion, dialect=detect_dialect(text))
+    return _PARSERS[format_name]
+
+
+def read_contacts(path: Path, options: PlanOptions) -> ContactList:
+    """Read the plan at `path` in the format of `options`, of its extension or of its content."""
+    text = read_text(path).replace("\N{NO-BREAK SPACE}", " ")
+    parse = _select_parser(path, text, options)
+    contacts = parse(str(path), text, options)
+    if parse is parse_csv:  # which separates its titles and comments from names in its cells
+        return contacts
+    lines: Iterable[tuple[int, str]] = enumerate(text.split("\n"), 1)
+    if parse is not parse_access_report:
+        lines = ((number, line.partition("#")[2]) for number, line in lines if "#" in line)
+    return replace(contacts, reference_statements=find_text_statements(lines))

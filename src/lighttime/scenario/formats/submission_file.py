@@ -14,7 +14,9 @@ from lighttime.plan.document import read_text
 from lighttime.plan.errors import InputError
 from lighttime.scenario.formats.csv_columns import assign_other_columns
 from lighttime.scenario.formats.csv_header import DATE_FIELDS, Field, find_header
+from lighttime.scenario.formats.csv_status import PRODUCT_STATUSES
 from lighttime.scenario.formats.csv_table import CsvTable
+from lighttime.scenario.nodes import DEFAULT_SERVICE
 
 SUBMISSION_TITLES: Final = ("time", "source", "destination", "size", "priority", "lifetime", "flow")
 _FIELDS: Final = {
@@ -77,6 +79,27 @@ def _convert_parquet(path: Path) -> tuple[str, list[int]]:
         raise InputError(f"{path}: cannot read the file as Parquet: {error}") from error
 
 
+def _check_time_reference(table: CsvTable) -> None:
+    """Report times that may hold at the other end. A row has no light time to convert them by."""
+    if "time" not in table.header.columns or not len(table.cells):
+        return
+    for statement in table.list_reference_statements("time"):
+        if statement.kind == "earth":
+            raise InputError(
+                f"{table.path}:{statement.line}: the file states {statement.text!r}, but a row's "
+                "time is when its source creates the data; subtract the light time from the "
+                "times of sources in space, and remove that text"
+            )
+    for statement in table.list_reference_statements("time", "deadline"):
+        if statement.kind not in ("spacecraft", "mention"):
+            continue
+        table.add_warning(
+            0,
+            f"the file mentions {statement.text!r}; times are read as those at each row's source, "
+            "and deadlines as those at its destination",
+        )
+
+
 def _read_table(
     path: Path,
     fields: dict[str, Field],
@@ -90,7 +113,7 @@ def _read_table(
     if header is None:
         raise InputError(f"{path}:1: no header row such as {','.join(titles)}")
     header = assign_other_columns(
-        str(path), text, replace(header, allows_comments=not is_parquet), fields
+        str(path), text, replace(header, allows_comments=not is_parquet), fields, PRODUCT_STATUSES
     )
     columns = header.columns
     if problems := [
@@ -109,7 +132,9 @@ def _read_table(
         if meaning not in columns
     ]:
         raise InputError(*problems)
-    return CsvTable(str(path), text, header, defaults)
+    table = CsvTable(str(path), text, header, defaults, PRODUCT_STATUSES)
+    _check_time_reference(table)
+    return table
 
 
 def read_submission_table(path: Path) -> CsvTable:
@@ -132,7 +157,7 @@ def read_backlog_table(path: Path) -> CsvTable:
     if columns.keys().isdisjoint(("time", "age")) and not columns.keys().isdisjoint(DATE_FIELDS):
         raise InputError(f"{location}: no time column with a known title and unit")
     source, node = (pl.col(meaning).cast(pl.String) for meaning in ("source", "node"))
-    node = node.str.replace(r"(?i)^(ipn:\d+)\.\d+$", "${1}")  # means the default service
+    node = node.str.replace(r"(?i)^(ipn:[\d.]+)\.\d+$", f"${{1}}.{DEFAULT_SERVICE}")
     table.cells = table.cells.with_columns(pl.when(source != "").then(source).otherwise(node))
     report_to = pl.col("report_to").cast(pl.String)
     table.cells = table.cells.with_columns(

@@ -3,14 +3,17 @@
 import re
 from typing import Final, NamedTuple
 
+from lighttime.scenario.formats.reference_statements import REFERENCE_TERM
 from lighttime.scenario.formats.times import TIME_UNITS, UTC_FORMATS
 
 # The abbreviations of zones and time scales, and UTC with an offset.
 _OFFSET: Final = r" ?[-+\u2212] ?0*[1-9]"
 ZONE_NAME: Final = (
-    rf"(?:(?:[A-Z]{{1,2}}[SDE]|[ECMPT])T|TAI|TDB|GPS|UT1|(?:UTC|GMT){_OFFSET}[\d:]*)(?!\w)"
+    rf"(?!SCET)(?:(?:[A-Z]{{1,2}}[SDE]|[ECMPT])T|TAI|TDB|GPS|UT1|(?:UTC|GMT){_OFFSET}[\d:]*)(?!\w)"
 )
-_UTC: Final = rf"(?:{UTC_FORMATS}|z|(?:coordinated )?universal|greenwich|0+)\b(?!{_OFFSET})"
+_UTC: Final = (
+    rf"(?:{UTC_FORMATS}|{REFERENCE_TERM}|z|(?:coordinated )?universal|greenwich|0+)\b(?!{_OFFSET})"
+)
 # A name before this is that of a spacecraft, as in "HST (UTC)".
 _UTC_SUFFIX: Final = rf"(?i: \(UTC\)(?!{_OFFSET})|(?:,|, all|,? in) UTC\W*$)"
 _UNIT: Final = rf"(?:{'|'.join(TIME_UNITS)}|h+:mm|yyyy|unix)\b"
@@ -26,7 +29,7 @@ _DECLARATION: Final = re.compile(
 _MENTION: Final = re.compile(
     rf"(?:\(|\bin ){ZONE_NAME}\)?|(?i:\blocal time\b)"
     rf"|(?i:\btimes(?: \w+){{0,2}}? in\b\W*+(?!{_UTC}|{_UNIT}|{MONTH}|\d)\w+)"
-    rf"|\b(?i:all times|times are)(?: are)? [A-Z]\w*\W*$"
+    rf"|\b(?i:all times|times are)(?: are)? (?!{REFERENCE_TERM})[A-Z]\w*\W*$"
 )
 _PLAIN_UTC: Final = re.compile(rf"(?i)\b(?:utc|gmt|zulu)\b(?!{_OFFSET})")
 
@@ -37,11 +40,8 @@ class ZoneStatement(NamedTuple):
     is_certain: bool  # otherwise it is void if the times themselves state UTC
 
 
-def find_zone_statement(title_rows: list[str], text: str) -> ZoneStatement | None:
-    """Return the most certain statement in `title_rows`, or in a comment of the file `text`."""
-    lines = list(enumerate(title_rows, 1))
-    if "\n#" in text:
-        lines += [item for item in enumerate(text.split("\n"), 1) if item[1].startswith("#")]
+def find_zone_statement(lines: list[tuple[int, str]]) -> ZoneStatement | None:
+    """Return the most certain statement in the numbered title rows and comments `lines`."""
     for number, line in lines:
         if match := _DECLARATION.search(line):
             return ZoneStatement(number, match[0], True)

@@ -18,6 +18,7 @@ from lighttime.plan.errors import InputError
 from lighttime.plan.model import Plan
 from lighttime.plan.units import DURATION_UNITS, format_duration, parse_duration
 from lighttime.scenario.contact_list import ContactList
+from lighttime.scenario.formats.reference_statements import remove_reference_term
 
 DEFAULT_PLAN_END: Final = 30 * DAY
 MAX_PLAN_TIME: Final = 3650 * DAY
@@ -46,6 +47,8 @@ _DATE_FORMATS: Final = {
     r"[a-z]{4,} \d\d? \d{4}": "%B %d %Y",
     r"\d{4} [a-z]{3} \d\d?": "%Y %b %d",
 }
+# As an instant, "063T02:10:00" is more likely a day of some year than 63 days into the plan.
+_DAY_WITHOUT_YEAR: Final = re.compile(r"(?!0+\D)\d{1,3}[T:]\d\d?:\d\d:\d\d([.,]\d+)?")
 NUMERIC_DATE: Final = re.compile(r"(\d\d?)[-/.](\d\d?)[-/.]\d{4}\b")
 
 
@@ -93,6 +96,8 @@ def _parse_date(text: str, day_first: bool | None) -> date:
 
 def is_timestamp(text: str) -> bool:
     """Return whether `text` is meant as a date, whether valid or not, rather than a duration."""
+    if _DAY_WITHOUT_YEAR.fullmatch(text):
+        return True
     if not re.search(r"\d[-/]\w|\b\d{4}:\d{3}|[.,\s]\d{4}([\s:]+\d|,|$)|^\d{4} \w+ ", text):
         return False
     try:
@@ -107,7 +112,14 @@ def parse_timestamp(text: str, day_first: bool | None = None) -> int:
 
     `day_first` gives the field order of dates such as 01/02/2030, which are otherwise refused.
     """
+    if _DAY_WITHOUT_YEAR.fullmatch(text):
+        raise InputError(
+            f"{text!r} could be a day of the year or a duration; add the year, as in "
+            "2030-031T12:00:00, or write a duration such as '31 d 12 h'"
+        )
     message = f"{text!r} is not a UTC time such as 2030-01-31T12:00:00Z or 2030-031T12:00:00"
+    if remove_reference_term(text) != text.strip():
+        message += "; state where the times hold in the column's title, as in 'start (ERT)'"
     match = _TIMESTAMP.fullmatch(text.strip()) if len(text) < 64 else None
     if not match:
         raise InputError(message)
@@ -169,6 +181,8 @@ def find_last_end(contacts: ContactList, *updates: ContactList) -> int:
 
 def shift_times(contacts: ContactList, shift: int) -> ContactList:
     end = np.where(contacts.end == NEVER, NEVER, contacts.end + shift)
+    if contacts.last_receive_time is not None:
+        contacts = replace(contacts, last_receive_time=contacts.last_receive_time + shift)
     return replace(contacts, start=contacts.start + shift, end=end)
 
 

@@ -1,0 +1,114 @@
+"""The planned contacts of which an `actual_contacts` file or a plan update says nothing."""
+
+from contextlib import suppress
+from operator import attrgetter
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lighttime.plan.errors import InputError
+from lighttime.plan.model import ContactTable, Plan
+from lighttime.plan.units import format_count
+from lighttime.scenario.contact_list import (
+    ContactList,
+    build_actual_table,
+    compute_link_keys,
+    reindex_contacts,
+)
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.intervals import overlay_contacts, select_rows
+from lighttime.scenario.nodes import NodeResolver
+from lighttime.scenario.revisions import PlanUpdate, describe_absent_additions
+from lighttime.scenario.run_config import PlanRevision
+
+LinkMask = NDArray[np.bool_]
+_MAX_LISTED_LINKS: Final = 8
+
+
+def _find_unlisted_links(plan: Plan, contacts: ContactList, candidates: LinkMask) -> LinkMask:
+    """Return the `candidates` among the links of `plan` that have no row in `contacts`.
+
+    A row lists its link even if it has no time inside the plan, or a status such as "failed".
+    """
+    is_unlisted = candidates.copy()
+    if not is_unlisted.any():
+        return is_unlisted
+    rows = reindex_contacts(contacts, contacts.node_names, plan.link_types)
+    keys = compute_link_keys(plan.link_source, plan.link_destination, plan.link_type)
+    is_unlisted &= ~np.isin(keys, compute_link_keys(rows.source, rows.destination, rows.link_type))
+    resolver = NodeResolver(plan.nodes)
+    for source, destination, link_type in contacts.skipped_links:
+        with suppress(InputError, ValueError):
+            link = *map(resolver.find_node, (source, destination)), plan.link_types.index(link_type)
+            is_unlisted &= keys != compute_link_keys(*map(np.array, link))
+    return is_unlisted
+
+
+def _describe_links(plan: Plan, links: LinkMask) -> str:
+    names = [
+        plan.format_hop(plan.link_source[link], plan.link_destination[link])
+        + f" ({plan.link_types[plan.link_type[link]]})" * (len(plan.link_types) > 1)
+        for link in np.flatnonzero(links)[:_MAX_LISTED_LINKS]
+    ]
+    names += ["..."] * (int(links.sum()) > _MAX_LISTED_LINKS)
+    return f"{format_count(int(links.sum()), 'planned link')} ({', '.join(names)})"
+
+
+def _describe_unlisted_links(plan: Plan, links: LinkMask) -> list[str]:
+    if not links.any():
+        return []
+    return [
+        f"the file has no row for {_describe_links(plan, links)}, so nothing moves there; under "
+        '[files], set `actual_coverage` to "listed_links" if such links follow the plan, or to '
+        '"complete" if they were down'
+    ]
+
+
+def describe_partial_updates(
+    plan: Plan, updates: list[PlanUpdate], revisions: list[PlanRevision]
+) -> list[str]:
+    """Return a warning for each update that omits links with contacts in the previous plan."""
+    warnings = []
+    for update, previous in zip(sorted(updates, key=attrgetter("time")), revisions, strict=False):
+        candidates = np.zeros(len(plan.link_source), np.bool_)
+        candidates[previous.contacts.link[previous.contacts.end > update.time]] = True
+        links = _find_unlisted_links(plan, update.contacts, candidates)
+        if links.any() and (update.contacts.end > update.time).any():
+            warnings.append(
+                f"{update.contacts.path}: an update is the whole revised plan, and this one has no "
+                f"row for {_describe_links(plan, links)}, so it cancels all contacts there"
+            )
+    return warnings
+
+
+def _describe_early_end(plan: Plan, table: ContactTable, links: LinkMask) -> list[str]:
+    """Return a warning if the plan has contacts of `links` after the last one of `table`."""
+    end = int(table.end.max(initial=0))
+    count = np.count_nonzero((plan.contacts.start >= end) & links[plan.contacts.link])
+    if not count:
+        return []
+    return [
+        f"the file ends at {describe_plan_time(plan, end)}, so nothing moves over "
+        f"{format_count(int(count), 'later planned contact')}; append those that are to happen, "
+        'or set `actual_coverage` to "complete" under [files]'
+    ]
+
+
+def apply_coverage(
+    plan: Plan, revisions: list[PlanRevision], actual: ContactList, coverage: str | None
+) -> tuple[ContactTable, list[str]]:
+    """Return the table of `actual` under `files.actual_coverage`, and warnings of what it lacks."""
+    table = build_actual_table(plan, actual)
+    idle_links = (np.diff(table.offsets) == 0) & (np.diff(plan.contacts.offsets) > 0)
+    unlisted_links = _find_unlisted_links(plan, actual, idle_links)
+    warnings = [] if coverage == "complete" else _describe_early_end(plan, table, ~unlisted_links)
+    if coverage == "listed_links":
+        rows = np.flatnonzero(unlisted_links[plan.contacts.link])
+        table = overlay_contacts(table, select_rows(plan.contacts, rows))
+    if additions := describe_absent_additions(plan, revisions, table):
+        warnings = additions  # which also cover the links that only updates have
+        unlisted_links &= np.diff(revisions[0].contacts.offsets) > 0
+    if coverage is None:
+        warnings += _describe_unlisted_links(plan, unlisted_links)
+    return table, warnings
