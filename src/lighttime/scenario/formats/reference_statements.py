@@ -4,11 +4,14 @@ import re
 from collections.abc import Iterable
 from typing import Final, Literal, NamedTuple
 
-_EARTH_TERM: Final = r"E[RT]T|(?i:(?:earth|ground)[- _](?:receiv|transmi|recept|receipt)[a-z]*+)"
+_EARTH_TERM: Final = (
+    r"E[RT]T|(?i:(?:earth|ground)[- _](?:receiv|transmi|recept|receipt)[a-z]*+"
+    r"|earth[- _]times?|received (?:at|on) earth)"
+)
 _SPACECRAFT_TERM: Final = r"SCET|(?i:spacecraft[- _]event)"
 # Earth-received time, Earth transmit time and spacecraft event time are all UTC.
 REFERENCE_TERM: Final = rf"(?:{_EARTH_TERM}|{_SPACECRAFT_TERM})(?![A-Za-z]|-?\d)"
-_TERM_IN_TEXT: Final = re.compile(rf"(?<![A-Za-z]){REFERENCE_TERM}")
+_TERM_IN_TEXT: Final = re.compile(rf"(?<![A-Za-z]){REFERENCE_TERM}", re.IGNORECASE)
 _TERM_IN_TITLE: Final = re.compile(
     rf"[-/]?(?:(?<![A-Za-z])(?i:{REFERENCE_TERM})|(?<=[a-z]){REFERENCE_TERM})(?i: time\b)?[-/]?"
 )
