@@ -12,6 +12,7 @@ from lighttime.scenario.acquisition import remove_acquisitions
 from lighttime.scenario.intervals import find_passes, remove_windows, select_rows
 from lighttime.scenario.model import ErrorModel, LinkFault
 from lighttime.scenario.run_config import Crash
+from lighttime.scenario.tracks import find_tracks
 
 
 def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
@@ -28,7 +29,7 @@ def _hash_to_uniform(seed: int, *keys: IntArray) -> FloatArray:
 def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactTable:
     """Return the planned contacts less the damage that `model` draws for `seed`.
 
-    Passes between the same two nodes that start together are damaged together.
+    The passes of a track share their draws.
     """
     if not (model.lost or model.late or model.cut_short or model.interrupted):
         return plan.contacts
@@ -36,8 +37,9 @@ def sample_actual_contacts(plan: Plan, model: ErrorModel, seed: int) -> ContactT
     passes = find_passes(plan.contacts)
     source, destination = plan.link_source[passes.link], plan.link_destination[passes.link]
     node_pair = np.minimum(source, destination) * len(plan.nodes) + np.maximum(source, destination)
+    track_start = passes.start[find_tracks(plan, passes)]
     kind_draw, length_draw, position_draw = (
-        _hash_to_uniform(seed, 3 * node_pair + stream, passes.start) for stream in range(3)
+        _hash_to_uniform(seed, 3 * node_pair + stream, track_start) for stream in range(3)
     )
     thresholds = np.cumsum([model.lost, model.late, model.cut_short, model.interrupted])
     kind = thresholds.searchsorted(kind_draw, "right")
