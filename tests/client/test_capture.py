@@ -180,7 +180,18 @@ def test_block_with_the_replication_flag_is_in_every_fragment(tmp_path):
         [block[0] for block in cbor2.loads(data)[1:] if block[2] & 1]
         for data in reassemble_bundles(tmp_path)
     ]
-    assert block_types == [[13, 193, 200]] * 3
+    assert block_types == [[205, 193, 200]] * 3
+
+
+def test_only_unfragmented_bundles_have_the_ccsds_custody_block(tmp_path):
+    flows = [make_flow("a", "b", size=3000), make_flow("a", "b", size=500, name="small")]
+    run_config = make_run_config(
+        both_ways("a", "b", 0, 900), flows, settings=["max_bundle_size=1 kB"]
+    )
+    capture_run(run_config, tmp_path, ["a->b"])
+    bundles = map(cbor2.loads, reassemble_bundles(tmp_path))
+    kinds = {(blocks[0][1] & BundleProcFlag.IS_FRAGMENT, blocks[1][0]) for blocks in bundles}
+    assert kinds == {(0, 13), (BundleProcFlag.IS_FRAGMENT, 205)}
 
 
 @pytest.mark.parametrize("epoch_ms", [0, (1 << 32) - 1000])

@@ -34,6 +34,7 @@ BLOCK_GREEN_GAPS: Final = 201
 BLOCK_STORAGE_STATUS: Final = 202
 BLOCK_REPORT_COUNT: Final = 203
 BLOCK_METADATA: Final = 204
+BLOCK_FRAGMENT_CUSTODY: Final = 205  # CCSDS 734.6 permits BLOCK_CUSTODY only in whole bundles
 BLOCK_SIGNAL_SCOPE: Final = 206
 _UNREPLICATED_BLOCKS: Final = (BLOCK_GREEN_GAPS, BLOCK_METADATA)  # only some fragments have them
 
@@ -212,8 +213,10 @@ class BundleEncoder:
         payload: bytes,
     ) -> bytes:
         """Encode one bundle under custody. An expiry report ignores `payload`."""
+        is_fragment = header.length < header.total_length
+        custody_type = BLOCK_FRAGMENT_CUSTODY if is_fragment else BLOCK_CUSTODY
         extensions = [
-            (BLOCK_CUSTODY, cbor2.dumps([custody_id, 1, self._make_endpoint(self._node, 0)])),
+            (custody_type, cbor2.dumps([custody_id, 1, self._make_endpoint(self._node, 0)])),
             (BLOCK_PRIORITY, cbor2.dumps([PRIORITY_FLAG_CUSTODY, header.priority, 0, 0])),
             (BLOCK_CUSTODY_DEPTH, cbor2.dumps(depth.to_bytes(3, "big"))),
         ]
@@ -221,7 +224,6 @@ class BundleEncoder:
             extensions.append((BLOCK_GREEN_GAPS, _encode_gaps(header, gaps)))
         if header.metadata:
             extensions.append((BLOCK_METADATA, header.metadata))
-        is_fragment = header.length < header.total_length
         flags = FLAG_FRAGMENT if is_fragment else FLAG_DO_NOT_FRAGMENT
         if header.subject is None:
             flags |= FLAG_REPORT_DELETION
