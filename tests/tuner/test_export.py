@@ -72,6 +72,7 @@ def test_ion_span_carries_the_settings_without_custody():
     commands = export_files(export_ion, *assignments)["node2/node2.rc"].splitlines()
     assert "a span 3 20 8 1400 50000 30 'udplso 127.0.0.1:11115' 17" in commands
     assert {"m ownqtime 3", "m maxseglossrate 0.99", "m span 3 maxretries 3"} <= set(commands)
+    assert "m maxrepairrounds 256" in commands
     assert "m screening n" in commands
     assert not re.search("custody|cbr", str(commands))
 

@@ -52,8 +52,10 @@ _MIN_WORKING_MEMORY: Final = 20_000_000
 # log is in the SDR working memory, and takes about 1 kB per segment.
 _SDR_BYTES_PER_SEGMENT: Final = 4000
 _MIN_SDR_WORKING_MEMORY: Final = 4_000_000
-# ION derives its limit on the repair rounds of a block from this value, and nothing else.
+# The largest values that ION accepts. Version 4.2.0 derives its limit on the repair rounds of a
+# block from the first, and skips the command for the second, which later versions require.
 _MAX_SEGMENT_LOSS_RATE: Final = 0.99
+_MAX_REPAIR_ROUND_COUNT: Final = 256
 MIN_RETRIES: Final = 3
 _MIN_SEGMENT_SIZE: Final = (
     600  # above the 560 B of a block that ION keeps in its heap, and a header
@@ -173,6 +175,7 @@ def _format_commands(
     factor = _count_priorities(model)
     ltp = [f"1 {max(1, factor * sum(span.export_sessions for span in node.spans))}"]
     ltp += [f"m ownqtime {own_queue_seconds}", f"m maxseglossrate {_MAX_SEGMENT_LOSS_RATE}"]
+    ltp.append(f"m maxrepairrounds {_MAX_REPAIR_ROUND_COUNT}")
     # If the range falls between adjacent contacts, ION ends the reception of the first after it
     # has started that of the second. Screening would then discard all segments of the second.
     ltp.append("m screening n")
