@@ -13,7 +13,7 @@ SOURCE_TESTS := tests/ltp tests/store $(patsubst %,tests/%.py,analysis/test_audi
 	protocol/test_range_queue report/test_causes solvers/test_quotas verification/test_call_graph \
 	verification/test_fault_simulation emulator/test_replaced_store)
 
-.PHONY: install install-dev demo test test-source test-lowest lint
+.PHONY: install install-dev demo test test-fast test-lowest lint
 
 install: $(VENV)/.installed
 
@@ -41,8 +41,10 @@ test: $(VENV)/.installed-dev install
 	$(PYTEST) $(addprefix --ignore=,$(SOURCE_TESTS))
 	$(FROM_SOURCE) $(PYTEST) $(SOURCE_TESTS)
 
-test-source: $(VENV)/.installed-dev
-	$(FROM_SOURCE) $(PYTEST)
+# Runs on the source tree, so an edit needs no new installation. `TESTS=tests` selects all tests.
+test-fast: TESTS := $(addprefix tests/,ledger ltp plan protocol scenario solvers store)
+test-fast: $(VENV)/.installed-dev
+	$(FROM_SOURCE) $(PYTEST) $(TESTS)
 
 # The main job, on the lowest version of each dependency that pyproject.toml permits.
 test-lowest: LOWEST := build/lowest

@@ -23,7 +23,6 @@ def run_shell(commands, directory):
 
 def test_readme_commands_deliver_every_byte(tmp_path):
     (commands,) = re.findall(r"```sh\n(lighttime [^`]*)```", (ROOT / "README.md").read_text())
-    (tmp_path / "examples").symlink_to(ROOT / "examples")
     run_shell(commands, tmp_path)
     assert read_summary(tmp_path / "runs" / "second").is_fully_delivered
 

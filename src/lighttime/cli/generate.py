@@ -10,10 +10,15 @@ from lighttime.plan.units import parse_duration
 
 def generate_command(
     name: Annotated[
-        str, typer.Argument(help="halcyon, stress, relay-overflow, timer-storm or short-contact.")
+        str,
+        typer.Argument(
+            help="relay, halcyon, stress, relay-overflow, timer-storm or short-contact."
+        ),
     ],
     output_directory: Annotated[Path, typer.Option("--out", help="Directory to write.")],
-    seed: Annotated[int, typer.Option(help="Seed of the schedule, traffic and damage.")] = 0,
+    seed: Annotated[
+        int | None, typer.Option(help="Seed of the schedule, traffic and damage (default 0).")
+    ] = None,
     nodes: Annotated[int | None, typer.Option(help="stress: node count (default 1000).")] = None,
     days: Annotated[
         float | None, typer.Option(help="halcyon, stress: days of traffic (default 7).")
@@ -26,7 +31,7 @@ def generate_command(
     ] = None,
     force: Annotated[bool, typer.Option("--force", help="Replace existing files.")] = False,
 ) -> None:
-    """Write a built-in scenario as CCSDS files plus a scenario.toml."""
+    """Write a built-in scenario as a scenario.toml and the files that it names."""
     from lighttime.scenario.description import describe_plan
     from lighttime.scenario.generators.registry import generate_files
     from lighttime.scenario.writer import write_files

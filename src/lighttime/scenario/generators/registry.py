@@ -2,6 +2,7 @@
 
 import importlib
 import inspect
+from pathlib import Path
 from typing import Final
 
 from lighttime.plan.constants import MINUTE
@@ -9,6 +10,7 @@ from lighttime.plan.document import describe_unknown_name, raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings_file import format_settings
 from lighttime.plan.units import format_duration
+from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.writer import format_scenario
 
@@ -21,6 +23,7 @@ _MODULES: Final = {
     "timer-storm": "failures",
     "short-contact": "failures",
 }
+_EXAMPLE_DIRECTORY: Final = Path(__file__).with_name("relay")  # copied, with its comments
 _OPTION_RANGES: Final = {
     "seed": (0, MAX_SEED),
     "nodes": (10, 10_000),
@@ -30,22 +33,41 @@ _OPTION_RANGES: Final = {
 }
 
 
+def _format_flag(option: str) -> str:
+    return f"--{option.replace('_', '-')}"
+
+
 def _format_option_value(option: str, value: float) -> str:
     if option == "light_time":
         return format_duration(int(value)).replace(" ", "")
     return str(value).removesuffix(".0")
 
 
+def _read_example(options: dict[str, float]) -> tuple[Scenario, dict[str, str]]:
+    raise_problems(
+        [
+            f"{_format_flag(option)} does not apply to {_EXAMPLE_DIRECTORY.name}"
+            for option in options
+        ]
+    )
+    files = {path.name: path.read_text("utf-8") for path in _EXAMPLE_DIRECTORY.iterdir()}
+    return load_scenario(_EXAMPLE_DIRECTORY), files
+
+
 def generate_files(name: str, options: dict[str, float]) -> tuple[Scenario, dict[str, str]]:
     """Run the generator `name`; return the scenario and the text of each file by file name."""
+    if name == _EXAMPLE_DIRECTORY.name:
+        return _read_example(options)
     if name not in _MODULES:
-        raise InputError(describe_unknown_name("scenario", name, _MODULES))
+        names = [_EXAMPLE_DIRECTORY.name, *_MODULES]
+        raise InputError(describe_unknown_name("scenario", name, names))
+    options = {"seed": 0} | options
     module = importlib.import_module(f"{__package__}.{_MODULES[name]}")
     generate = getattr(module, f"generate_{name.replace('-', '_')}")
     command = f"lighttime generate {name}"
     problems = []
     for option, value in options.items():
-        flag = f"--{option.replace('_', '-')}"
+        flag = _format_flag(option)
         command += f" {flag} {_format_option_value(option, value)}"
         low, high = _OPTION_RANGES[option]
         if option not in inspect.signature(generate).parameters:
