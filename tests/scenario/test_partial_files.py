@@ -47,9 +47,11 @@ def test_log_that_ends_before_the_plan_causes_a_warning(tmp_path):
     assert "the file ends at 10 min, so nothing moves over 1 later planned contact" in warning
 
 
-def test_update_that_omits_links_names_them(tmp_path):
+def test_update_that_omits_an_endpoint_names_the_links(tmp_path):
     (tmp_path / "update.csv").write_text(LOG)
     keys = 'plan_updates = [{at = 50, planned_contacts = "update.csv"}]'
+    assert load_scenario_text(tmp_path, keys, PLAN).warnings == []
+    keys += '\nflows = [{source = "a", destination = "c", size = 9, count = 1}]'
     (warning,) = load_scenario_text(tmp_path, keys, PLAN).warnings
     assert "no row for 1 planned link (b->c), so it cancels all contacts there" in warning
     (tmp_path / "update.csv").write_text(LOG + "b,c,1000,1500,8000,1")

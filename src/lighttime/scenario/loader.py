@@ -433,7 +433,6 @@ class _ScenarioLoader:
             if entry.table.at >= end:
                 entry.report_problem("at", f"the plan has ended by then, at {format_duration(end)}")
         plan, revisions = build_revised_plan(nodes, planned, updates, end)
-        self.warnings += describe_partial_updates(plan, updates, revisions)
         if self.epoch is not None:
             plan = replace(
                 plan, epoch_ms=max(0, self.epoch - DTN_EPOCH) // MILLISECOND, has_epoch=True
@@ -441,6 +440,7 @@ class _ScenarioLoader:
         plan, flow_locations = self._add_traffic(plan, flow_entries)
         start = self._parse_start(end)
         plan, backlog_lines = self._add_backlog(plan, start, flow_locations)
+        self.warnings += describe_partial_updates(plan, updates, revisions)
         plan = replace(plan, policies=build_policies(policy_entries, plan, self.warnings))
         faults, crashes = build_faults(fault_entries, plan, revisions)
         self._check_crash_models(error_model, plan)

@@ -68,13 +68,20 @@ def _describe_unlisted_links(plan: Plan, links: LinkMask) -> list[str]:
 def describe_partial_updates(
     plan: Plan, updates: list[PlanUpdate], revisions: list[PlanRevision]
 ) -> list[str]:
-    """Return a warning for each update that omits links with contacts in the previous plan."""
+    """Return a warning for each update that omits the source or destination of a flow.
+
+    An update that omits only relays is the usual way to replace them.
+    """
     warnings = []
+    endpoints = [end.node for flow in plan.flows for end in (flow.source, flow.destination)]
     for update, previous in zip(sorted(updates, key=attrgetter("time")), revisions, strict=False):
         candidates = np.zeros(len(plan.link_source), np.bool_)
         candidates[previous.contacts.link[previous.contacts.end > update.time]] = True
         links = _find_unlisted_links(plan, update.contacts, candidates)
-        if links.any() and (update.contacts.end > update.time).any():
+        listed_nodes = np.union1d(update.contacts.source, update.contacts.destination)
+        omitted_nodes = np.setdiff1d(endpoints, listed_nodes)
+        link_nodes = plan.link_source[links], plan.link_destination[links]
+        if np.isin(link_nodes, omitted_nodes).any() and (update.contacts.end > update.time).any():
             warnings.append(
                 f"{update.contacts.path}: an update is the whole revised plan, and this one has no "
                 f"row for {_describe_links(plan, links)}, so it cancels all contacts there"
