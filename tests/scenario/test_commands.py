@@ -35,7 +35,7 @@ def replace_text(name, pattern, replacement):
 def test_check_shows_the_bound_and_resources_of_the_example(run_command):
     output = run_command("check .")
     assert "at most 92.2 MB of 92.2 MB" in output
-    assert re.search(r"Bottleneck: +rover->orbiter.*\nReplay: +92.2 MB delivered", output)
+    assert re.search(r"Proved limit: +rover->orbiter.*\nReplay: +92.2 MB delivered", output)
     assert re.search(r"\nDisk needed.*\nMemory needed", output)
     assert "warnings: 0" in output
 

@@ -50,7 +50,7 @@ def check_command(
     settings_path: SettingsOption = None,
     assignments: AssignmentsOption = None,
 ) -> None:
-    """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
+    """Validate a scenario; show its capacity bound, proved limit, disk and memory."""
     from lighttime.analysis.shortened_passes import tabulate_shortened_passes
     from lighttime.cli.feasibility import assess_scenario, check_flows, describe_capacity
     from lighttime.emulator.smoke_test import measure_delivered_size

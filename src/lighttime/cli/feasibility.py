@@ -36,7 +36,7 @@ def assess_scenario(scenario: Scenario, plan: Plan, settings: Settings) -> Capac
 def describe_capacity(
     capacity: CapacityAssessment, delivered_size: int | None
 ) -> tuple[str, list[str]]:
-    """Return the bound, its bottleneck and the result of a replay, and a warning of a shortfall."""
+    """Return the bound, its limit and the result of a replay, and a warning of a shortfall."""
     offered_size = capacity.offered_bytes
     replay = "too large for `check`; the bound is only an upper limit, and `run` shows what arrives"
     warnings = []
@@ -56,7 +56,9 @@ def describe_capacity(
         )
     lines = [
         f"Capacity bound: {capacity.describe_bound()}",
-        f"Bottleneck:     {capacity.bottleneck}",
+        f"Proved limit:   {capacity.bottleneck}",
         f"Replay:         {replay}",
+        "Margin:         not measured; a run may saturate sooner or at another resource, and "
+        "`sweep --find-margin` finds that load",
     ]
     return "\n".join(lines), warnings

@@ -24,7 +24,7 @@ COMMANDS: Final = {
     "init": "Write a small commented scenario to start from.",
     "generate": "Write a built-in scenario: halcyon, stress or one of the three failures.",
     "convert": "Convert a contact plan to another format.",
-    "check": "Validate a scenario; show its capacity bound, bottleneck, disk and memory.",
+    "check": "Validate a scenario; show its capacity bound, proved limit, disk and memory.",
     "run": "Replay a scenario with one process per node, then audit it.",
     "status": "Show a run's state, plan time and node processes.",
     "stop": "End a run at its current plan time and audit it.",

@@ -78,9 +78,9 @@ class ArrivalFinder:
     def find_arrival(self, source: int, destination: int, time: int) -> int:
         return self.list_arrivals(source, time).item(destination)
 
-    def list_last_departures(self, destination: int) -> IntArray:
+    def list_last_departures(self, destination: int, deadline: int = NEVER) -> IntArray:
         """Return each node's last time with a route to `destination`; negative if it has none."""
-        return self._search(True, int(destination), -self._plan.end)
+        return self._search(True, int(destination), -min(deadline, self._plan.end))
 
 
 class FlowArrivals:

@@ -1,9 +1,8 @@
-"""The capacity bound and the bottleneck of a scenario, as `check` and reports state them."""
+"""The capacity bound and the proved limit of a scenario, as `check` and reports state them."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Final
 
 import numpy as np
@@ -15,12 +14,10 @@ from lighttime.plan.settings import Settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.plan.units import describe_size
 from lighttime.solvers.capacity import LOAD_PRECISION, MAX_LOAD, CapacityBound, describe_bottleneck
+from lighttime.solvers.custody_bound import compute_custody_bound
 from lighttime.solvers.path_bound import compute_path_bound
 
 _ACTUAL_SCOPE: Final = "with the outages and actual contacts"
-# The actual contacts set the bottleneck if the lesser of the two loads is below this share of the
-# greater, or if only one of them admits the forecast traffic.
-_MAX_ACTUAL_LOAD_SHARE: Final = 0.9
 _MAX_SCALING_STEP_COUNT: Final = 4
 _MIN_SHARE_RATIO: Final = 0.99
 
@@ -30,7 +27,7 @@ class CapacityAssessment:
     offered_bytes: int
     planned_bytes: int  # the bound on the planned contacts
     actual_bytes: int  # the bound on the actual contacts
-    bottleneck: str
+    bottleneck: str  # the proved limit on the actual contacts; a run may saturate sooner
 
     def describe_bound(self) -> str:
         offered, planned, actual = map(
@@ -49,13 +46,12 @@ def _compute_deliverable_share(bound: CapacityBound) -> float:
     return max(1, bound.deliverable_bytes) / max(1, bound.offered_bytes)
 
 
-def _compute_bound(plan: Plan, settings: Settings) -> CapacityBound:
-    """Return the path bound, with a `max_load` that also holds for `scale_traffic`.
+def _raise_to_scaled_traffic(plan: Plan, settings: Settings, bound: CapacityBound) -> CapacityBound:
+    """Return the path bound `bound` with a `max_load` that also holds for `scale_traffic`.
 
     The solvers multiply each submission's size. `scale_traffic` shortens the interval of a periodic
     flow instead, which admits more if single submissions saturate a resource.
     """
-    bound = compute_path_bound(plan, settings)
     if not 1 <= bound.max_load < MAX_LOAD or all(flow.submissions for flow in plan.flows):
         return bound
 
@@ -83,21 +79,33 @@ def _compute_bound(plan: Plan, settings: Settings) -> CapacityBound:
     return bound
 
 
+def _compute_bound(plan: Plan, settings: Settings) -> CapacityBound:
+    """Return the lower of the path bound and the custody bound."""
+    bound, custody = compute_path_bound(plan, settings), compute_custody_bound(plan, settings)
+    deliverable_bytes = min(bound.deliverable_bytes, custody.deliverable_bytes)
+    if bound.max_load < custody.max_load:
+        bound = _raise_to_scaled_traffic(plan, settings, bound)
+    # Traffic that cannot be delivered also fills its source, whose store is then not the cause.
+    is_overflow_secondary = custody.max_load < 1 and deliverable_bytes < custody.deliverable_bytes
+    if custody.max_load < bound.max_load and not is_overflow_secondary:
+        bound = custody
+    return structs.replace(bound, deliverable_bytes=deliverable_bytes)
+
+
+def _count_deliverable_bytes(plan: Plan, settings: Settings) -> int:
+    bounds = compute_path_bound(plan, settings), compute_custody_bound(plan, settings)
+    return min(bound.deliverable_bytes for bound in bounds)
+
+
 def assess_capacity(plan: Plan, actual: ContactTable, settings: Settings) -> CapacityAssessment:
-    """Bound the delivery of `plan.flows`, and name the links or stores nearest their limit."""
-    plans = [plan]
-    if not _have_equal_capacity(plan.contacts, actual):
-        plans.append(replace(plan, contacts=actual))
-    with ThreadPoolExecutor() as executor:  # NumPy releases the GIL
-        bounds = list(executor.map(partial(_compute_bound, settings=settings), plans))
-    planned_bound, actual_bound = bounds[0], bounds[-1]
-    least_load, greatest_load = sorted((planned_bound.max_load, actual_bound.max_load))
-    bottleneck = describe_bottleneck(plan, planned_bound)
-    if least_load < _MAX_ACTUAL_LOAD_SHARE * greatest_load or least_load < 1 <= greatest_load:
-        bottleneck = f"{describe_bottleneck(plan, actual_bound)} ({_ACTUAL_SCOPE})"
-    return CapacityAssessment(
-        planned_bound.offered_bytes,
-        planned_bound.deliverable_bytes,
-        actual_bound.deliverable_bytes,
-        bottleneck,
-    )
+    """Bound the delivery of `plan.flows`, and name the links or stores that limit their load."""
+    if _have_equal_capacity(plan.contacts, actual):
+        bound = _compute_bound(plan, settings)
+        planned_bytes, scope = bound.deliverable_bytes, ""
+    else:
+        with ThreadPoolExecutor(1) as executor:  # NumPy releases the GIL
+            planned = executor.submit(_count_deliverable_bytes, plan, settings)
+            bound = _compute_bound(replace(plan, contacts=actual), settings)
+        planned_bytes, scope = planned.result(), f" ({_ACTUAL_SCOPE})"
+    text = describe_bottleneck(plan, bound) + scope
+    return CapacityAssessment(bound.offered_bytes, planned_bytes, bound.deliverable_bytes, text)

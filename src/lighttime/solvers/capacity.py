@@ -171,7 +171,7 @@ def compute_capacity_bound(
         graphs.append(gated)
 
     # Each partition of the flows gives a bound: its groups do not compete with each other.
-    partitions = [_merge_commodities(commodities)]
+    partitions = [merge_commodities(commodities)]
     for groups in (commodities, _split_by_policy(plan, commodities)):
         if len(partitions[-1]) < len(groups) <= _MAX_TOTAL_ARC_COUNT // max(1, len(graph.tail)):
             partitions.append(groups)
@@ -219,7 +219,7 @@ def lower_by_lifetimes(
         vertices = replace(base, keys=sort_unique(keys))
         graph = expand_with_retry_queues(plan, windows, delay, vertices)
         if len(groups) * len(graph.tail) > _MAX_TOTAL_ARC_COUNT:
-            groups = _merge_commodities(groups)
+            groups = merge_commodities(groups)
         periods = graph.vertices.keys % base.tick_count // length
         deliverable = bound.offered_bytes
         for flows, parity in product(groups, (0, 1)):
@@ -282,7 +282,7 @@ def describe_bottleneck(plan: Plan, bound: CapacityBound) -> str:
     return f"{', '.join(parts)}, at {load}"
 
 
-def _merge_commodities(commodities: list[list[Flow]]) -> list[list[Flow]]:
+def merge_commodities(commodities: list[list[Flow]]) -> list[list[Flow]]:
     """Merge into few groups, if possible with no node both a source and a destination of one."""
     groups: list[list[Flow]] = [[] for _ in range(_MAX_GROUP_COUNT)]
     sources: list[set[int]] = [set() for _ in groups]
