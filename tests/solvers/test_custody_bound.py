@@ -136,7 +136,7 @@ def test_signal_through_another_node_frees_the_store():
 
 @pytest.mark.parametrize(
     ("make_random", "count", "min_replay_count"),
-    [(make_random_relay_scenario, 20, 5), (make_random_scenario, 20, 3)],
+    [(make_random_relay_scenario, 20, 5), (make_random_scenario, 60, 3)],
 )
 def test_no_replay_exceeds_the_bound(make_random, count, min_replay_count):
     replay_count = 0
@@ -159,3 +159,10 @@ def test_min_header_size_is_that_of_the_smallest_fields():
     header = Header(0, 0, 1, 1, 1, 0, 1, 0, 0, 0, 0, 1, 0, 1)
     encoded = BundleEncoder(plan, 0).encode_bundle(header, 0, 0, 0, (), b"x")
     assert len(encoded) == MIN_HEADER_SIZE + 1
+
+
+@pytest.mark.parametrize("contacts", [[], [("b", "a", 0, 10)]])
+def test_source_without_contacts_holds_only_its_store(contacts):
+    flows = [make_flow("a", "b", count=100, size=744)]
+    plan = make_scenario(contacts, flows, storage={"a": 49_000}, end=1000).plan
+    assert compute_custody_bound(plan, Settings()).max_load == pytest.approx(0.5)

@@ -1,15 +1,36 @@
+import pytest
+
 from lighttime.plan.constants import SECOND
-from lighttime.solvers.traffic_profile import sample_traffic
-from tests.support.scenarios import make_flow, make_scenario
+from lighttime.plan.settings import Settings
+from lighttime.solvers.traffic_profile import forecast_storage, sample_routes
+from tests.support.scenarios import both_ways, make_flow, make_scenario
 
 
-def test_profile_covers_only_traffic_with_a_route():
+def sample_plan(contacts, flows):
+    plan = make_scenario(contacts, flows).plan
+    return plan, sample_routes(plan, Settings())
+
+
+def test_samples_cover_each_flow_once_and_have_links_only_with_a_route():
     contacts = [("a", "b", 0, 10), ("b", "c", 100, 110)]
     flows = [make_flow("a", "c"), make_flow("c", "a"), make_flow("a", "b", count=0)]
-    assert sample_traffic(make_scenario(contacts, flows).plan) == (2, 102 * SECOND)
-    assert sample_traffic(make_scenario(contacts).plan) == (0, 0)
+    plan, samples = sample_plan(contacts, flows)
+    for flow, waits in zip(plan.flows, ([0, 99 * SECOND], []), strict=False):
+        selected = [sample for sample in samples if sample.flow is flow]
+        assert sum(sample.share for sample in selected) == pytest.approx(1)
+        assert all(sample.waits.tolist() == waits for sample in selected)
+    assert sample_plan(contacts, [])[1] == []
 
 
-def test_hop_count_ignores_a_link_that_opens_after_the_arrival():
+def test_route_ignores_a_link_that_opens_after_the_arrival():
     contacts = [("a", "b", 0, 10), ("b", "c", 100, 110), ("a", "c", 500, 510)]
-    assert sample_traffic(make_scenario(contacts, [make_flow("a", "c")]).plan).hop_count == 2
+    plan, samples = sample_plan(contacts, [make_flow("a", "c")])
+    assert plan.link_destination[samples[0].links].tolist() == [1, 2]
+
+
+def test_relay_peak_includes_the_copies_that_await_a_signal():
+    contacts = [*both_ways("a", "b", 0, 2000), ("b", "c", 0, 2000)]
+    contacts += [("c", "b", 0, 200), ("c", "b", 700, 2000)]
+    forecast = forecast_storage(*sample_plan(contacts, [make_flow("a", "c", count=1000)]))
+    assert forecast.peak_bytes == pytest.approx([0, 500_000, 0], abs=5000)
+    assert forecast.throughput_bytes == pytest.approx([1e6] * 3)

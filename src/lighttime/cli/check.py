@@ -1,6 +1,7 @@
 """`lighttime check`."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -31,7 +32,8 @@ def _print_resources(
         f"{payload_mode} payloads ({describe_size(machine.disk_bytes)} free)"
     )
     typer.echo(
-        f"Memory needed:  about {describe_size(estimate.expected_memory_bytes)} "
+        f"Memory needed:  about {describe_size(estimate.expected_memory_bytes)}, or "
+        f"{describe_size(estimate.in_process_memory_bytes)} with --in-process "
         f"({describe_size(machine.memory_bytes)} available)"
     )
     result = check_resources(estimate, machine, "this machine")
@@ -90,9 +92,11 @@ def check_command(
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
     if capacity:
-        text, capacity_warnings = describe_capacity(capacity.result(), delivered_size)
+        assessment, actual = capacity.result()
+        text, capacity_warnings = describe_capacity(assessment, delivered_size)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
-        warnings += capacity_warnings + _print_resources(run_plan, settings, payload)
+        warnings += capacity_warnings
+        warnings += _print_resources(replace(run_plan, contacts=actual), settings, payload)
         if (shortened := tabulate_shortened_passes(plan, _MAX_PASS_COUNT)).rows:
             typer.echo(f"\n{shortened.title}\n{shortened.format_text()}\n")
     for warning in group_messages(warnings):

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from lighttime.emulator.smoke_test import find_undelivered_flows
-from lighttime.plan.model import Plan
+from lighttime.plan.model import ContactTable, Plan
 from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.scenario.model import Scenario
@@ -28,9 +28,12 @@ def check_flows(
     return warnings
 
 
-def assess_scenario(scenario: Scenario, plan: Plan, settings: Settings) -> CapacityAssessment:
-    """`plan` is that of `scenario`, resolved with `settings`."""
-    return assess_capacity(plan, resolve_contacts(scenario, scenario.seed)[1], settings)
+def assess_scenario(
+    scenario: Scenario, plan: Plan, settings: Settings
+) -> tuple[CapacityAssessment, ContactTable]:
+    """Return the bounds of `plan`, which is resolved from `scenario`, and the actual contacts."""
+    actual = resolve_contacts(scenario, scenario.seed)[1]
+    return assess_capacity(plan, actual, settings), actual
 
 
 def describe_capacity(

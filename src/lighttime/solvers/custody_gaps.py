@@ -1,12 +1,16 @@
-"""Selects the intervals in which stores are most likely to overflow.
+"""Estimates how full stores get between custody signals, and selects the worst intervals.
 
 This is a heuristic on direct return contacts and mean traffic. `custody_bound.py` proves a bound
 on each selected interval, so a poor selection can only raise that bound.
 """
 
+import math
+from collections.abc import Iterator
+from functools import reduce
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lighttime.plan.arrays import expand_counts
 from lighttime.plan.constants import MILLISECOND
@@ -14,7 +18,7 @@ from lighttime.plan.model import FloatArray, IntArray, Plan
 
 _SOURCE_COUNT: Final = 4
 _RELAY_COUNT: Final = 8
-_LAG_GROWTH_FACTOR: Final = 3
+_RUN_GROWTH_FACTOR: Final = 1.5
 _BITS_PER_BYTE_MILLISECOND: Final = 8000
 
 
@@ -82,25 +86,50 @@ def _list_gaps(plan: Plan, rows: IntArray, starts: IntArray, ends: IntArray) -> 
     return _Gaps(nodes, times, (next_keys - nodes * span).clip(times, ends[nodes]), sent_bytes)
 
 
+def _scan_runs(
+    gaps: _Gaps, traffic: NodeTraffic
+) -> Iterator[tuple[IntArray, FloatArray, FloatArray]]:
+    """Yield the start, added charge and freed charge of ever longer runs that end with each gap."""
+    nodes, indexes = gaps.node, np.arange(len(gaps.node))
+    node_starts = nodes.searchsorted(np.arange(len(traffic.charge)))[nodes]
+    rates = (traffic.charge / (traffic.end - traffic.start).clip(1))[nodes]
+    earliest_starts, ratios = (
+        gaps.end - traffic.lifetime[nodes],
+        traffic.charge_per_sent_byte[nodes],
+    )
+    length, max_length = 1, np.bincount(nodes).max()
+    while length < _RUN_GROWTH_FACTOR * max_length:
+        first = np.maximum(indexes - length + 1, node_starts)
+        starts = np.maximum(gaps.start[first], earliest_starts)
+        yield (
+            starts,
+            rates * (gaps.end - starts),
+            (gaps.sent_bytes - gaps.sent_bytes[first]) * ratios,
+        )
+        length = math.ceil(length * _RUN_GROWTH_FACTOR)
+
+
+def estimate_peak_charges(plan: Plan, rows: IntArray, traffic: NodeTraffic) -> FloatArray:
+    """Return each node's peak charge if it sends `traffic` on the contacts `rows`."""
+    gaps = _list_gaps(plan, rows, traffic.start, traffic.end)
+    charges = reduce(np.maximum, (added - freed for _, added, freed in _scan_runs(gaps, traffic)))
+    peaks = np.zeros(len(plan.nodes))
+    np.maximum.at(peaks, gaps.node, charges)
+    return peaks
+
+
 def _select_intervals(
     gaps: _Gaps, traffic: NodeTraffic, capacities: FloatArray, count: int
 ) -> list[Interval]:
     """Return the worst run of consecutive gaps of each of the `count` most loaded nodes."""
-    nodes, indexes = gaps.node, np.arange(len(gaps.node))
-    node_starts = np.flatnonzero(np.diff(nodes, prepend=-1))
-    rates = (traffic.charge / (traffic.end - traffic.start).clip(1))[nodes]
-    earliest_starts = gaps.end - traffic.lifetime[nodes]
-    utilizations, starts = np.zeros(len(nodes)), gaps.start
-    length = 1
-    while length < _LAG_GROWTH_FACTOR * np.diff(node_starts, append=len(nodes)).max():
-        first = np.maximum(indexes - length + 1, node_starts[nodes])
-        freed = (gaps.sent_bytes - gaps.sent_bytes[first]) * traffic.charge_per_sent_byte[nodes]
-        run_starts = np.maximum(gaps.start[first], earliest_starts)
-        values = rates * (gaps.end - run_starts) / (capacities[nodes] + freed)
+    nodes, starts, utilizations = gaps.node, gaps.start, np.zeros(len(gaps.node))
+    gap_capacities = capacities[nodes]
+    for run_starts, added, freed in _scan_runs(gaps, traffic):
+        values = added / (gap_capacities + freed)
         starts = np.where(values > utilizations, run_starts, starts)
         utilizations = np.maximum(values, utilizations)
-        length = max(length + 1, length * _LAG_GROWTH_FACTOR // 2)
-    peaks = np.maximum.reduceat(utilizations, node_starts)
+    peaks = np.zeros(len(capacities))
+    np.maximum.at(peaks, nodes, utilizations)
     intervals = []
     for node in (-peaks).argsort(kind="stable")[:count].tolist():
         if peaks[node]:
@@ -110,8 +139,8 @@ def _select_intervals(
     return intervals
 
 
-def _list_downstream_rows(plan: Plan, destination: int) -> IntArray:
-    """Return the contacts whose receiver is fewer links from `destination` than their sender."""
+def find_downstream_links(plan: Plan, destination: int) -> NDArray[np.bool_]:
+    """Return the links whose receiver is fewer links from `destination` than their sender."""
     hop_counts = np.full(len(plan.nodes), len(plan.nodes))
     hop_counts[destination] = 0
     for hop_count in range(len(plan.nodes)):
@@ -119,8 +148,7 @@ def _list_downstream_rows(plan: Plan, destination: int) -> IntArray:
         if not len(senders):
             break
         hop_counts[senders] = hop_counts[senders].clip(max=hop_count + 1)
-    is_downstream = hop_counts[plan.link_destination] < hop_counts[plan.link_source]
-    return np.flatnonzero(is_downstream[plan.contacts.link])
+    return np.asarray(hop_counts[plan.link_destination] < hop_counts[plan.link_source])
 
 
 def select_source_intervals(
@@ -139,8 +167,8 @@ def select_relay_intervals(
     """Return the intervals in which all traffic would overload relays toward `destination` most."""
     is_relay = np.array([node.transit for node in plan.nodes]) & np.isfinite(capacities)
     is_relay[destination] = False
-    rows = _list_downstream_rows(plan, destination)
-    rows = rows[is_relay[plan.link_source[plan.contacts.link[rows]]]]
+    is_used = find_downstream_links(plan, destination) & is_relay[plan.link_source]
+    rows = np.flatnonzero(is_used[plan.contacts.link])
     main_source, ones = traffic.charge.argmax(), np.ones(len(plan.nodes), dtype=np.int64)
     total = NodeTraffic(
         ones * traffic.start[traffic.charge > 0].min(),

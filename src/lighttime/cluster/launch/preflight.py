@@ -10,45 +10,63 @@ from typing import Final
 
 import numpy as np
 
+from lighttime.analysis.audit.run_directory import MIN_SIZE_FOR_PROCESSES, TASK_SIZE
 from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT
 from lighttime.cluster.local.resources import Machine
 from lighttime.emulator.descriptors import count_required_descriptors
 from lighttime.plan.arrays import sort_unique
-from lighttime.plan.constants import EXPEDITED, HOUR, MINUTE, SECOND
+from lighttime.plan.constants import SECOND
 from lighttime.plan.model import FloatArray, Flow, IntArray, Plan
-from lighttime.plan.settings import LtpSettings, Settings
+from lighttime.plan.settings import Settings
 from lighttime.plan.units import describe_size
 from lighttime.protocol.routing.cost_tables import estimate_ring_size
 from lighttime.scenario.run_config import PayloadMode
-from lighttime.solvers.traffic_profile import sample_traffic
+from lighttime.solvers.traffic_profile import (
+    RouteSample,
+    count_ranges,
+    forecast_storage,
+    sample_routes,
+)
 
 _TIME_STEP_COUNT: Final = 256
-# Freed space that a node of a small run cannot reuse yet, because its disk lags behind its events.
-_UNSYNCED_DISK: Final = 1_000_000_000
-_MAX_SMALL_NODE_COUNT: Final = 32
 _MIN_NODE_DISK: Final = 1_500_000
 _MIN_NODE_MEMORY: Final = 2_000_000
 _MIN_MIRROR_MEMORY: Final = 1_000_000
-# The rest is fitted to measured runs (journal/check.md).
-_COPY_COUNT: Final = 2  # a bundle awaiting a custody signal is stored twice
-# Each store keeps the space of its own peak, so bytes occupy disk far longer than they travel.
-_TRANSIT_TIME_PER_LATENCY: Final = 20
-_MIN_TRANSIT_TIME: Final = 5 * MINUTE
-_MAX_TRANSIT_TIME: Final = 6 * HOUR
-_NODE_DISK: Final = {"virtual": 4_000_000, "real": 7_000_000}
-_TRANSFER_DISK: Final = 300  # ledger and frame log, per range of bundles and hop
-_EXPORT_SHARE: Final = 0.75  # of that, added by the export while stores and frame logs still exist
+# The rest is fitted to measured runs (journal/resource-estimates.md).
+# Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte.
+_RANGE_RECORDS: Final = 0.8
+_TRANSFER_RECORDS: Final = 11.5
+_BYTE_RECORDS: Final = 11e-6
+_PEAK_FACTOR: Final = 1.3  # for blocks that await repair, and for arrivals in bursts
+# A store reuses released space only after the syncs, for which it waits about this many records.
+_UNSYNCED_RECORD_COUNT: Final = 3000
+# In a small run, a thread writes the payloads, which doubles that wait. It also falls behind with
+# the square of the bytes per record, by all bytes at this number.
+_LAGGING_BYTES_PER_RECORD: Final = 140_000
+_MAX_SMALL_NODE_COUNT: Final = 32
+_MAX_UNSYNCED_DISK: Final = 800_000_000  # per node
+_NODE_DISK: Final = 3_800_000
+_RECORD_DISK: Final = 33  # in the frame log, the store's ledger and the exported one
+_RECORD_LOG_DISK: Final = 25
+_MAX_LOG_DISK: Final = 20_000_000  # per node
 _CONTACT_DISK: Final = 220  # in the run's input
-_BASE_MEMORY: Final = 190_000_000
-_NODE_MEMORY: Final = 11_500_000
+_LAUNCHER_MEMORY: Final = 150_000_000
+_SUPERVISOR_MEMORY: Final = 80_000_000  # with the coordinator
+_NODE_MEMORY: Final = 9_500_000
 _MIRROR_MEMORY: Final = 4_000_000
 _NEIGHBOR_MEMORY: Final = 25_000  # per node and neighbor
-# Protocol state, and the audit workers that follow the replay, per byte of ledgers and frame logs.
-_MEMORY_PER_RECORD_BYTE: Final = 0.75
+_RECORD_NODE_MEMORY: Final = 150
 _MAX_NODE_MEMORY_GROWTH: Final = 4_000_000
 _INPUT_ROW_MEMORY: Final = 600  # per contact or listed submission, while loading
-_AUDIT_WORKER_MEMORY: Final = 80_000_000
-_DISK_PER_AUDIT_WORKER: Final = 12_000_000
+_RECORD_EVIDENCE_SIZE: Final = 7.5  # which decides the number of audit workers
+_RECORD_AUDIT_MEMORY: Final = 250  # without workers
+# Further workers get smaller tasks.
+_AUDIT_WORKER_MEMORY: Final = 120_000_000
+_MAX_BUSY_WORKER_COUNT: Final = 10
+_EXTRA_WORKER_MEMORY: Final = 25_000_000
+_IN_PROCESS_NODE_MEMORY: Final = 3_000_000
+_IN_PROCESS_RECORD_MEMORY: Final = 160
+_IN_PROCESS_PAYLOAD_FACTOR: Final = 2.2
 # The memory and disk per fragment that waits at its source, and per distinct header of those.
 _FRAGMENT_COSTS: Final = (500, 150)
 _HEADER_COSTS: Final = (2200, 400)
@@ -60,6 +78,7 @@ class ResourceEstimate:
     task_count: int  # processes and threads
     min_memory_bytes: int
     expected_memory_bytes: int
+    in_process_memory_bytes: int  # expected, with the in-process driver
     min_disk_bytes: int
     expected_disk_bytes: int
     restart_disk_bytes: int  # if all nodes restart, and keep their old payloads while they catch up
@@ -78,27 +97,15 @@ def _count_offered_bytes(flow: Flow, times: IntArray) -> FloatArray:
     return counts.astype(np.float64) * flow.size
 
 
-def _count_ranges(flow: Flow, plan_end: int) -> int:
-    """Return the ranges in which a source dispatches `flow`, under default settings."""
-    count = flow.count_submissions(plan_end)
-    if flow.submissions or flow.priority == EXPEDITED:
-        return count
-    return min(count, 1 + count * flow.interval // LtpSettings().aggregation_time)
-
-
-def _estimate_payload_bytes(plan: Plan, transit_time: int) -> tuple[FloatArray, ...]:
-    """Return, by time: each source's least and expected backlog, and the bytes in transit."""
+def _estimate_backlogs(plan: Plan) -> tuple[FloatArray, FloatArray]:
+    """Return each source's least and expected backlog, by time."""
     times = np.linspace(0, plan.end, _TIME_STEP_COUNT + 1).astype(np.int64)
     offered, unexpired, capacity = np.zeros((3, len(plan.nodes), len(times)))
-    in_transit = np.zeros(len(times))
     for flow in plan.flows:
         flow_bytes = _count_offered_bytes(flow, times)
         offered[flow.source.node] += flow_bytes
         unexpired[flow.source.node] += flow_bytes - _count_offered_bytes(
             flow, times - flow.lifetime
-        )
-        in_transit += flow_bytes - _count_offered_bytes(
-            flow, times - min(flow.lifetime, transit_time)
         )
     contacts = plan.contacts
     volumes = (contacts.end - contacts.start) / SECOND * contacts.rate / 8
@@ -111,7 +118,7 @@ def _estimate_payload_bytes(plan: Plan, transit_time: int) -> tuple[FloatArray, 
     queue = np.minimum(surplus - np.minimum.accumulate(surplus, axis=1), unexpired)
     open_time = np.bincount(contacts.link, contacts.end - contacts.start, len(plan.link_source))
     queue[plan.link_source[open_time >= plan.end / 2]] = 0  # these sources transmit at once
-    return backlog, np.clip(queue, backlog, budgets[:, None]), in_transit
+    return backlog, np.clip(queue, backlog, budgets[:, None])
 
 
 def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
@@ -124,7 +131,7 @@ def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     offered = np.zeros(len(plan.nodes))
     for flow in plan.flows:
         offered[flow.source.node] += flow.count_bytes(plan.end)
-    waiting_shares = _estimate_payload_bytes(plan, 0)[1].max(axis=1) / offered.clip(1)
+    waiting_shares = _estimate_backlogs(plan)[1].max(axis=1) / offered.clip(1)
     for flow, fragment_size in pairs:
         count = waiting_shares[flow.source.node] * flow.count_bytes(plan.end) / fragment_size
         # The submissions of a periodic flow share their headers.
@@ -133,74 +140,110 @@ def _estimate_fragment_costs(plan: Plan, settings: Settings) -> FloatArray:
     return costs
 
 
+def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float:
+    """Return the ledger records of the submissions that `sample` stands for."""
+    flow, hop_count = sample.flow, len(sample.links)
+    range_count = count_ranges(flow, plan.end, settings)
+    interval = flow.interval * flow.count_submissions(plan.end) / range_count
+    transfer_count = float((interval / (interval + sample.waits)).sum())
+    count = range_count * (_RANGE_RECORDS * hop_count + _TRANSFER_RECORDS * transfer_count)
+    return sample.sent_share * (count + _BYTE_RECORDS * hop_count * flow.count_bytes(plan.end))
+
+
+def _estimate_payload_sizes(
+    plan: Plan, samples: list[RouteSample], record_counts: FloatArray, queues: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return each node's peak of stored payload bytes, and the size of its payload file.
+
+    A file keeps the space of its own peak until the run ends, so the peaks of all nodes add up.
+    """
+    node_count = len(plan.nodes)
+    weights, throughputs, peaks = forecast_storage(plan, samples)
+    budgets = np.array([node.storage_bytes for node in plan.nodes])
+    peaks = np.minimum(_PEAK_FACTOR * np.maximum(peaks, queues), np.minimum(throughputs, budgets))
+    share = _UNSYNCED_RECORD_COUNT * node_count / max(1, record_counts.sum())
+    if node_count <= _MAX_SMALL_NODE_COUNT:
+        sizes = np.array(
+            [
+                item.sent_share * len(item.links) * item.flow.count_bytes(plan.end)
+                for item in samples
+            ]
+        )
+        lags = (sizes / record_counts.clip(1) / _LAGGING_BYTES_PER_RECORD) ** 2
+        share = 2 * share + sizes @ lags / max(1, sizes.sum())
+    unsynced = (share * throughputs).clip(max=_MAX_UNSYNCED_DISK)
+    totals = weights * np.array([peaks, np.minimum(peaks + unsynced, throughputs)])
+    if node_count > _MAX_SMALL_NODE_COUNT:  # the samples miss most nodes
+        totals[:] = totals.mean(axis=1, keepdims=True)
+    return totals[0], totals[1]
+
+
+def _estimate_audit_memory(record_count: float) -> float:
+    size = _RECORD_EVIDENCE_SIZE * record_count
+    if size < MIN_SIZE_FOR_PROCESSES:
+        return _RECORD_AUDIT_MEMORY * record_count
+    count = min(max(4, size / TASK_SIZE), len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+    busy_count = min(count, _MAX_BUSY_WORKER_COUNT)
+    return _AUDIT_WORKER_MEMORY * busy_count + _EXTRA_WORKER_MEMORY * (count - busy_count)
+
+
 class ResourceModel:
     """What is computed once for a plan, to estimate the needs of any set of its nodes."""
 
     def __init__(
         self, plan: Plan, payload_mode: PayloadMode, settings: Settings | None = None
     ) -> None:
-        self._plan = plan
-        self._fragment_costs = _estimate_fragment_costs(plan, settings or Settings())
-        self._payload_mode = payload_mode
-        hop_count, latency = sample_traffic(plan)
-        range_count = sum(_count_ranges(flow, plan.end) for flow in plan.flows)
-        self._record_bytes = _TRANSFER_DISK * range_count * hop_count
+        self._plan, settings = plan, settings or Settings()
+        self._fragment_costs = _estimate_fragment_costs(plan, settings)
+        samples = sample_routes(plan, settings)
+        record_counts = np.array([_count_records(plan, settings, sample) for sample in samples])
+        self._node_record_count = float(record_counts.sum()) / len(plan.nodes)
         listed_count = sum(len(flow.submissions.times) for flow in plan.flows if flow.submissions)
         self._input_row_count = len(plan.contacts.start) + listed_count
         ends = np.sort([plan.link_source, plan.link_destination], axis=0)
         pairs = np.divmod(sort_unique(ends[0] * len(plan.nodes) + ends[1]), len(plan.nodes))
         self._neighbor_counts = np.bincount(np.concatenate(pairs), minlength=len(plan.nodes))
+        self._backlogs = np.zeros((len(plan.nodes), 1))
+        self._peak_sizes = self._file_sizes = np.zeros(len(plan.nodes))
         if payload_mode == "real":
-            transit_time = _MIN_TRANSIT_TIME + int(_TRANSIT_TIME_PER_LATENCY * latency)
-            self._payloads = _estimate_payload_bytes(plan, min(_MAX_TRANSIT_TIME, transit_time))
-
-    def _find_payload_peaks(self, nodes: list[int]) -> tuple[float, float]:
-        """Return the least and the expected peak of the payload bytes on `nodes`."""
-        if self._payload_mode != "real":
-            return 0, 0
-        backlog, queue, in_transit = self._payloads
-        share = len(nodes) / len(self._plan.nodes)
-        live = queue[nodes].sum(axis=0) + _COPY_COUNT * in_transit * share
-        budget = sum(self._plan.nodes[node].storage_bytes for node in nodes)
-        unsynced = 0.0
-        if len(self._plan.nodes) <= _MAX_SMALL_NODE_COUNT:
-            offered = sum(flow.count_bytes(self._plan.end) for flow in self._plan.flows)
-            unsynced = min(offered * share / 4, _UNSYNCED_DISK * len(nodes))
-        return backlog[nodes].sum(axis=0).max(), min(float(live.max()), budget) + unsynced
+            self._backlogs, queues = _estimate_backlogs(plan)
+            self._peak_sizes, self._file_sizes = _estimate_payload_sizes(
+                plan, samples, record_counts, queues.max(axis=1)
+            )
 
     def estimate_nodes(self, nodes: Sequence[int], mirror_count: int = 0) -> ResourceEstimate:
         """Estimate the peak needs of `nodes` and `mirror_count` mirrors on one machine."""
-        count = len(nodes)
-        backlog, live = self._find_payload_peaks(list(nodes))
-        mirror_bytes = int(self._record_bytes * mirror_count / len(self._plan.nodes))
-        record_bytes = int(self._record_bytes * count / len(self._plan.nodes))
-        worker_count = min(
-            record_bytes // _DISK_PER_AUDIT_WORKER,
-            count,
-            len(os.sched_getaffinity(0)),
-            MAX_WORKER_COUNT,
-        )
-        growth = min(int(_MEMORY_PER_RECORD_BYTE * record_bytes), _MAX_NODE_MEMORY_GROWTH * count)
-        growth += _NEIGHBOR_MEMORY * int(self._neighbor_counts[list(nodes)].sum())
-        # Most audit workers start when the nodes have ended.
-        memory = max(_NODE_MEMORY * count + growth, _AUDIT_WORKER_MEMORY * worker_count)
-        fragment_memory, fragment_disk = map(int, self._fragment_costs[list(nodes)].sum(axis=0))
-        memory += _MIRROR_MEMORY * mirror_count + fragment_memory
-        memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
-        disk = _NODE_DISK[self._payload_mode] * count + _CONTACT_DISK * len(
-            self._plan.contacts.start
-        )
-        disk += _NODE_DISK["virtual"] * mirror_count + mirror_bytes
-        disk += fragment_disk + int((1 + _EXPORT_SHARE) * record_bytes + live)
-        neighbor_count = int(self._neighbor_counts[list(nodes)].max(initial=0))
+        nodes, count, records = list(nodes), len(nodes), self._node_record_count
+        fragment_memory, fragment_disk = self._fragment_costs[nodes].sum(axis=0)
+        base_memory = _LAUNCHER_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count
+        state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
+        state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
+        node_memory = _NODE_MEMORY + min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
+        replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * mirror_count
+        audit_memory = _estimate_audit_memory(records * count)
+        # Node processes end before the audit, whereas the in-process driver keeps its heap.
+        memory = base_memory + max(replay_memory + state_memory, audit_memory)
+        heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
+        heap_size += state_memory + _IN_PROCESS_PAYLOAD_FACTOR * self._peak_sizes[nodes].sum()
+
+        backlog = self._backlogs[nodes].sum(axis=0).max()
+        payload_size = max(backlog, self._file_sizes[nodes].sum())
+        node_disk = _NODE_DISK + _RECORD_DISK * records
+        node_disk += min(_RECORD_LOG_DISK * records, _MAX_LOG_DISK)
+        disk = node_disk * (count + mirror_count) + fragment_disk + payload_size
+        disk += _CONTACT_DISK * len(self._plan.contacts.start)
+        neighbor_count = int(self._neighbor_counts[nodes].max(initial=0))
         return ResourceEstimate(
             descriptor_count=count_required_descriptors(neighbor_count),
             task_count=2 * (count + mirror_count) + 3,
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * mirror_count,
-            expected_memory_bytes=_BASE_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count + memory,
+            expected_memory_bytes=int(memory),
+            in_process_memory_bytes=int(
+                base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
+            ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
-            expected_disk_bytes=disk,
-            restart_disk_bytes=disk + int(live),
+            expected_disk_bytes=int(disk),
+            restart_disk_bytes=int(disk + payload_size),
         )
 
 
