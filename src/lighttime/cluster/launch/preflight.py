@@ -38,11 +38,13 @@ _RANGE_RECORDS: Final = 0.8
 _TRANSFER_RECORDS: Final = 11.5
 _BYTE_RECORDS: Final = 11e-6
 _PEAK_FACTOR: Final = 1.3  # for blocks that await repair, and for arrivals in bursts
-# A store reuses released space only after the syncs, for which it waits about this many records.
-_UNSYNCED_RECORD_COUNT: Final = 3000
-# In a small run, a thread writes the payloads, which doubles that wait. It also falls behind with
-# the square of the bytes per record, by all bytes at this number.
-_LAGGING_BYTES_PER_RECORD: Final = 140_000
+# A store reuses released space only after the syncs of the later hops. Each takes as long as this
+# many records per node.
+_SYNC_RECORD_COUNT: Final = 1000
+# In a small run, a thread writes the payloads, which doubles that time. It also falls behind by the
+# share (bytes per record / _LAGGING_BYTES_PER_RECORD) ** _LAG_EXPONENT.
+_LAGGING_BYTES_PER_RECORD: Final = 200_000
+_LAG_EXPONENT: Final = 1.5
 _MAX_SMALL_NODE_COUNT: Final = 32
 _MAX_UNSYNCED_DISK: Final = 800_000_000  # per node
 _NODE_DISK: Final = 3_800_000
@@ -66,7 +68,7 @@ _MAX_BUSY_WORKER_COUNT: Final = 10
 _EXTRA_WORKER_MEMORY: Final = 25_000_000
 _IN_PROCESS_NODE_MEMORY: Final = 3_000_000
 _IN_PROCESS_RECORD_MEMORY: Final = 160
-_IN_PROCESS_PAYLOAD_FACTOR: Final = 2.2
+_IN_PROCESS_SPARE_MEMORY: Final = 120_000_000  # per node: released and growing payload space
 # The memory and disk per fragment that waits at its source, and per distinct header of those.
 _FRAGMENT_COSTS: Final = (500, 150)
 _HEADER_COSTS: Final = (2200, 400)
@@ -151,37 +153,34 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
 
 
 def _estimate_payload_sizes(
-    plan: Plan, samples: list[RouteSample], record_counts: FloatArray, queues: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return each node's peak of stored payload bytes, and the size of its payload file.
+    plan: Plan, samples: list[RouteSample], record_count: float, queues: FloatArray
+) -> FloatArray:
+    """Return the size of each node's payload file, and that of its store in memory.
 
-    A file keeps the space of its own peak until the run ends, so the peaks of all nodes add up.
+    Both keep the space of their own peak until the run ends, so the peaks of all nodes add up.
     """
     node_count = len(plan.nodes)
     weights, throughputs, peaks = forecast_storage(plan, samples)
     budgets = np.array([node.storage_bytes for node in plan.nodes])
-    peaks = np.minimum(_PEAK_FACTOR * np.maximum(peaks, queues), np.minimum(throughputs, budgets))
-    share = _UNSYNCED_RECORD_COUNT * node_count / max(1, record_counts.sum())
+    peaks = np.minimum(_PEAK_FACTOR * np.maximum(peaks, queues), budgets)
+    sizes = np.array([item.sent_share * item.flow.count_bytes(plan.end) for item in samples])
+    hop_bytes = float(sizes @ np.array([len(item.links) for item in samples]))
+    hop_count, record_count = hop_bytes / max(1, sizes.sum()), max(1, record_count)
+    share = _SYNC_RECORD_COUNT * hop_count * node_count / record_count
     if node_count <= _MAX_SMALL_NODE_COUNT:
-        sizes = np.array(
-            [
-                item.sent_share * len(item.links) * item.flow.count_bytes(plan.end)
-                for item in samples
-            ]
-        )
-        lags = (sizes / record_counts.clip(1) / _LAGGING_BYTES_PER_RECORD) ** 2
-        share = 2 * share + sizes @ lags / max(1, sizes.sum())
+        share = 2 * share + (hop_bytes / record_count / _LAGGING_BYTES_PER_RECORD) ** _LAG_EXPONENT
     unsynced = (share * throughputs).clip(max=_MAX_UNSYNCED_DISK)
-    totals = weights * np.array([peaks, np.minimum(peaks + unsynced, throughputs)])
+    totals = weights * np.minimum([peaks + unsynced, peaks + _IN_PROCESS_SPARE_MEMORY], throughputs)
     if node_count > _MAX_SMALL_NODE_COUNT:  # the samples miss most nodes
         totals[:] = totals.mean(axis=1, keepdims=True)
-    return totals[0], totals[1]
+    return np.asarray(totals)
 
 
-def _estimate_audit_memory(record_count: float) -> float:
+def _estimate_worker_memory(record_count: float) -> float:
+    """Return the memory of the audit's worker processes."""
     size = _RECORD_EVIDENCE_SIZE * record_count
     if size < MIN_SIZE_FOR_PROCESSES:
-        return _RECORD_AUDIT_MEMORY * record_count
+        return 0
     count = min(max(4, size / TASK_SIZE), len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
     busy_count = min(count, _MAX_BUSY_WORKER_COUNT)
     return _AUDIT_WORKER_MEMORY * busy_count + _EXTRA_WORKER_MEMORY * (count - busy_count)
@@ -196,19 +195,19 @@ class ResourceModel:
         self._plan, settings = plan, settings or Settings()
         self._fragment_costs = _estimate_fragment_costs(plan, settings)
         samples = sample_routes(plan, settings)
-        record_counts = np.array([_count_records(plan, settings, sample) for sample in samples])
-        self._node_record_count = float(record_counts.sum()) / len(plan.nodes)
+        record_count = sum(_count_records(plan, settings, sample) for sample in samples)
+        self._node_record_count = record_count / len(plan.nodes)
         listed_count = sum(len(flow.submissions.times) for flow in plan.flows if flow.submissions)
         self._input_row_count = len(plan.contacts.start) + listed_count
         ends = np.sort([plan.link_source, plan.link_destination], axis=0)
         pairs = np.divmod(sort_unique(ends[0] * len(plan.nodes) + ends[1]), len(plan.nodes))
         self._neighbor_counts = np.bincount(np.concatenate(pairs), minlength=len(plan.nodes))
         self._backlogs = np.zeros((len(plan.nodes), 1))
-        self._peak_sizes = self._file_sizes = np.zeros(len(plan.nodes))
+        self._file_sizes = self._heap_sizes = np.zeros(len(plan.nodes))
         if payload_mode == "real":
             self._backlogs, queues = _estimate_backlogs(plan)
-            self._peak_sizes, self._file_sizes = _estimate_payload_sizes(
-                plan, samples, record_counts, queues.max(axis=1)
+            self._file_sizes, self._heap_sizes = _estimate_payload_sizes(
+                plan, samples, record_count, queues.max(axis=1)
             )
 
     def estimate_nodes(self, nodes: Sequence[int], mirror_count: int = 0) -> ResourceEstimate:
@@ -220,11 +219,12 @@ class ResourceModel:
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
         node_memory = _NODE_MEMORY + min(_RECORD_NODE_MEMORY * records, _MAX_NODE_MEMORY_GROWTH)
         replay_memory = _SUPERVISOR_MEMORY + node_memory * count + _MIRROR_MEMORY * mirror_count
-        audit_memory = _estimate_audit_memory(records * count)
+        worker_memory = _estimate_worker_memory(records * count)
+        audit_memory = worker_memory or _RECORD_AUDIT_MEMORY * records * count
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
         memory = base_memory + max(replay_memory + state_memory, audit_memory)
         heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
-        heap_size += state_memory + _IN_PROCESS_PAYLOAD_FACTOR * self._peak_sizes[nodes].sum()
+        heap_size += state_memory + self._heap_sizes[nodes].sum()
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
         payload_size = max(backlog, self._file_sizes[nodes].sum())
@@ -239,7 +239,7 @@ class ResourceModel:
             min_memory_bytes=_MIN_NODE_MEMORY * count + _MIN_MIRROR_MEMORY * mirror_count,
             expected_memory_bytes=int(memory),
             in_process_memory_bytes=int(
-                base_memory + _SUPERVISOR_MEMORY + heap_size + audit_memory
+                base_memory + _SUPERVISOR_MEMORY + heap_size + worker_memory
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
