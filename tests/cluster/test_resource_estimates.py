@@ -54,3 +54,11 @@ def test_estimate_is_within_a_factor_of_the_measured_peak(
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(32))
     estimate = getattr(estimate_resources(plan, payload_mode), field)
     assert 1 / 1.5 < estimate / (measured_megabytes * MEGABYTE) < 1.5
+
+
+def test_slow_disk_estimate_covers_the_spread_of_repeated_runs():
+    plan = build_run_config(make_chain(42, 64_000, 60, 1e6)).plan
+    estimate = estimate_resources(plan, "real")
+    assert 1145 * MEGABYTE < estimate.lagging_disk_bytes < 4000 * MEGABYTE  # measured: 545 to 1145
+    estimate = estimate_resources(plan, "virtual")
+    assert estimate.lagging_disk_bytes == estimate.expected_disk_bytes

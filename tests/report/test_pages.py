@@ -112,7 +112,7 @@ def test_check_and_the_page_name_one_bottleneck(tmp_path, capsys, storage, fault
         faults = [{fault}]
     """)
     _, output = capture_command(capsys, "check", tmp_path)
-    bound, bottleneck = re.search(r"Capacity bound: (.*)\nBottleneck: +(.*)", output).groups()
+    bound, bottleneck = re.search(r"Capacity bound: (.*)\nProved limit: +(.*)", output).groups()
     run_config = build_run_config(load_scenario(tmp_path), payload_mode="virtual")
     run = create_run(tmp_path / "run", run_config)
     page = build_run_page(run)

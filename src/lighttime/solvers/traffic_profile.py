@@ -14,6 +14,7 @@ from lighttime.solvers.custody_gaps import NodeTraffic, estimate_peak_charges, f
 _SAMPLE_COUNT_RANGE: Final = (32, 128)
 _MAX_CONTACT_VISITS: Final = 5_000_000  # samples times contacts
 _GOLDEN_RATIO: Final = 0.618034
+_PEAK_FACTOR: Final = 1.5  # for blocks that await repair, and for arrivals in bursts
 
 
 class RouteSample(NamedTuple):
@@ -141,5 +142,5 @@ def forecast_storage(plan: Plan, samples: list[RouteSample]) -> StorageForecast:
     traffic = NodeTraffic(starts, ends, lifetimes, sent, np.ones(node_count))
     peaks = estimate_peak_charges(plan, rows, traffic)
     budgets = np.array([node.storage_bytes for node in plan.nodes])
-    peaks = np.minimum(peaks + largest, np.minimum(throughput, budgets))
+    peaks = np.minimum(np.hypot(_PEAK_FACTOR * peaks, largest), np.minimum(throughput, budgets))
     return StorageForecast(sampled / throughput.clip(1), throughput, peaks)

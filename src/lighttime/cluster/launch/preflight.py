@@ -36,8 +36,7 @@ _MIN_MIRROR_MEMORY: Final = 1_000_000
 # Ledger records per hop: of a range, of a range that no wait merges with others, and of a byte.
 _RANGE_RECORDS: Final = 0.8
 _TRANSFER_RECORDS: Final = 11.5
-_BYTE_RECORDS: Final = 11e-6
-_PEAK_FACTOR: Final = 1.3  # for blocks that await repair, and for arrivals in bursts
+_BYTE_RECORDS: Final = 10e-6
 # A store reuses released space only after the syncs of the later hops. Each takes as long as this
 # many records per node.
 _SYNC_RECORD_COUNT: Final = 1000
@@ -46,7 +45,7 @@ _SYNC_RECORD_COUNT: Final = 1000
 _LAGGING_BYTES_PER_RECORD: Final = 200_000
 _LAG_EXPONENT: Final = 1.5
 _MAX_SMALL_NODE_COUNT: Final = 32
-_MAX_UNSYNCED_DISK: Final = 800_000_000  # per node
+_MAX_UNSYNCED_DISK: Final = 900_000_000  # per node
 _NODE_DISK: Final = 3_800_000
 _RECORD_DISK: Final = 33  # in the frame log, the store's ledger and the exported one
 _RECORD_LOG_DISK: Final = 25
@@ -83,6 +82,7 @@ class ResourceEstimate:
     in_process_memory_bytes: int  # expected, with the in-process driver
     min_disk_bytes: int
     expected_disk_bytes: int
+    lagging_disk_bytes: int  # if the disk is much slower than the nodes
     restart_disk_bytes: int  # if all nodes restart, and keep their old payloads while they catch up
 
 
@@ -155,22 +155,25 @@ def _count_records(plan: Plan, settings: Settings, sample: RouteSample) -> float
 def _estimate_payload_sizes(
     plan: Plan, samples: list[RouteSample], record_count: float, queues: FloatArray
 ) -> FloatArray:
-    """Return the size of each node's payload file, and that of its store in memory.
+    """Return the size of each node's payload file, that on a slow disk, and that in memory.
 
-    Both keep the space of their own peak until the run ends, so the peaks of all nodes add up.
+    Stores keep the space of their own peak until the run ends, so the peaks of all nodes add up.
     """
     node_count = len(plan.nodes)
     weights, throughputs, peaks = forecast_storage(plan, samples)
-    budgets = np.array([node.storage_bytes for node in plan.nodes])
-    peaks = np.minimum(_PEAK_FACTOR * np.maximum(peaks, queues), budgets)
+    peaks = np.maximum(peaks, queues)
     sizes = np.array([item.sent_share * item.flow.count_bytes(plan.end) for item in samples])
     hop_bytes = float(sizes @ np.array([len(item.links) for item in samples]))
     hop_count, record_count = hop_bytes / max(1, sizes.sum()), max(1, record_count)
     share = _SYNC_RECORD_COUNT * hop_count * node_count / record_count
+    max_share = share
     if node_count <= _MAX_SMALL_NODE_COUNT:
         share = 2 * share + (hop_bytes / record_count / _LAGGING_BYTES_PER_RECORD) ** _LAG_EXPONENT
-    unsynced = (share * throughputs).clip(max=_MAX_UNSYNCED_DISK)
-    totals = weights * np.minimum([peaks + unsynced, peaks + _IN_PROCESS_SPARE_MEMORY], throughputs)
+        max_share = max(1, share)
+    unsynced = np.outer([share, max_share], throughputs).clip(max=_MAX_UNSYNCED_DISK)
+    totals = weights * np.minimum(
+        [*(peaks + unsynced), peaks + _IN_PROCESS_SPARE_MEMORY], throughputs
+    )
     if node_count > _MAX_SMALL_NODE_COUNT:  # the samples miss most nodes
         totals[:] = totals.mean(axis=1, keepdims=True)
     return np.asarray(totals)
@@ -203,10 +206,10 @@ class ResourceModel:
         pairs = np.divmod(sort_unique(ends[0] * len(plan.nodes) + ends[1]), len(plan.nodes))
         self._neighbor_counts = np.bincount(np.concatenate(pairs), minlength=len(plan.nodes))
         self._backlogs = np.zeros((len(plan.nodes), 1))
-        self._file_sizes = self._heap_sizes = np.zeros(len(plan.nodes))
+        self._payload_sizes = np.zeros((3, len(plan.nodes)))
         if payload_mode == "real":
             self._backlogs, queues = _estimate_backlogs(plan)
-            self._file_sizes, self._heap_sizes = _estimate_payload_sizes(
+            self._payload_sizes = _estimate_payload_sizes(
                 plan, samples, record_count, queues.max(axis=1)
             )
 
@@ -214,6 +217,7 @@ class ResourceModel:
         """Estimate the peak needs of `nodes` and `mirror_count` mirrors on one machine."""
         nodes, count, records = list(nodes), len(nodes), self._node_record_count
         fragment_memory, fragment_disk = self._fragment_costs[nodes].sum(axis=0)
+        file_size, lagging_size, stored_size = self._payload_sizes[:, nodes].sum(axis=1)
         base_memory = _LAUNCHER_MEMORY + _INPUT_ROW_MEMORY * self._input_row_count
         state_memory = fragment_memory + _NEIGHBOR_MEMORY * self._neighbor_counts[nodes].sum()
         state_memory += estimate_ring_size(len(self._plan.nodes)) if count else 0
@@ -224,10 +228,10 @@ class ResourceModel:
         # Node processes end before the audit, whereas the in-process driver keeps its heap.
         memory = base_memory + max(replay_memory + state_memory, audit_memory)
         heap_size = (_IN_PROCESS_NODE_MEMORY + _IN_PROCESS_RECORD_MEMORY * records) * count
-        heap_size += state_memory + self._heap_sizes[nodes].sum()
+        heap_size += state_memory + stored_size
 
         backlog = self._backlogs[nodes].sum(axis=0).max()
-        payload_size = max(backlog, self._file_sizes[nodes].sum())
+        payload_size = max(backlog, file_size)
         node_disk = _NODE_DISK + _RECORD_DISK * records
         node_disk += min(_RECORD_LOG_DISK * records, _MAX_LOG_DISK)
         disk = node_disk * (count + mirror_count) + fragment_disk + payload_size
@@ -243,6 +247,7 @@ class ResourceModel:
             ),
             min_disk_bytes=_MIN_NODE_DISK * (count + mirror_count) + int(backlog),
             expected_disk_bytes=int(disk),
+            lagging_disk_bytes=int(disk + max(0, lagging_size - payload_size)),
             restart_disk_bytes=int(disk + payload_size),
         )
 
