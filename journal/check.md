@@ -62,6 +62,8 @@ figures are from a loaded machine, without mypyc.
 
 ## Memory and disk
 
+[resource-estimates](resource-estimates.md) replaces the model of this and the next two sections.
+
 The old estimate was a constant per node plus six hours of traffic, twice. It omitted ledgers, audit
 workers and the input. The constants in `preflight.py` are fitted to a dozen runs of 2 to 100 nodes, with
 memory as the peak sum of all processes' proportional set sizes.

@@ -65,7 +65,7 @@ _RECORD_AUDIT_MEMORY: Final = 250  # without workers
 _AUDIT_WORKER_MEMORY: Final = 120_000_000
 _MAX_BUSY_WORKER_COUNT: Final = 10
 _EXTRA_WORKER_MEMORY: Final = 25_000_000
-_IN_PROCESS_NODE_MEMORY: Final = 3_000_000
+_IN_PROCESS_NODE_MEMORY: Final = 500_000
 _IN_PROCESS_RECORD_MEMORY: Final = 160
 _IN_PROCESS_SPARE_MEMORY: Final = 120_000_000  # per node: released and growing payload space
 # The memory and disk per fragment that waits at its source, and per distinct header of those.

@@ -1,0 +1,74 @@
+# The custody bound, and a limit that is no margin
+
+## Problem
+
+`check` named a "bottleneck" and a multiple of the traffic, and operators read that as a margin. Against
+`sweep --find-margin` with one seed, it was up to 5 times too high in a conjunction without uplink. Among
+thousands of sensors it named the wrong source. There were four causes:
+
+1. After the first expiry of any flow, the bounds freed each copy on arrival. One command with a short lifetime thus removed custody from the whole plan.
+2. Gates took the return delay of links that are always open, and so saw no gap in the uplink.
+3. Storage was counted in payload. A 32 B reading is charged 288 B.
+4. At 10,000 nodes, a node has five vertices, and its gaps between passes vanish.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each path of the linear program holds its copies until its own expiry | Not built. Arc costs would depend on the deadline, and plans of many weeks or nodes get no program. |
+| Scale stores by payload / charge | Not built. Only the largest bundle of a group gives a true bound, and the coarse vertices remain. |
+| Find the margin by replay | 6 to 450 s for the plans below. That is `sweep`. |
+| Subtract reserves and shares | No bound, because a node can lend them |
+| A maximum flow without time, for a few intervals (chosen) | 0.01 to 0.2 CPU seconds up to 1,000 nodes, and 2 s at 10,000 |
+
+A heuristic selects the intervals, and the flow proves each, so the heuristic needs no proof. It scores runs of gaps, not single
+ones: the sensors that overflow first have slow links, and carry a backlog over several passes.
+
+## Results
+
+| Plan | Before | Now | Margin |
+|---|---|---|---|
+| No uplink for 14 days, four plans | 3.01, 6.25, 9.03, 7.71 | 1.36, 1.62, 2.00, 3.03 | 1.30, 1.41, 1.76, 2.83 |
+| `sensors`, 200 nodes | 3.18 | 2.70 | 2.48 |
+| `sensors`, 3,000 nodes | 3.17 | 2.61 | 2.38 to 2.5, by single replays |
+| `sensors`, 10,000 nodes | 3.18 | 2.60 | Not replayed |
+| `examples/relay` | 3.35 | 3.35 | 2.95 |
+| `products` | 3.12 | 3.12 | 2.95 |
+| `short-contact` | 1.34 | 1.22 | 1.19 |
+| `timer-storm` | 2.58 | 2.58 | 2.48 |
+| `constellation`, 40 nodes | 6.59 | 6.59 | 5.42 |
+| `multihomed`, 40 nodes | 13.2 | 13.2 | 9.51 |
+| `crossing`, 12 nodes | 5.24 | 5.20 | 3.36 |
+| `campaign`, 20 days | 2.21 | 2.11 | 1.30 |
+| `mars-relay`, 40 nodes | 16.2 | 17.2 | 9.11 |
+| `solar-system`, 40 nodes | 12.5 | 12.5 | 6.17 |
+| A congested relay plan with outages | 1.14 | 1.04 | 0.046 |
+
+At 3,000 nodes, three sources refuse data at 2.5, and the named one is among them. The one that was named before is not.
+
+No replay exceeded the custody bound in 288 checks on 500 random plans, of bytes and of the load. For all bounds together, 5 of
+270 checks delivered everything at a `--load` above the limit. All five had limits below 0.04. There `--load` keeps a few
+submissions, whereas the limit shrinks all of them.
+
+Seven of the 17 margins are within 10%, and no bound can close the rest. In `campaign` at a load of 1.4, the orbiters withhold
+credit at 57% to 74% of their stores, and the rovers overflow. So the line is now called the proved limit, and `check` says that
+the margin is not measured.
+
+## Only the actual contacts
+
+The planned contacts' limit used to be shown unless the actual one differed by 10%. It is no bound for a run, and among the sensors it named
+another source. Without it, the planned contacts need no solutions at scaled traffic. CPU seconds of all bounds, alternately on a loaded machine:
+
+| Plan | Before | Now |
+|---|---|---|
+| `examples/relay` | 1.2, 1.1, 1.2 | 0.6, 0.5, 0.6 |
+| `mars-relay`, 40 nodes | 12.6, 11.5, 10.6 | 7.9, 7.6, 6.7 |
+| `campaign`, 60 days | 10.6, 9.8, 6.9 | 9.8, 9.2, 7.3 |
+| `sensors`, 1,000 nodes | 2.8, 2.8, 2.4 | 2.2, 1.9, 1.5 |
+| `constellation`, 1,000 nodes, 2 days | 20.9, 19.6, 17.1 | 15.4, 16.0, 11.9 |
+
+## Wrong guesses
+
+- Traffic without a route also fills its source, so the first version dropped the custody bound whenever another bound proved a greater loss.
+  One command that expires in the conjunction then hid the limit. It is now dropped only below a load of 1.
+- The smallest header was estimated at 75 B. The encoder gives 99 B, and a test now pins that.
