@@ -45,7 +45,7 @@ class Cause(IntEnum):
     UNACCOUNTED = auto()
 
 
-def _count_late(submissions: Table, deadlines: IntArray) -> IntArray:
+def count_late(submissions: Table, deadlines: IntArray) -> IntArray:
     """Return the number of submissions in each range that were delivered after their deadline."""
     excess = submissions.time - submissions.created - deadlines
     counts = np.minimum(-(-excess // np.maximum(submissions.interval, 1)), submissions.count)
@@ -63,7 +63,7 @@ def aggregate_outcomes(submissions: Table, deadlines: IntArray) -> Table:
         size=sum_groups(groups, count * submissions.size, len(rows)),
         missing_size=sum_groups(groups, count * submissions.missing_size, len(rows)),
         time=find_maxima(groups, submissions.time, len(rows)),
-        late_count=sum_groups(groups, _count_late(submissions, deadlines), len(rows)),
+        late_count=sum_groups(groups, count_late(submissions, deadlines), len(rows)),
         last_sequence=find_maxima(groups, submissions.first + count - 1, len(rows)),
     )
 

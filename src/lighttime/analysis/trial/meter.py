@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lighttime.analysis.trial.cancellations import CancelledSubmissions
+from lighttime.analysis.trial.missed_traffic import MissedTrafficMeter
 from lighttime.analysis.trial.outcome import ClassOutcome, Outcome, Pass, list_flow_classes
 from lighttime.ledger.schema import (
     COMMIT,
@@ -60,6 +61,7 @@ class OutcomeMeter:
             self._totals[index, :2] += flow.count_submissions(plan.end), flow.count_bytes(plan.end)
         counts = [flow.count_submissions(plan.end) for flow in plan.flows]
         self._undelivered_counts = np.array(counts, np.int64)
+        self._missed_traffic = MissedTrafficMeter(plan)
         self._histograms = np.zeros((len(self._classes), _BUCKET_COUNT), np.int64)
         self._max_latency = np.zeros(len(self._classes), np.int64)
         self._max_deadline_share = np.zeros(len(self._classes))
@@ -84,8 +86,10 @@ class OutcomeMeter:
                 for node, ledger in enumerate(ledgers)
             ]
         )
+        transfers = select_records(rows, nodes, FORWARD)
+        self._missed_traffic.add_transfers(transfers)
         if self._cancelled:
-            self._cancelled.add_transfers(select_records(rows, nodes, FORWARD))
+            self._cancelled.add_transfers(transfers)
             self._deferred_deliveries.append(select_records(rows, nodes, DELIVER))
         else:
             self._add_deliveries(select_records(rows, nodes, DELIVER))
@@ -114,6 +118,7 @@ class OutcomeMeter:
         submissions = self._submissions.find_submissions(flows, numbers)
         classes, latency = self._class_indexes[flows], records["time"][rows] - submissions.time
         late = (latency > submissions.deadline).astype(np.int64)
+        self._missed_traffic.add_timely_deliveries(flows[late == 0], numbers[late == 0])
         columns = np.ones_like(late), submissions.size, late, late * submissions.size
         for index, column in enumerate(columns, 2):
             np.add.at(self._totals[:, index], classes, column)
@@ -192,4 +197,5 @@ class OutcomeMeter:
             critical_passes=self._find_critical_passes(is_scheduled),
             used_pass_count=int((self._is_pass_used & is_scheduled).sum()),
             burst_count=self._burst_count,
+            missed_ranges=self._missed_traffic.list_ranges(),
         )

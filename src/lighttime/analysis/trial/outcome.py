@@ -2,6 +2,7 @@
 
 import msgspec
 
+from lighttime.analysis.trial.missed_traffic import MissedRange
 from lighttime.plan.model import Plan
 from lighttime.plan.name_classes import MAX_CLASS_COUNT, classify_names
 
@@ -59,6 +60,7 @@ class Outcome(msgspec.Struct, frozen=True):
     critical_passes: list[Pass]  # whose loss would probably delay the most traffic the longest
     used_pass_count: int = 0  # of the scheduled passes with any transmission, per link
     burst_count: int = 0  # of `TRANSMIT` records: the replay's cost, independent of the machine
+    missed_ranges: list[MissedRange] = []
 
     @property
     def offered_bytes(self) -> int:
