@@ -16,7 +16,7 @@ from lighttime.analysis.metrics.outcomes import Cause, Outcome
 from lighttime.analysis.tables import expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.backlog import convert_to_backlog
-from lighttime.plan.constants import EXPEDITED, SECOND
+from lighttime.plan.constants import EXPEDITED
 from lighttime.plan.errors import InputError
 from lighttime.plan.flow_table import get_flow_table
 from lighttime.plan.model import Endpoint, Flow, SubmissionList
@@ -251,7 +251,8 @@ def find_backlog(run: FinishedRun, time: int) -> Backlog:
 
     Pending expiry reports have rows too.
     """
-    end = round(run.summary.plan_time_s * SECOND) if run.summary.is_stopped else run.plan.end
+    run.require_evidence()
+    end = run.reached_time if run.summary.is_stopped else run.plan.end
     if time > end:
         raise InputError(f"{run.format_time(time)} is after the run's end, {run.format_time(end)}")
     submissions = _list_live_submissions(run, time)

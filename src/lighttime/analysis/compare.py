@@ -3,24 +3,29 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from itertools import chain
 from typing import Final
 
 from msgspec import structs
 
 from lighttime.analysis.differences import Family, hash_traffic, list_differences
-from lighttime.analysis.explain.remedies import describe_effect
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent, format_seconds
+from lighttime.analysis.formatting import format_percent, format_seconds, join_names
 from lighttime.analysis.report.summary_blocks import list_outcome_names, rank_nodes
-from lighttime.analysis.summary import Summary
+from lighttime.analysis.summary import FlowSummary, Summary
 from lighttime.analysis.text_table import NO_VALUE, TextTable, escape_controls
 from lighttime.analysis.trial import ranking
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.recorded import measure_run
-from lighttime.analysis.trial.selection import select_best
+from lighttime.analysis.trial.selection import (
+    MIN_RANDOM_SAMPLE_COUNT,
+    is_seed_dependent,
+    select_best,
+)
 from lighttime.plan.constants import NORMAL, SECOND, UNLIMITED
 from lighttime.plan.units import describe_size, format_count
-from lighttime.scenario.changes import Change, RemedyReport
+from lighttime.scenario.changes import Change
+from lighttime.scenario.model import ErrorModel
 
 _MAX_NODE_COUNT: Final = 6
 _MAX_PRINTED_KEY_COUNT: Final = 4  # per family
@@ -45,22 +50,24 @@ def _measure_with_clients(run: FinishedRun) -> Outcome:
 
 
 def _measure_runs(runs: Sequence[FinishedRun]) -> dict[int, Outcome]:
-    """Return, by index, the outcomes of the `runs` that passed, with their common classes only."""
-    outcomes = {
+    """Return, by index, the outcomes of the `runs` that passed."""
+    return {
         index: _measure_with_clients(run)
         for index, run in enumerate(runs)
         if run.summary.has_passed
     }
-    classes = {
-        index: {(item.name, item.priority): item for item in outcome.classes}
-        for index, outcome in outcomes.items()
-    }
-    keys = Counter(key for items in classes.values() for key in items)
+
+
+def _select_common_classes(samples: dict[int, list[Outcome]]) -> dict[int, list[Outcome]]:
+    outcomes = [*chain(*samples.values())]
+    keys = Counter((item.name, item.priority) for outcome in outcomes for item in outcome.classes)
     common_keys = [key for key, count in keys.items() if count == len(outcomes)]
-    return {
-        index: structs.replace(outcome, classes=[classes[index][key] for key in common_keys])
-        for index, outcome in outcomes.items()
-    }
+
+    def select_classes(outcome: Outcome) -> Outcome:
+        classes = {(item.name, item.priority): item for item in outcome.classes}
+        return structs.replace(outcome, classes=[classes[key] for key in common_keys])
+
+    return {index: [*map(select_classes, items)] for index, items in samples.items()}
 
 
 def _summarize_traffic(run: FinishedRun) -> tuple[object, ...]:
@@ -82,6 +89,31 @@ def _summarize_result(summary: Summary) -> tuple[object, ...]:
     return summary.digest, summary.has_passed, *(flow.late for flow in summary.flows)
 
 
+def _describe_delivery(flow: FlowSummary) -> str:
+    text = f"{flow.bundles.delivered:,} of {flow.bundles.offered:,}"
+    text += f", {flow.late:,} late" * bool(flow.late)
+    return text + f", {describe_size(flow.bytes.green_missing)} missing" * bool(
+        flow.bytes.green_missing
+    )
+
+
+def _uses_seed(run: FinishedRun) -> bool:
+    config = run.run_config
+    error_model = config.contact_inputs.error_model if config.contact_inputs else ErrorModel()
+    return is_seed_dependent(error_model, config.actual, [config.settings])
+
+
+def _is_replayable(run: FinishedRun) -> bool:
+    """A replay has neither the submissions of clients nor a stop."""
+    return not run.summary.is_stopped and len(run.flow_summaries) == len(run.plan.flows)
+
+
+def _describe_effects(before: Sequence[Outcome], after: Sequence[Outcome]) -> str:
+    effects = ranking.Comparison(before, after).describe_effects()
+    gains, costs = effects
+    return f"{gains}; but {costs}" if all(effects) else gains or costs or "no notable difference"
+
+
 class Comparison:
     def __init__(self, runs: Sequence[FinishedRun]) -> None:
         self.runs = runs
@@ -92,20 +124,33 @@ class Comparison:
         ranks = sorted(
             (rank, summary.nodes[node].name)
             for summary in self.summaries
-            for rank, node in enumerate(rank_nodes(summary))
+            for nodes in rank_nodes(summary)
+            for rank, node in enumerate(nodes)
         )
         self.fullest_nodes = list(dict.fromkeys(name for _, name in ranks))[:_MAX_NODE_COUNT]
         self.priorities = [*dict.fromkeys(name for item in self.summaries for name in item.latency)]
-        self._outcomes = _measure_runs(runs)
-        self.best_indexes = list(self._outcomes or range(len(runs)))
-        self._has_equal_traffic = (
-            len({_summarize_traffic(runs[index]) for index in self._outcomes}) < 2
-        )
-        if self._outcomes and self._has_equal_traffic:
-            candidates = [[outcome] for outcome in self._outcomes.values()]
-            winners = select_best(candidates, is_random=False)
+        outcomes = _measure_runs(runs)
+        self._has_equal_traffic = len({_summarize_traffic(runs[index]) for index in outcomes}) < 2
+        self.is_random = len(outcomes) > 1 and any(_uses_seed(runs[index]) for index in outcomes)
+        self.is_replayable = all(_is_replayable(runs[index]) for index in outcomes)
+        self.set_samples({index: [outcome] for index, outcome in outcomes.items()})
+        # By the pattern of a family: `replayed_run` without and with its item of `list_changes`.
+        self.change_effects: dict[str, ranking.Comparison] = {}
+
+    def set_samples(self, samples: dict[int, list[Outcome]]) -> None:
+        """Rank the runs that passed by `samples`, which has one outcome per seed for each index."""
+        self.samples = _select_common_classes(samples)
+        self._seed_count = min(map(len, samples.values()), default=1)
+        self.best_indexes = list(samples or range(len(self.runs)))
+        if samples and self._has_equal_traffic:
+            winners = select_best([*self.samples.values()], is_random=self._seed_count > 1)
             self.best_indexes = [self.best_indexes[index] for index in winners]
-        self.replays: RemedyReport | None = None  # of `list_changes` on `replayed_run`
+
+    @property
+    def needs_seeds(self) -> bool:
+        """Whether some run is better on one seed, which chance may explain."""
+        has_loser = len(self.best_indexes) < len(self.samples)
+        return self.is_random and self._seed_count == 1 and has_loser
 
     @cached_property
     def families(self) -> list[Family]:
@@ -118,11 +163,11 @@ class Comparison:
 
     def list_changes(self) -> list[Change]:
         """Return a change per family of settings that gives the worse run the better's values."""
-        if len(self.runs) > 2 or len(self.best_indexes) > 1:
+        if len(self.runs) > 2 or len(self.best_indexes) > 1 or self.needs_seeds:
             return []
         summary = self.replayed_run.summary
-        has_misses = not summary.is_fully_delivered or any(flow.late for flow in summary.flows)
-        if not (has_misses and summary.has_passed):
+        has_misses = not summary.is_fully_delivered or summary.late_count
+        if not (has_misses and summary.has_passed and self.is_replayable):
             return []
         changes = []
         for family in self.families:
@@ -139,19 +184,24 @@ class Comparison:
         return ", ".join(self.labels[index] for index in indexes)
 
     def _describe_effects(self, index: int, other_index: int) -> str:
-        if other_index not in self._outcomes:
+        if other_index not in self.samples:
             return "a passed audit"
-        effect = ranking.Comparison([self._outcomes[other_index]], [self._outcomes[index]])
-        return "; but ".join(filter(None, effect.describe_effects())) or "no notable difference"
+        return _describe_effects(self.samples[other_index], self.samples[index])
 
     def format_ranking(self) -> str:
         """Name the best runs, and the gains and costs of the first against each other run."""
         if not self._has_equal_traffic:
             return "The runs are not ranked, because they offer different traffic."
+        if not self.samples:
+            return "The runs are not ranked, because none passed its audit."
         if len(set(map(_summarize_result, self.summaries))) == 1:
             return "The runs have the same result."
         verdict = "No run is clearly better."
-        if len(self.best_indexes) < len(self.runs):
+        if self._seed_count > 1:
+            verdict = "No run is better beyond chance."
+        if self.needs_seeds:
+            verdict = "One seed cannot decide which run is better: losses or outages are random."
+        elif len(self.best_indexes) < len(self.runs):
             verb = "is" if len(self.best_indexes) == 1 else "are"
             adjective = "better" if len(self.runs) == 2 else "best"
             verdict = f"{self._join_labels(self.best_indexes)} {verb} {adjective}."
@@ -159,8 +209,14 @@ class Comparison:
         sentences = [
             f"{self.labels[best]} against {label}: {self._describe_effects(best, index)}."
             for index, label in enumerate(self.labels)
-            if index != best and self._outcomes
+            if index != best
         ]
+        if self._seed_count > 1:
+            sentences.append(f"These are means over replays with {self._seed_count} seeds.")
+        elif self.needs_seeds and self.is_replayable:
+            sentences.append(
+                f"A ranking needs {MIN_RANDOM_SAMPLE_COUNT} seeds; a larger --budget replays them."
+            )
         return " ".join([verdict, *sentences])
 
     def list_caveats(self) -> list[str]:
@@ -189,20 +245,39 @@ class Comparison:
             "Every bundle was delivered in": join_labels(
                 lambda item: item.has_passed and item.is_fully_delivered
             ),
-            "Bundles are undelivered in": join_labels(lambda item: not item.is_fully_delivered),
+            "Bundles are undelivered in": join_labels(
+                lambda item: (
+                    item.has_evidence
+                    and bool(
+                        item.bundles.delivered < item.bundles.offered or item.unoffered_bundles
+                    )
+                )
+            ),
+            "Best-effort data was lost in": join_labels(lambda item: item.green_missing_bytes > 0),
+            "Deadlines were missed in": join_labels(lambda item: item.late_count > 0),
         }
         return " ".join(f"{text} {labels}." for text, labels in sentences.items() if labels)
 
+    def _assess_changes(self) -> tuple[dict[str, str], list[str]]:
+        """Return the effect of each replayed family, and the families that gain, the most first."""
+        effects, scores = {}, {}
+        for pattern, effect in self.change_effects.items():
+            before, items = effect.before, effect.after
+            winners = select_best([before, items], self.is_random)
+            if len(winners) == 1:
+                effects[pattern] = _describe_effects(before, items)
+            elif items == before:
+                effects[pattern] = "no effect"
+            else:
+                effects[pattern] = f"no gain{' beyond chance' * self.is_random}"
+            if winners == [1]:
+                scores[pattern] = ranking.compute_miss_score(items) / len(items)
+        return effects, sorted(scores, key=scores.__getitem__)
+
     def tabulate_differences(self, max_key_count: int | None = None) -> TextTable:
         """List at most `max_key_count` keys of each family. Replayed gains come first."""
-        effects, ranks = {}, dict[str, int]()
-        if self.replays and (baseline := self.replays.baseline):
-            for attempt in self.replays.attempts:
-                if len(attempt.changes) == 1:
-                    pattern = attempt.changes[0].description
-                    effects[pattern] = describe_effect(self.replayed_run, baseline, attempt)
-                    if attempt.undelivered_count < baseline.undelivered_count:
-                        ranks[pattern] = len(ranks)
+        effects, gains = self._assess_changes()
+        ranks = {pattern: rank for rank, pattern in enumerate(gains)}
         headers = ["input or effective setting", *self.labels]
         headers += [
             f"this change alone, replayed on {self.labels[1 - self.best_indexes[0]]}"
@@ -217,17 +292,24 @@ class Comparison:
                 note = f"  and {len(entries) - max_key_count:,} more {family.pattern}"
                 entries[max_key_count:] = [[note, *[""] * len(headers)]]
             rows += [entry[: len(headers)] for entry in entries]
-        return TextTable("Differences, most consequential first", headers, rows)
+        caption = "The order of the differences is not a ranking."
+        if gains:
+            caption = f"Replays show a gain from {join_names(gains)}; the rest is not ranked."
+        return TextTable("Differences", headers, rows, caption)
 
     def tabulate_flows(self, max_count: int | None = None) -> TextTable:
-        columns = [{flow.name: flow.bundles for flow in item.flows} for item in self.summaries]
+        columns = [
+            {flow.name: flow for flow in item.flows if item.has_evidence} for item in self.summaries
+        ]
         entries = []
         for name in dict.fromkeys(name for column in columns for name in column):
-            counts = [column.get(name) for column in columns]
-            cells = [
-                f"{item.delivered:,} of {item.offered:,}" if item else NO_VALUE for item in counts
+            flows = [column.get(name) for column in columns]
+            cells = [_describe_delivery(flow) if flow else NO_VALUE for flow in flows]
+            ratios = [
+                (flow.bundles.delivered - flow.late) / (flow.bundles.offered or 1)
+                for flow in flows
+                if flow
             ]
-            ratios = [item.delivered / (item.offered or 1) for item in counts if item]
             if len(set(cells)) > 1:
                 entries.append((min(ratios) - max(ratios), [name, *cells]))
         rows = [row for _, row in sorted(entries)][:max_count]
@@ -251,16 +333,16 @@ class Comparison:
 
     def _list_results(self, run: FinishedRun) -> dict[str, str]:
         summary = run.summary
-        values = {
+        identity = {
             "scenario": summary.scenario,
             "seed": str(summary.seed),
             "payloads": summary.payload_mode,
             "audit": "passed" if summary.has_passed else "FAILED",
-            "delivery ratio": format_percent(summary.bytes.delivered, summary.bytes.offered),
         }
-        for name in ["offered", *list_outcome_names([item.bundles for item in self.summaries])]:
+        values = {"delivery ratio": format_percent(summary.bytes.delivered, summary.bytes.offered)}
+        for name in ["offered", *list_outcome_names([item.bytes for item in self.summaries])]:
             values[name] = describe_size(getattr(summary.bytes, name))
-        values["late bundles"] = f"{sum(flow.late for flow in summary.flows):,}"
+        values["late bundles"] = f"{summary.late_count:,}"
         for priority in self.priorities:
             latency = summary.latency.get(priority)
             for name in ("p50", "p99"):
@@ -271,4 +353,5 @@ class Comparison:
         peaks = {node.name: describe_size(node.peak_storage_bytes) for node in summary.nodes}
         for name in self.fullest_nodes:
             values[f"peak storage, {name}"] = peaks.get(name, NO_VALUE)
-        return values | {"restarts": str(len(summary.restarts)), "digest": summary.digest[:12]}
+        values |= {"restarts": str(len(summary.restarts)), "digest": summary.digest[:12]}
+        return identity | (values if summary.has_evidence else dict.fromkeys(values, NO_VALUE))

@@ -1,6 +1,5 @@
-"""The inputs and the effective settings in which runs differ, most consequential first."""
+"""The inputs and the effective settings in which runs differ."""
 
-import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, NamedTuple
@@ -10,7 +9,6 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.report.link_activity import compute_busy_time
 from lighttime.analysis.text_table import NO_VALUE
 from lighttime.plan.constants import NEVER, PRIORITY_NAMES, SECOND, UNLIMITED
 from lighttime.plan.model import ContactTable, Flow, Plan
@@ -25,14 +23,6 @@ from lighttime.plan.units import (
 from lighttime.protocol.ltp.parameters import HopParameters
 from lighttime.scenario.intervals import CONTACT_COLUMNS
 
-# Weights are estimates of how much a difference matters. Those of lifetimes, budgets and hop
-# settings range from 0 to `_BINDING_WEIGHT`, by how close the run came to that limit.
-_STRATEGY_WEIGHT: Final = 4.0
-_INPUT_WEIGHT: Final = 3.0
-_BINDING_WEIGHT: Final = 2.0
-_GLOBAL_WEIGHT: Final = 1.0
-_MINOR_WEIGHT: Final = 0.1
-_STRATEGY_KEYS: Final = ("routing.algorithm", "timers.policy")
 # Global keys that take effect only as the defaults of hop settings.
 _HOP_DEFAULTS: Final = (
     *("timers.margin", "timers.round_trip", "timers.custody_timeout", "ltp.block_size"),
@@ -44,17 +34,15 @@ class _Value(NamedTuple):
     family: str  # the key, with "*" for the name of its hop, flow or node
     name: str
     text: str
-    weight: float
     checksum: str = ""  # of the details that `text` omits
 
 
 @dataclass(frozen=True)
 class Family:
-    """The differing keys that share a pattern, with one value per run, weightiest first."""
+    """The differing keys that share a pattern, with one value per run."""
 
     pattern: str
     is_setting: bool
-    weight: float
     values: dict[str, list[str]]
 
 
@@ -91,30 +79,19 @@ def _list_hop_settings(run: FinishedRun) -> Iterator[_Value]:
             values["round_trip"] = format_duration(parameters.fixed_timeout - 2 * parameters.margin)
             values["custody_timeout"] = format_duration(parameters.fixed_custody_timeout)
         name = plan.format_hop(source, destination)
-        busy_time = sum(compute_busy_time(run.summary.links[link].airtime_s) for link in links)
-        idle_time = sum(run.summary.links[link].airtime_s.idle for link in links)
-        weight = _BINDING_WEIGHT * busy_time / (busy_time + idle_time or 1)
         for field, text in values.items():
-            yield _Value(f"hops.*.{field}", name, text, weight)
+            yield _Value(f"hops.*.{field}", name, text)
 
 
 def _list_settings(run: FinishedRun) -> Iterator[_Value]:
     settings = msgspec.structs.replace(run.run_config.settings, hops={}, flows={}, nodes={})
     for key, text in _flatten_table(msgspec.toml.decode(format_settings(settings))):
         if key not in _HOP_DEFAULTS:
-            yield _Value(
-                key, "", text, _STRATEGY_WEIGHT if key in _STRATEGY_KEYS else _GLOBAL_WEIGHT
-            )
-    for stream, flow in enumerate(run.plan.flows):
-        summary = run.flow_summaries[stream]
-        has_expiries = summary.bundles.expired or summary.bundles.report_pending
-        usage = 1 if has_expiries else (summary.max_latency_s or 0) * SECOND / flow.lifetime
-        text = format_duration(flow.lifetime)
-        yield _Value("flows.*.lifetime", flow.name, text, _BINDING_WEIGHT * min(1, usage))
-    for node in run.summary.nodes:
-        budget = node.storage_bytes or UNLIMITED
-        weight = _BINDING_WEIGHT * node.peak_storage_bytes / budget
-        yield _Value("nodes.*.storage", node.name, format_size(budget), weight)
+            yield _Value(key, "", text)
+    for flow in run.plan.flows:
+        yield _Value("flows.*.lifetime", flow.name, format_duration(flow.lifetime))
+    for node in run.plan.nodes:
+        yield _Value("nodes.*.storage", node.name, format_size(node.storage_bytes))
 
 
 def _describe_contacts(table: ContactTable, link: int) -> tuple[str, str]:
@@ -134,13 +111,12 @@ def _describe_contacts(table: ContactTable, link: int) -> tuple[str, str]:
 
 def _list_contacts(run: FinishedRun) -> Iterator[_Value]:
     tables = run.plan.contacts, run.run_config.actual
-    for link, summary in enumerate(run.summary.links):
+    for link in range(len(run.plan.link_source)):
         name = run.format_link(link)
-        weight = _INPUT_WEIGHT + summary.sent_bytes / (summary.capacity_bytes or math.inf)
         planned, actual = (_describe_contacts(table, link) for table in tables)
-        yield _Value("planned contacts of *", name, planned[0], weight, planned[1])
+        yield _Value("planned contacts of *", name, *planned)
         text, checksum = ("as planned", "") if actual == planned else actual
-        yield _Value("actual contacts of *", name, text, weight, checksum)
+        yield _Value("actual contacts of *", name, text, checksum)
 
 
 def _hash_contacts(run: FinishedRun) -> tuple[str, ...]:
@@ -150,6 +126,16 @@ def _hash_contacts(run: FinishedRun) -> tuple[str, ...]:
         arrays += [getattr(table, name) for name in ("offsets", *CONTACT_COLUMNS)]
     names = (node.name for node in plan.nodes)
     return (*names, *(xxh3_64_hexdigest(array.tobytes()) for array in arrays))
+
+
+def _hash_updates(run: FinishedRun) -> str:
+    return xxh3_64_hexdigest(
+        b"".join(
+            repr(revision.nodes).encode() + getattr(revision.contacts, name).tobytes()
+            for revision in run.run_config.revisions[1:]
+            for name in CONTACT_COLUMNS
+        )
+    )
 
 
 def hash_traffic(plan: Plan, flow: Flow) -> str:
@@ -168,40 +154,38 @@ def hash_traffic(plan: Plan, flow: Flow) -> str:
 
 def _list_inputs(run: FinishedRun) -> Iterator[_Value]:
     plan, run_config = run.plan, run.run_config
-    yield _Value("seed", "", str(run_config.seed), _GLOBAL_WEIGHT)
-    yield _Value("speed", "", f"{run_config.speed:g}" if run_config.speed else "max", _MINOR_WEIGHT)
-    yield _Value("plan start", "", run.format_time(0), _MINOR_WEIGHT)
-    yield _Value("plan length", "", format_duration(plan.end), _INPUT_WEIGHT)
-    for stream, flow in enumerate(plan.flows):
+    yield _Value("seed", "", str(run_config.seed))
+    yield _Value("speed", "", f"{run_config.speed:g}" if run_config.speed else "max")
+    yield _Value("plan start", "", run.format_time(0))
+    yield _Value("plan length", "", format_duration(plan.end))
+    for flow in plan.flows:
         count, size = flow.count_submissions(plan.end), flow.count_bytes(plan.end)
         route = plan.format_hop(flow.source.node, flow.destination.node)
         text = f"{describe_size(size)} in {format_count(count, 'submission')}"
         text += f", {PRIORITY_NAMES[flow.priority]}, {route}"
-        counts = run.flow_summaries[stream].bundles
-        weight = _INPUT_WEIGHT + 1 - counts.delivered / (counts.offered or 1)
-        yield _Value("traffic of *", flow.name, text, weight, hash_traffic(plan, flow))
-        yield _Value("retry of *", flow.name, str(flow.retry).lower(), _INPUT_WEIGHT)
-        yield _Value("green_size of *", flow.name, f"{flow.green_size:,} B", _INPUT_WEIGHT)
+        yield _Value("traffic of *", flow.name, text, hash_traffic(plan, flow))
+        yield _Value("retry of *", flow.name, str(flow.retry).lower())
+        yield _Value("green_size of *", flow.name, f"{flow.green_size:,} B")
         deadline = format_duration(flow.deadline) if flow.deadline < NEVER else "none"
-        yield _Value("deadline of *", flow.name, deadline, _MINOR_WEIGHT)
+        yield _Value("deadline of *", flow.name, deadline)
     updates = [
         f"{run.format_time(item.time)} at {format_count(len(item.nodes or plan.nodes), 'node')}"
         for item in run_config.revisions[1:]
     ]
-    yield _Value("plan updates", "", ", ".join(updates) or "none", _STRATEGY_WEIGHT)
+    yield _Value("plan updates", "", ", ".join(updates) or "none", _hash_updates(run))
     checksum = xxh3_64_hexdigest(repr(plan.policies).encode())
-    yield _Value("link policies", "", str(len(plan.policies)), _INPUT_WEIGHT, checksum)
+    yield _Value("link policies", "", str(len(plan.policies)), checksum)
     downtimes: dict[int, list[tuple[int, int]]] = {}
     for crash in run_config.crashes:
         downtimes.setdefault(crash.node, []).append((crash.time, crash.downtime))
     for index, node in enumerate(plan.nodes):
-        yield _Value("transit at *", node.name, str(node.transit).lower(), _INPUT_WEIGHT)
+        yield _Value("transit at *", node.name, str(node.transit).lower())
         text = "none"
         if crashes := downtimes.get(index):
             total = describe_duration(sum(downtime for _, downtime in crashes))
             text = f"{total} in {format_count(len(crashes), 'restart')}"
         checksum = xxh3_64_hexdigest(repr(crashes).encode())
-        yield _Value("downtime of *", node.name, text, _STRATEGY_WEIGHT, checksum)
+        yield _Value("downtime of *", node.name, text, checksum)
 
 
 def _format_cells(values: list[_Value | None]) -> list[str]:
@@ -213,26 +197,25 @@ def _format_cells(values: list[_Value | None]) -> list[str]:
 
 
 def list_differences(runs: Sequence[FinishedRun]) -> list[Family]:
-    entries = []
-    sources = {_list_settings: True, _list_inputs: False}  # whether their values are settings
+    """Return the differing inputs, then the settings. The order says nothing of their effect."""
+    sources = {_list_inputs: False}  # whether their values are settings
     # Listing every link of a large plan takes seconds, so equal inputs skip it.
     if len(set(map(_hash_contacts, runs))) > 1:
         sources[_list_contacts] = False
+    sources[_list_settings] = True
     hop_settings = {
         repr((item.timers, item.ltp, item.hops))
         for item in (run.run_config.settings for run in runs)
     }
     if len(hop_settings) > 1:
         sources[_list_hop_settings] = True
+    families: dict[str, Family] = {}
     for list_values, is_setting in sources.items():
         columns = [{value[:2]: value for value in list_values(run)} for run in runs]
         for key in dict.fromkeys(key for column in columns for key in column):
             values = [column.get(key) for column in columns]
             if len({value and (value.text, value.checksum) for value in values}) > 1:
-                weight = max(value.weight for value in values if value)
-                entries.append((weight, *key, is_setting, _format_cells(values)))
-    families: dict[str, Family] = {}
-    for weight, pattern, name, is_setting, cells in sorted(entries, key=lambda entry: -entry[0]):
-        family = families.setdefault(pattern, Family(pattern, is_setting, weight, {}))
-        family.values[pattern.replace("*", name)] = cells
+                pattern, name = key
+                family = families.setdefault(pattern, Family(pattern, is_setting, {}))
+                family.values[pattern.replace("*", name)] = _format_cells(values)
     return list(families.values())

@@ -3,11 +3,12 @@
 from functools import cached_property
 from pathlib import Path
 
-from lighttime.analysis.recorded_run import RecordedRun
+from lighttime.analysis.recorded_run import RecordedRun, clip_to_period
 from lighttime.analysis.summary import SUMMARY_FILE_NAME, Summary, read_summary
 from lighttime.ledger.reader import Ledger, open_ledger
 from lighttime.plan.constants import SECOND
 from lighttime.plan.errors import InputError
+from lighttime.plan.model import ContactTable
 
 
 class FinishedRun(RecordedRun):
@@ -34,13 +35,37 @@ class FinishedRun(RecordedRun):
             stream: flow for flow in self.summary.flows for stream in flow.streams
         }
 
+    @property
+    def reached_time(self) -> int:
+        """The plan time that all nodes reached. At a stop, some are ahead, up to `end_time`."""
+        summary = self.summary
+        return round(summary.plan_time_s * SECOND) if summary.is_stopped else self.end_time
+
+    @cached_property
+    def outages(self) -> ContactTable:
+        """The planned contact time before `reached_time` that the actual contacts lack."""
+        return clip_to_period(super().outages, 0, self.reached_time)
+
     @cached_property
     def ledger(self) -> Ledger:
-        lacks_evidence = any(item.promise == "evidence" for item in self.summary.violations)
-        ledger = open_ledger(self.directory / "ledger", skips_unreadable=lacks_evidence)
-        if self.summary.has_passed and ledger.nodes != list(range(len(self.plan.nodes))):
+        """Raises `InputError` if a file that the summary relies on is missing or damaged."""
+        has_evidence = self.summary.has_evidence
+        advice = "run `lighttime audit` to update the summary"
+        try:
+            ledger = open_ledger(self.directory / "ledger", skips_unreadable=not has_evidence)
+        except InputError as error:
+            raise InputError(f"{error}; {advice}") from error
+        if has_evidence and ledger.nodes != list(range(len(self.plan.nodes))):
             raise InputError(
                 f"{self.directory}: the ledger has {len(ledger.nodes)} files for "
-                f"{len(self.plan.nodes)} nodes; run `lighttime audit` to update the summary"
+                f"{len(self.plan.nodes)} nodes; {advice}"
             )
         return ledger
+
+    def require_evidence(self) -> None:
+        """Raise `InputError` unless the ledger is complete."""
+        if not self.summary.has_evidence:
+            raise InputError(
+                f"{self.directory}: the ledger is incomplete, so the result would omit "
+                "submissions; `lighttime audit` names the files"
+            )

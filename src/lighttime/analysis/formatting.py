@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from lighttime.analysis.text_table import NO_VALUE
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration
@@ -38,7 +39,9 @@ def format_seconds(seconds: float) -> str:
 
 def format_percent(part: float, total: float) -> str:
     """Return `part` of `total`, rounded to 0% or 100% only if that is exact."""
-    if not part or not total:
+    if not total:
+        return NO_VALUE
+    if not part:
         return "0%"
     if part == total:
         return "100%"

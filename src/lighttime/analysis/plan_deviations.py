@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from lighttime.analysis.formatting import format_interval, format_time
+from lighttime.plan.constants import NEVER
 from lighttime.plan.units import describe_duration, format_count
 from lighttime.scenario.intervals import clip_to_windows, find_passes
 from lighttime.scenario.run_config import RunConfig
@@ -24,7 +25,7 @@ def _format_hops(run_config: RunConfig, example_link: int, link_count: int) -> s
     return hop + (f" and {format_count(link_count - 1, 'other link')}" if link_count > 1 else "")
 
 
-def find_delay_deviation(run_config: RunConfig) -> Deviation | None:
+def find_delay_deviation(run_config: RunConfig, end_time: int = NEVER) -> Deviation | None:
     plan, actual = run_config.plan, run_config.actual
     actual, rows = clip_to_windows(
         actual, plan.contacts.offsets, plan.contacts.start, plan.contacts.end
@@ -34,6 +35,7 @@ def find_delay_deviation(run_config: RunConfig) -> Deviation | None:
     errors *= errors > np.maximum(
         _MIN_DELAY_ERROR * planned_delays, run_config.settings.timers.margin
     )
+    errors *= actual.start < end_time
     if not errors.any():
         return None
     row = errors.argmax()
@@ -46,7 +48,7 @@ def find_delay_deviation(run_config: RunConfig) -> Deviation | None:
     )
 
 
-def find_unplanned_contacts(run_config: RunConfig) -> Deviation | None:
+def find_unplanned_contacts(run_config: RunConfig, end_time: int = NEVER) -> Deviation | None:
     if run_config.unplanned is None:
         return None
     passes = find_passes(run_config.unplanned)
@@ -55,7 +57,8 @@ def find_unplanned_contacts(run_config: RunConfig) -> Deviation | None:
     overhangs, _ = clip_to_windows(passes, planned.offsets, planned.start - 1, planned.end + 1)
     bounds = {*zip(overhangs.link.tolist(), overhangs.start.tolist(), strict=True)}
     bounds.update(zip(overhangs.link.tolist(), overhangs.end.tolist(), strict=True))
-    rows = np.column_stack([passes.link, passes.start, passes.end]).tolist()
+    rows = np.column_stack([passes.link, passes.start, passes.end])
+    rows = rows[passes.start < end_time].tolist()
     rows = [row for row in rows if bounds.isdisjoint([(row[0], row[1]), (row[0], row[2])])]
     if not rows:
         return None
@@ -68,8 +71,12 @@ def find_unplanned_contacts(run_config: RunConfig) -> Deviation | None:
     )
 
 
-def list_deviations(run_config: RunConfig) -> list[Deviation]:
-    deviations = find_delay_deviation(run_config), find_unplanned_contacts(run_config)
+def list_deviations(run_config: RunConfig, end_time: int = NEVER) -> list[Deviation]:
+    """Consider only the contacts that start before `end_time`."""
+    deviations = (
+        find_delay_deviation(run_config, end_time),
+        find_unplanned_contacts(run_config, end_time),
+    )
     return [deviation for deviation in deviations if deviation]
 
 

@@ -18,7 +18,7 @@ from lighttime.plan.constants import BUNDLE_STORAGE_OVERHEAD
 from lighttime.plan.errors import InputError
 from lighttime.plan.model import ContactTable, FloatArray, IntArray, Plan
 from lighttime.plan.units import describe_duration
-from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows
+from lighttime.scenario.intervals import clip_to_windows, find_passes, remove_windows, select_rows
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
 
@@ -27,6 +27,13 @@ _NODE_BATCH_SIZE: Final = 64  # Polars starts a thread for each file of a query
 
 def convert_frame(frame: pl.DataFrame) -> Table:
     return Table(**{column.name: column.to_numpy() for column in frame.iter_columns()})
+
+
+def clip_to_period(table: ContactTable, start: int, end: int) -> ContactTable:
+    rows = np.flatnonzero((table.end > start) & (table.start < end))
+    return select_rows(
+        table, rows, start=table.start[rows].clip(start), end=table.end[rows].clip(max=end)
+    )
 
 
 class RecordedRun:
@@ -118,7 +125,7 @@ class RecordedRun:
             self.collect_frame(
                 query(self.ledger.scan_records(kind, nodes[start : start + _NODE_BATCH_SIZE]))
             )
-            for start in range(0, len(nodes), _NODE_BATCH_SIZE)
+            for start in range(0, max(1, len(nodes)), _NODE_BATCH_SIZE)
         )
 
     def read_records(self, kind: int, node: int) -> Table:

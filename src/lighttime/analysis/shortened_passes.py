@@ -3,6 +3,7 @@
 import numpy as np
 
 from lighttime.analysis.text_table import NO_VALUE, TextTable
+from lighttime.plan.constants import NEVER
 from lighttime.plan.model import Plan
 from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.formats.times import describe_plan_time
@@ -12,11 +13,17 @@ _TITLE = "Shortened passes"
 _HEADERS = ("pass", "start", "duration", "no antenna", "acquisition", "volume lost")
 
 
-def tabulate_shortened_passes(plan: Plan, max_row_count: int) -> TextTable:
-    """Return the `max_row_count` passes that lose the most volume; the caption has the totals."""
+def tabulate_shortened_passes(plan: Plan, max_row_count: int, end_time: int = NEVER) -> TextTable:
+    """Return the `max_row_count` passes that lose the most volume; the caption has the totals.
+
+    Only passes that start before `end_time` count.
+    """
     if plan.schedule is None:
         return TextTable(_TITLE, _HEADERS, [])
     passes, blocked_time, acquisition_time, volume = compute_pass_losses(plan, plan.schedule)
+    is_started = passes.start < end_time
+    for values in (blocked_time, acquisition_time, volume):
+        values[~is_started] = 0
     indexes = np.lexsort((passes.start, -volume))[: np.count_nonzero(volume)]
     durations = np.column_stack([passes.end - passes.start, blocked_time, acquisition_time])
     rows = [
@@ -29,7 +36,7 @@ def tabulate_shortened_passes(plan: Plan, max_row_count: int) -> TextTable:
         for index in indexes[:max_row_count].tolist()
     ]
     caption = (
-        f"{len(indexes):,} of {len(volume):,} passes lose {describe_size(volume.sum())}: "
+        f"{len(indexes):,} of {is_started.sum():,} passes lose {describe_size(volume.sum())}: "
         f"{describe_duration(blocked_time.sum())} without an antenna and "
         f"{describe_duration(acquisition_time.sum())} in acquisition."
     )

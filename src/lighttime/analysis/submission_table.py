@@ -162,6 +162,7 @@ def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterato
 
 def read_submissions(run: FinishedRun) -> pl.DataFrame:
     """Return all submissions. Times are UTC if the plan has an epoch, and else plan seconds."""
+    run.require_evidence()
     times = pl.col("created", "delivered", "deadline")
     if run.plan.has_epoch:
         times = (times // 1000 + run.plan.start_unix_time // 1000).cast(pl.Datetime("us", "UTC"))

@@ -29,6 +29,12 @@ class Outcomes(msgspec.Struct):
     report_pending: int
     held: int
     lost: int
+    green_missing: int = 0  # best-effort bytes that delivered submissions lacked; 0 in counts
+
+    def subtract_green_missing(self, size: int) -> None:
+        """Move `size` best-effort bytes from `delivered` to `green_missing`."""
+        self.delivered -= size
+        self.green_missing += size
 
 
 class PromiseResult(msgspec.Struct):
@@ -178,6 +184,19 @@ class Summary(msgspec.Struct, kw_only=True):
     links: list[LinkSummary]  # in the plan's order
     nodes: list[NodeSummary]  # in the plan's order
 
+    def __post_init__(self) -> None:
+        # The audit and summaries without `bytes.green_missing` count whole submissions.
+        self.bytes.subtract_green_missing(self.green_missing_bytes - self.bytes.green_missing)
+
+    @property
+    def has_evidence(self) -> bool:
+        """Whether every ledger was readable. Otherwise no count describes the whole run."""
+        return all(violation.promise != "evidence" for violation in self.violations)
+
+    @property
+    def late_count(self) -> int:
+        return sum(flow.late for flow in self.flows)
+
     @property
     def has_passed(self) -> bool:
         """Whether the evidence is complete and all five promises held."""
@@ -185,9 +204,11 @@ class Summary(msgspec.Struct, kw_only=True):
 
     @property
     def is_fully_delivered(self) -> bool:
-        """Whether all submissions arrived, including those that a stop has prevented."""
+        """Whether every byte arrived, including best-effort ones and those after a stop."""
         is_fully_offered = not self.is_stopped or self.unoffered_bundles == 0
-        return is_fully_offered and self.bundles.delivered == self.bundles.offered
+        has_all_bytes = self.bundles.delivered == self.bundles.offered
+        has_all_bytes &= not self.green_missing_bytes
+        return self.has_evidence and is_fully_offered and has_all_bytes
 
     def get_exit_status(self, require_delivery: bool = False) -> int:
         return choose_exit_status(self.has_passed, require_delivery and not self.is_fully_delivered)
@@ -200,16 +221,21 @@ def choose_exit_status(has_passed: bool, lacks_required_delivery: bool) -> int:
 
 
 def _describe_wall_delay_error(error: WallDelayError) -> str:
-    """State the measured error if it exceeds `MAX_DELAY_ERROR` of any link's delay."""
-    worst = error.relative or error.deep_space_relative
-    scaled = (error.deep_space_relative, error.short_delay_relative)
+    """State the measured error if it exceeds `MAX_DELAY_ERROR` of any link's delay.
+
+    The ratio is stated only for deep-space links: a millisecond is many times a local delay.
+    """
+    worst, deep_space = error.relative or error.deep_space_relative, error.deep_space_relative
+    scaled = (deep_space, error.short_delay_relative)
     is_lagging = any(item and item.max > MAX_DELAY_ERROR for item in scaled)
     if not error.absolute_s or not (is_lagging or (worst and worst.max > MAX_DELAY_ERROR)):
         return ""
     text = f"{error.absolute_s.max * 1000:,.1f} ms"
-    if worst and worst.max > MAX_DELAY_ERROR:
-        share = f"{worst.max:,.1%} of the link delay, which exceeds {MAX_DELAY_ERROR:.0%}"
+    if deep_space and deep_space.max > MAX_DELAY_ERROR:
+        share = f"{deep_space.max:,.1%} of the link delay, which exceeds {MAX_DELAY_ERROR:.0%}"
         text = f"{share}, and by up to {text}"
+    elif worst and worst.max > MAX_DELAY_ERROR:
+        text += f", which exceeds {MAX_DELAY_ERROR:.0%} of the link delay only on short links"
     text = f"On the wall clock, delays were off by up to {text}"
     return f"{text}; lower --speed or the load." if is_lagging else f"{text}."
 
@@ -224,7 +250,7 @@ def _describe_stop(summary: Summary) -> str:
 def list_caveats(summary: Summary) -> list[str]:
     """Return sentences on what qualifies a run's result, including the influence of its hosts."""
     caveats = [_describe_stop(summary)] if summary.is_stopped else []
-    if late_count := sum(flow.late for flow in summary.flows):
+    if late_count := summary.late_count:
         caveats.append(f"{format_count(late_count, 'bundle')} arrived after the deadline.")
     if any(
         group.outcome == "held"
@@ -259,13 +285,14 @@ def _format_result(summary: Summary) -> str:
     broken = dict.fromkeys(violation.promise for violation in summary.violations)
     if summary.has_passed:
         verdict = "Audit passed: all five promises held."
-    elif "evidence" in broken:
-        verdict = "AUDIT FAILED: the evidence is incomplete."
+    elif not summary.has_evidence:
+        return (
+            "AUDIT FAILED: the evidence is incomplete. The counts cover only the readable "
+            "records, so what the run delivered is unknown."
+        )
     else:
         verdict = f"AUDIT FAILED: broken promises: {', '.join(broken)}."
     bundles, sizes = summary.bundles, summary.bytes
-    if "evidence" in broken:
-        return f"{verdict} The counts cover only the readable records."
     if not bundles.offered:
         return f"{verdict} No traffic was offered."
     if any(item.check in _PAYLOAD_CHECKS for item in summary.violations):
@@ -273,15 +300,17 @@ def _format_result(summary: Summary) -> str:
         if bundles.delivered == bundles.offered:
             return verdict
     if summary.is_fully_delivered:
-        return (
-            f"{verdict} Every {'bundle' if summary.green_missing_bytes else 'byte'} was delivered."
-        )
-    if bundles.delivered == bundles.offered:
+        return f"{verdict} Every byte was delivered."
+    details = []
+    if count := bundles.offered - bundles.delivered:
+        details.append(f"{count:,} of {format_count(bundles.offered, 'bundle')}")
+    if size := sizes.green_missing:
+        details.append(f"{describe_size(size)} of best-effort data in delivered bundles")
+    if not details:
         return f"{verdict} Delivered until the stop: {format_count(bundles.offered, 'bundle')}."
     return (
         f"{verdict} NOT delivered: {describe_size(sizes.offered - sizes.delivered)} of "
-        f"{describe_size(sizes.offered)} ({bundles.offered - bundles.delivered:,} of "
-        f"{format_count(bundles.offered, 'bundle')})."
+        f"{describe_size(sizes.offered)} ({', and '.join(details)})."
     )
 
 

@@ -30,8 +30,9 @@ def _format_tables(summary: Summary) -> list[str]:
     lines = [f"{'outcome':<16}{'bundles':>14}{'bytes':>14}"]
     for name in Outcomes.__struct_fields__:
         count, size = getattr(summary.bundles, name), getattr(summary.bytes, name)
-        if name in ("offered", "delivered") or (count and name != "accepted"):
-            lines.append(f"{name:<16}{count:>14,}{describe_size(size):>14}")
+        if name in ("offered", "delivered") or ((count or size) and name != "accepted"):
+            count_text = "" if name == "green_missing" else f"{count:,}"
+            lines.append(f"{name:<16}{count_text:>14}{describe_size(size):>14}")
     lines += ["", f"{'promise':<16}{'checked':>14}{'violations':>14}"]
     for promise, result in summary.promises.items():
         lines.append(f"{promise:<16}{result.checked:>14,}{result.violations:>14,}")
@@ -87,7 +88,11 @@ def print_summary(summary: Summary) -> None:
 
 
 def _replace_summary(summary: Summary, run_directory: Path) -> None:
-    """Keep a copy of an earlier summary, which the ledger may no longer give."""
+    """Keep a copy of an earlier summary and report, which the ledger may no longer give."""
+    from lighttime.analysis.report.page_files import REPORT_NAME, archive_page
+
+    if notice := archive_page(run_directory / REPORT_NAME):
+        print(f"warning: {notice}", file=sys.stderr)
     path = run_directory / SUMMARY_FILE_NAME
     if path.exists():
         content = path.read_bytes()

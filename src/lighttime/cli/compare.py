@@ -10,7 +10,6 @@ from lighttime.cli.remedies import (
     FAULT_BUDGET_SHARE,
     BudgetOption,
     parse_budget,
-    replay_changes,
 )
 from lighttime.plan.errors import InputError
 
@@ -27,15 +26,26 @@ def compare_command(
     """Show which run is better, in what, and how the inputs of the runs differ."""
     from lighttime.analysis.compare import Comparison
     from lighttime.analysis.finished_run import FinishedRun
+    from lighttime.analysis.report.page_files import verify_ledgers
 
     if len(run_directories) < 2:
         raise InputError("compare needs at least two run directories")
     seconds = parse_budget(budget)
     fault_seconds = FAULT_BUDGET_SHARE * seconds if output else 0
-    comparison = Comparison([FinishedRun(directory) for directory in run_directories])
-    if changes := comparison.list_changes():
-        run = comparison.replayed_run
-        comparison.replays = replay_changes(run, changes, seconds - fault_seconds)
+    runs = [FinishedRun(directory) for directory in run_directories]
+    verify_ledgers(runs, output)
+    comparison = Comparison(runs)
+    if (
+        seconds
+        and comparison.is_replayable
+        and (comparison.needs_seeds or comparison.list_changes())
+    ):
+        from lighttime.tuner.run_comparison import replay_comparison
+
+        replay_seconds = seconds - fault_seconds
+        typer.echo(f"Replaying, for at most {round(replay_seconds, 1):g} s (--budget)...", err=True)
+        if error := replay_comparison(comparison, replay_seconds):
+            typer.echo(f"warning: a replay failed with {error}", err=True)
     print(comparison.format_text())
     if output:
         from lighttime.analysis.report.comparison_page import build_comparison_page

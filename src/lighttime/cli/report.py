@@ -46,12 +46,15 @@ def report_command(
     """Write a run's report as one HTML file that works offline."""
     from lighttime.analysis.finished_run import FinishedRun
     from lighttime.analysis.report.page import write_page
+    from lighttime.analysis.report.page_files import REPORT_NAME, verify_ledgers
     from lighttime.analysis.report.run_page import REMEDY_TITLE, build_run_page
     from lighttime.analysis.text_table import escape_controls
 
     if (backlog_time is None) != (backlog_path is None):
         raise InputError("--backlog-at and --backlog-out must be given together")
     seconds, run = parse_budget(budget), FinishedRun(run_directory)
+    path = output or run_directory / REPORT_NAME
+    verify_ledgers([run], path)
     if table_path:
         from lighttime.analysis.submission_table import write_submissions
 
@@ -64,7 +67,6 @@ def report_command(
     if (table_path or backlog_path) and output is None:
         return
     page = build_run_page(run, find_remedies(run, seconds), FAULT_BUDGET_SHARE * seconds)
-    path = output or run_directory / "report.html"
     write_page(page, path)
     print(page.verdict)
     if page.bottleneck:

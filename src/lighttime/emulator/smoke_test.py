@@ -71,8 +71,8 @@ def measure_delivered_size(
     fields = _replay_flows(plan, settings, revisions, seed, plan.end)
     if fields is None:
         return None
-    _, _, counts, sizes, *_ = fields
-    return int(counts @ sizes)
+    _, _, counts, sizes, missing_sizes, *_ = fields
+    return int(counts @ (sizes - missing_sizes))
 
 
 def find_undelivered_flows(

@@ -33,7 +33,7 @@ def summarize_flows(
     late_counts = sum_groups(rows, outcomes.late_count, len(classes)).tolist()
     series = class_indexes.take(streams.searchsorted(get_latency_streams(latencies)))
     distributions = summarize_histogram(latencies, series, SECOND)
-    return [
+    flows = [
         FlowSummary(
             name=name,
             stream=members[0],
@@ -46,3 +46,7 @@ def summarize_flows(
         )
         for index, (name, members) in enumerate(classes.items())
     ]
+    missing_sizes = sum_groups(rows, outcomes.missing_size, len(classes)).tolist()
+    for flow, size in zip(flows, missing_sizes, strict=True):
+        flow.bytes.subtract_green_missing(size)
+    return flows

@@ -5,39 +5,43 @@ from dataclasses import replace
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.explain.causes import list_findings
 from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
-from lighttime.analysis.formatting import format_percent
-from lighttime.analysis.report.figures import SERIES_COLORS, TimeScale, build_bar_chart
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.report.figures import TimeScale, build_bar_chart
 from lighttime.analysis.report.link_activity import compute_axis_end
-from lighttime.analysis.report.page import Callout, Chart, Level, Metric, Page, Section
-from lighttime.analysis.report.run_page import get_level, list_callouts
+from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section
+from lighttime.analysis.report.run_metrics import build_delivery_metric
+from lighttime.analysis.report.run_page import list_callouts
 from lighttime.analysis.report.summary_blocks import (
     build_airtime_chart,
     build_duration_chart,
     build_outcome_chart,
 )
 from lighttime.analysis.report.volumes import build_delivery_comparison
-from lighttime.plan.units import describe_size
 
 
-def _build_storage_chart(comparison: Comparison) -> Chart:
+def _build_storage_chart(runs: dict[str, FinishedRun], names: list[str]) -> Chart:
     series = {}
-    for label, summary in zip(comparison.labels, comparison.summaries, strict=True):
-        megabytes = {node.name: node.peak_storage_bytes / 1e6 for node in summary.nodes}
-        series[label] = [megabytes.get(name) for name in comparison.fullest_nodes]
-    names = comparison.fullest_nodes
+    for label, run in runs.items():
+        megabytes = {node.name: node.peak_storage_bytes / 1e6 for node in run.summary.nodes}
+        series[label] = [megabytes.get(name) for name in names]
     return build_bar_chart(
         "Peak storage", names, series, " MB", is_stacked=False, is_half_width=True
     )
 
 
 def _list_charts(comparison: Comparison, scale: TimeScale) -> list[Chart]:
-    labels, summaries, priorities = comparison.labels, comparison.summaries, comparison.priorities
-    runs = dict(zip(labels, comparison.runs, strict=True))
+    """Plot the runs whose evidence is complete."""
+    pairs = zip(comparison.labels, comparison.runs, strict=True)
+    runs = {label: run for label, run in pairs if run.summary.has_evidence}
+    if not runs:
+        return []
+    labels, summaries = list(runs), [run.summary for run in runs.values()]
+    priorities = [*dict.fromkeys(name for summary in summaries for name in summary.latency)]
     charts = [
         build_delivery_comparison(runs, scale),
         build_outcome_chart(labels, [summary.bytes for summary in summaries]),
         build_airtime_chart(labels, [summary.airtime_s for summary in summaries]),
-        _build_storage_chart(comparison),
+        _build_storage_chart(runs, comparison.fullest_nodes),
     ]
     for percentile in ("p50", "p99") if priorities else ():
         seconds = {
@@ -45,7 +49,7 @@ def _list_charts(comparison: Comparison, scale: TimeScale) -> list[Chart]:
             for label, run in runs.items()
         }
         title = f"Latency, {percentile}"
-        charts.append(build_duration_chart(title, priorities, seconds, SERIES_COLORS))
+        charts.append(build_duration_chart(title, priorities, seconds))
     return charts
 
 
@@ -58,17 +62,12 @@ def build_comparison_page(
         for caveat in comparison.list_caveats()
     ]
     for label, run in zip(comparison.labels, comparison.runs, strict=True):
-        sizes = run.summary.bytes
-        detail = f"delivered: {describe_size(sizes.delivered)} of {describe_size(sizes.offered)}"
-        ratio = format_percent(sizes.delivered, sizes.offered)
-        metrics.append(Metric(label, ratio, detail, get_level(run.summary)))
+        metrics.append(build_delivery_metric(label, run.summary))
         findings = list_findings(run, 1, replay_seconds / len(comparison.runs))
         for callout in list_callouts(run, findings)[:1]:
             callouts.append(replace(callout, title=f"{label}: {callout.title}"))
     levels = {metric.level for metric in metrics}
     level: Level = levels.pop() if len(levels) == 1 else "warning"
-    if level == "ok" and any(flow.late for item in comparison.summaries for flow in item.flows):
-        level = "warning"
     scale = TimeScale(max(map(compute_axis_end, comparison.runs)))
     differences, flows = comparison.tabulate_differences(), comparison.tabulate_flows()
     return Page(
@@ -80,7 +79,7 @@ def build_comparison_page(
         callouts=callouts,
         sections=[
             Section("Inputs", [differences if differences.rows else "The inputs are equal."]),
-            Section("Charts", _list_charts(comparison, scale)),
+            *([Section("Charts", charts)] if (charts := _list_charts(comparison, scale)) else []),
             Section("Details", [flows] * bool(flows.rows) + [comparison.tabulate_results()]),
         ],
         time_axis=scale.build_time_axis([run.plan for run in comparison.runs]),

@@ -1,5 +1,6 @@
 """Colors, layouts and generic charts in Plotly's JSON schema."""
 
+import colorsys
 import html
 from collections.abc import Mapping, Sequence
 from itertools import cycle
@@ -23,6 +24,16 @@ SERIES_COLORS: Final = (BLUE, TEAL, PURPLE, ORANGE, "#8c6d46", "#d670ad", "#7fb8
 _MAX_LABEL_LENGTH: Final = 44
 _MARKERS: Final = ({"size": 7}, {"size": 13, "symbol": "circle-open", "line": {"width": 2}})
 _BAR_HEIGHT: Final = 24
+
+
+def list_series_colors(count: int) -> list[str]:
+    """Return `count` distinct colors. Beyond `SERIES_COLORS`, neighbors differ in lightness too."""
+    if count <= len(SERIES_COLORS):
+        return list(SERIES_COLORS[:count])
+    colors = (
+        colorsys.hls_to_rgb(index / count, 0.3 + 0.15 * (index % 3), 0.7) for index in range(count)
+    )
+    return ["#" + bytes(round(255 * value) for value in color).hex() for color in colors]
 
 
 def escape_label(text: str) -> str:
@@ -108,12 +119,13 @@ def build_bar_chart(
     series: Mapping[str, Sequence[float | None]],
     suffix: str,
     *,
-    colors: Sequence[str] = SERIES_COLORS,
+    colors: Sequence[str] = (),
     is_stacked: bool = True,
     caption: str = "",
     is_half_width: bool = False,
 ) -> Chart:
     """Return horizontal bars: a row per label and a color per series, with `suffix` as the unit."""
+    colors = colors or list_series_colors(len(series))
     data = [
         {
             "type": "bar",
@@ -128,7 +140,7 @@ def build_bar_chart(
             "cliponaxis": False,
             "hovertemplate": f"%{{x:.3~r}}{suffix}",
         }
-        for (name, values), color in zip(series.items(), cycle(colors))
+        for (name, values), color in zip(series.items(), colors, strict=True)
     ]
     row_height = _BAR_HEIGHT if is_stacked else 16 * len(series) + 12
     layout = build_layout(

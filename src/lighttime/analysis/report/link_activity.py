@@ -4,7 +4,6 @@ from typing import Final
 
 import numpy as np
 import polars as pl
-from msgspec import structs
 
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.summary import Airtime
@@ -23,7 +22,7 @@ def compute_busy_time(airtime: Airtime) -> float:
 
 def compute_axis_end(run: FinishedRun) -> int:
     """Return the end of the time charts. After a short `--duration`, most of the plan is idle."""
-    end = min(run.end_time, round(_TIME_AXIS_FACTOR * run.summary.plan_time_s * SECOND))
+    end = min(run.reached_time, round(_TIME_AXIS_FACTOR * run.summary.plan_time_s * SECOND))
     return max(1, end)
 
 
@@ -44,7 +43,7 @@ class LinkActivity:
         last_bin = sent_data.searchsorted(_TRAFFIC_FRACTION * sent_data[-1] or 1)
         first_burst = int(self._bins.min(initial=BIN_COUNT) % BIN_COUNT) * self.bin_duration
         self.start = min([first_burst, *(flow.start for flow in run.plan.flows)])
-        self.end = min(run.end_time, int(last_bin + 1) * self.bin_duration)
+        self.end = min(run.reached_time, int(last_bin + 1) * self.bin_duration)
         radio, link_count = run.run_config.radio, len(run.plan.link_source)
         overlaps = (radio.end.clip(max=self.end) - radio.start.clip(self.start)).clip(0)
         self.contact_times = np.bincount(radio.link, overlaps, link_count)
@@ -60,11 +59,3 @@ class LinkActivity:
         cells = self._links * bin_count + self._bins * bin_count // BIN_COUNT
         sizes = np.bincount(cells, self._sizes, len(self.contact_times) * bin_count)
         return np.asarray(sizes, np.float64).reshape(-1, bin_count)
-
-    def limit_idle_time(self, airtime: Airtime, links: int | slice) -> Airtime:
-        """Return the `airtime` of `links` with the idle share of the period with traffic."""
-        busy_time = float(np.sum(self.busy_times[links]))
-        if not busy_time:
-            return airtime
-        idle_ratio = float(np.sum(self.contact_times[links])) / busy_time - 1
-        return structs.replace(airtime, idle=idle_ratio * compute_busy_time(airtime))

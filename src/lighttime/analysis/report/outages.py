@@ -13,7 +13,7 @@ from lighttime.plan.units import describe_duration, describe_size
 from lighttime.scenario.intervals import clip_to_windows
 
 # By 2 * (it starts with its pass) + (it ends with its pass); the names are those of `[[faults]]`.
-_KINDS = ("interrupted", "cut short", "late", "lost")
+_KINDS = ("interrupted", "cut short", "late", "lost", "down at the stop")
 
 
 def list_outage_kinds(run: FinishedRun) -> list[str]:
@@ -21,7 +21,8 @@ def list_outage_kinds(run: FinishedRun) -> list[str]:
     outages, passes = run.outages, run.passes
     rows = search_rows([passes.link, passes.start], [outages.link, outages.start])
     indexes = 2 * (outages.start == passes.start[rows]) + (outages.end == passes.end[rows])
-    return [_KINDS[index] for index in indexes]
+    is_open = (outages.end == run.reached_time) & (outages.end < passes.end[rows])
+    return [_KINDS[index] for index in np.where(is_open, -1, indexes)]
 
 
 def _sum_sent_sizes(run: FinishedRun) -> FloatArray:
@@ -42,6 +43,15 @@ def _sum_sent_sizes(run: FinishedRun) -> FloatArray:
     return sizes
 
 
+def list_downtimes(run: FinishedRun) -> list[tuple[int, int, int]]:
+    """Return the node, start and end of each scripted downtime, up to `run.reached_time`."""
+    return [
+        (crash.node, crash.time, min(crash.time + crash.downtime, run.reached_time))
+        for crash in run.run_config.crashes
+        if crash.time < run.reached_time
+    ]
+
+
 def tabulate_outages(run: FinishedRun) -> TextTable:
     outages = run.outages
     parts, _ = clip_to_windows(run.plan.contacts, outages.offsets, outages.start, outages.end)
@@ -58,9 +68,8 @@ def tabulate_outages(run: FinishedRun) -> TextTable:
         )
         for row in range(len(kinds))
     ]
-    for crash in run.run_config.crashes:
-        names = [run.get_name(crash.node), "node down"]
-        entries.append((crash.time, crash.time + crash.downtime, names, [NO_VALUE] * 2))
+    for node, start, end in list_downtimes(run):
+        entries.append((start, end, [run.get_name(node), "node down"], [NO_VALUE] * 2))
     rows = [
         (
             *names,
@@ -70,7 +79,8 @@ def tabulate_outages(run: FinishedRun) -> TextTable:
             *sizes,
         )
         for start, end, names, sizes in sorted(entries)
-        if start < run.end_time
     ]
     headers = ("link or node", "kind", "start", "end", "duration", "volume lost", "sent into it")
-    return TextTable("Outages", headers, rows, "Planned contact time that did not take place.")
+    scope = ", up to the stop" * run.summary.is_stopped
+    caption = f"Planned contact time that did not take place{scope}. Volume is capacity, not data."
+    return TextTable("Outages", headers, rows, caption)

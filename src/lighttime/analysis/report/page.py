@@ -10,20 +10,18 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from importlib.resources import files
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Any, Literal
 
 import jinja2
 import msgspec
 
+from lighttime.analysis.report.page_files import PREAMBLE, is_page
 from lighttime.analysis.text_table import TextTable
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import write_output
 
 Level = Literal["ok", "warning", "error", "neutral"]
 JsonObject = dict[str, Any]
-
-# Identifies a file that `write_page` may replace.
-_PREAMBLE: Final = b"<!DOCTYPE html>\n<!-- lighttime report -->\n"
 
 
 @dataclass(frozen=True)
@@ -119,7 +117,7 @@ def render_page(page: Page) -> str:
     )
     environment.filters["encode_json"] = _encode_json
     template = environment.from_string((resources / "page.html.j2").read_text("utf-8"))
-    return _PREAMBLE.decode() + template.render(
+    return PREAMBLE.decode() + template.render(
         page=page,
         style=(resources / "page.css").read_text("utf-8"),
         scripts=scripts,
@@ -133,12 +131,8 @@ def render_page(page: Page) -> str:
 def write_page(page: Page, path: Path) -> None:
     """Write `page` to `path`, which must not exist or must be an earlier report."""
     try:
-        if path.exists():
-            with path.open("rb") as file:
-                if not _PREAMBLE.startswith(file.read(len(_PREAMBLE))):
-                    raise InputError(
-                        f"{path}: the file exists and is not a report; choose another path"
-                    )
+        if path.exists() and not is_page(path):
+            raise InputError(f"{path}: the file exists and is not a report; choose another path")
         path.parent.mkdir(parents=True, exist_ok=True)
         write_output(path, render_page(page).encode(errors="replace"))
     except OSError as error:

@@ -11,7 +11,7 @@ from lighttime.analysis.explain.fault_replays import DEFAULT_REPLAY_SECONDS
 from lighttime.analysis.explain.impact import count_undelivered, list_flow_losses
 from lighttime.analysis.explain.remedies import describe_remedies, format_options, tabulate_remedies
 from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.formatting import format_percent, format_seconds
+from lighttime.analysis.formatting import format_seconds
 from lighttime.analysis.plan_deviations import list_deviations
 from lighttime.analysis.report import summary_blocks
 from lighttime.analysis.report.figures import TimeScale
@@ -22,9 +22,15 @@ from lighttime.analysis.report.link_activity import (
 )
 from lighttime.analysis.report.network import build_network_view
 from lighttime.analysis.report.outages import tabulate_outages
-from lighttime.analysis.report.page import Callout, Level, Listing, Metric, Page, Section
+from lighttime.analysis.report.page import Callout, Listing, Page, Section
+from lighttime.analysis.report.run_inputs import (
+    build_update_callout,
+    list_backlog_callouts,
+    tabulate_plan_updates,
+)
+from lighttime.analysis.report.run_metrics import build_delivery_metric, get_level, list_metrics
 from lighttime.analysis.report.timeline import build_timeline
-from lighttime.analysis.report.volumes import build_delivery_chart, build_storage_chart
+from lighttime.analysis.report.volumes import build_delivery_chart, list_storage_charts
 from lighttime.analysis.shortened_passes import tabulate_shortened_passes
 from lighttime.analysis.summary import Airtime, Summary, format_verdict
 from lighttime.ledger import schema
@@ -43,10 +49,6 @@ _MAX_AIRTIME_LINK_COUNT: Final = 9
 _MAX_HEADLINE_FLOW_COUNT: Final = 2
 _MAX_SHORTENED_PASS_COUNT: Final = 1000
 _STORAGE_FAILURES: Final = (Failure.RELAY_OVERFLOW, Failure.SOURCE_FULL)
-
-
-def get_level(summary: Summary) -> Level:
-    return "ok" if summary.has_passed and summary.is_fully_delivered else "error"
 
 
 def _rank_links(summary: Summary, compute_time: Callable[[Airtime], float]) -> list[int]:
@@ -68,6 +70,20 @@ def _build_callout(run: FinishedRun, finding: Finding) -> Callout:
     return replace(callout, impact=f"{impact}; {worst_loss}", command=command)
 
 
+def _list_green_losses(summary: Summary) -> list[Callout]:
+    if not (summary.has_passed and summary.green_missing_bytes):
+        return []
+    flows = sorted(summary.flows, key=lambda flow: -flow.bytes.green_missing)
+    evidence = [
+        f"{flow.name} lacks {describe_size(size)} of {describe_size(flow.bytes.offered)}."
+        for flow in flows[:_MAX_CAUSE_COUNT]
+        if (size := flow.bytes.green_missing)
+    ]
+    evidence.append("Lost segments of a best-effort suffix (green_size) are never repaired.")
+    impact = f"{describe_size(summary.green_missing_bytes)} missing from delivered bundles"
+    return [Callout("Best-effort data was lost", impact, evidence)]
+
+
 def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
     violations = [
         Callout(
@@ -78,16 +94,17 @@ def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
         for violation in run.summary.violations[:_MAX_CAUSE_COUNT]
     ]
     min_size = _MIN_EXPANDED_SHARE * (run.summary.bytes.offered - run.summary.bytes.delivered)
-    return violations + [
+    causes = [
         replace(_build_callout(run, item), is_expanded=not index or item.sizes.total() >= min_size)
         for index, item in enumerate(findings)
     ]
+    return [*violations, *causes, *_list_green_losses(run.summary)]
 
 
 def _list_deviations(run: FinishedRun) -> list[Callout]:
     return [
         Callout(item.title, "the plan needs a correction", [item.detail], level="warning")
-        for item in list_deviations(run.run_config)
+        for item in list_deviations(run.run_config, run.reached_time)
     ]
 
 
@@ -106,48 +123,13 @@ def _list_remedies(
 
 
 def _format_headline(run: FinishedRun) -> str:
-    losses = list_flow_losses(run, count_undelivered(run))[:_MAX_HEADLINE_FLOW_COUNT]
     verdict = format_verdict(run.summary)
-    if not losses or not run.summary.has_passed:
-        return verdict
-    return f"{verdict} Undelivered: {'; '.join(loss.format_text() for loss in losses)}."
-
-
-def _list_metrics(summary: Summary, failures: set[Failure]) -> list[Metric]:
-    sizes, airtime = summary.bytes, summary.airtime_s
-    held_count = sum(not result.violations for result in summary.promises.values())
-    fullest = summary.nodes[summary_blocks.rank_nodes(summary)[0]]
-    budget, peak = fullest.storage_bytes, fullest.peak_storage_bytes
-    metrics = [
-        Metric(
-            "Delivered",
-            format_percent(sizes.delivered, sizes.offered),
-            f"{describe_size(sizes.delivered)} of {describe_size(sizes.offered)}",
-            "ok" if summary.is_fully_delivered else "error",
-        ),
-        Metric(
-            "Promises held",
-            f"{held_count} of {len(summary.promises)}",
-            format_count(sum(violation.count for violation in summary.violations), "violation"),
-            "ok" if summary.has_passed else "error",
-        ),
-        Metric(
-            "Peak storage",
-            format_percent(peak, budget) if budget else describe_size(peak),
-            f"of {describe_size(budget)} at {fullest.name}" if budget else f"at {fullest.name}",
-            "neutral" if failures.isdisjoint(_STORAGE_FAILURES) else "error",
-        ),
-        Metric(
-            "Spurious airtime",
-            format_percent(airtime.spurious, compute_busy_time(airtime)),
-            "of all transmission time",
-            "error" if Failure.TIMER_STORM in failures else "neutral",
-        ),
-    ]
-    if summary.latency:
-        priority, latency = max(summary.latency.items(), key=lambda item: item[1].p99)
-        metrics.append(Metric("Latency, p99", format_seconds(latency.p99), f"{priority} priority"))
-    return metrics
+    late_counts = {flow.stream: flow.late for flow in run.summary.flows}
+    for label, counts in (("Undelivered", count_undelivered(run)), ("Late", late_counts)):
+        losses = list_flow_losses(run, counts)[:_MAX_HEADLINE_FLOW_COUNT]
+        if losses and run.summary.has_passed:
+            verdict += f" {label}: {'; '.join(loss.format_text() for loss in losses)}."
+    return verdict
 
 
 def _select_timeline_links(run: FinishedRun, findings: list[Finding]) -> list[int]:
@@ -197,47 +179,62 @@ def _list_offered_flows(run: FinishedRun) -> list[Flow]:
     return [flow.select_period(0, end_times[flow.source.node] + 1) for flow in run.plan.flows]
 
 
+def _build_unverified_page(run: FinishedRun) -> Page:
+    """Return a page without figures, which would cover only the readable ledgers."""
+    return Page(
+        title=run.summary.scenario,
+        subtitle=f"run {run.directory.resolve().name}",
+        verdict=format_verdict(run.summary),
+        level="error",
+        metrics=[build_delivery_metric("Delivered", run.summary)],
+        callouts=list_callouts(run, []),
+        sections=[Section("Audit", summary_blocks.tabulate_audit(run.summary))],
+    )
+
+
 def build_run_page(
     run: FinishedRun,
     remedies: RemedyReport | None = None,
     replay_seconds: float = DEFAULT_REPLAY_SECONDS,
 ) -> Page:
     summary, plan = run.summary, run.plan
+    if not summary.has_evidence:
+        return _build_unverified_page(run)
     findings = list_findings(run, _MAX_CAUSE_COUNT, replay_seconds)
     diagnoses = [finding.diagnosis for finding in findings]
     full_nodes = {item.node for item in diagnoses if item.failure in _STORAGE_FAILURES}
-    capacity = bound = assess_capacity(plan, run.run_config.actual, run.run_config.settings)
-    if summary.is_stopped:
-        offered_plan = replace(plan, flows=_list_offered_flows(run))
-        bound = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
+    offered_plan = replace(plan, flows=_list_offered_flows(run)) if summary.is_stopped else plan
+    capacity = assess_capacity(offered_plan, run.run_config.actual, run.run_config.settings)
     activity = LinkActivity(run)
-    caption = f"Capacity bound of the flows: {bound.describe_bound()}."
+    scope = " until the stop, on the whole plan's contacts" * summary.is_stopped
+    caption = f"Capacity bound of the flows{scope}: {capacity.describe_bound()}."
     scale = TimeScale(compute_axis_end(run))
     network = build_network_view(run, activity, {item.node for item in diagnoses} - {-1}, scale)
     time_charts = [
-        build_delivery_chart(run, scale, bound.actual_bytes, caption if plan.flows else ""),
-        build_storage_chart(run, summary_blocks.rank_nodes(summary), full_nodes, scale),
+        build_delivery_chart(run, scale, capacity.actual_bytes, caption if plan.flows else ""),
+        *list_storage_charts(run, full_nodes, scale),
     ]
     if links := _select_timeline_links(run, findings):
         time_charts.append(build_timeline(run, links, scale))
 
     links = _select_airtime_links(summary)
     labels = [f"all {len(summary.links):,} links", *map(run.format_link, links)]
-    airtimes = [activity.limit_idle_time(summary.airtime_s, slice(None))]
-    airtimes += [activity.limit_idle_time(summary.links[link].airtime_s, link) for link in links]
-    charts = [summary_blocks.build_airtime_chart(labels, airtimes, activity.describe_period())]
+    airtimes = [summary.airtime_s, *(summary.links[link].airtime_s for link in links)]
+    charts = [summary_blocks.build_airtime_chart(labels, airtimes)]
     if summary.latency:
         charts.append(summary_blocks.build_latency_chart(summary))
-    shortened = tabulate_shortened_passes(plan, _MAX_SHORTENED_PASS_COUNT)
+    shortened = tabulate_shortened_passes(plan, _MAX_SHORTENED_PASS_COUNT, run.reached_time)
     shortened_callout = Callout(
         shortened.title, "listed under Details", [shortened.caption], level="warning"
     )
+    updates = tabulate_plan_updates(run)
     tables = [
         summary_blocks.tabulate_custodians(summary),
         summary_blocks.tabulate_flows(summary),
         summary_blocks.tabulate_links(summary, activity),
         summary_blocks.tabulate_nodes(summary),
         tabulate_outages(run),
+        updates,
         shortened,
     ]
     settings = Listing("Settings of this run", format_settings(run.run_config.settings))
@@ -246,10 +243,16 @@ def build_run_page(
         subtitle=_format_subtitle(run),
         verdict=_format_headline(run),
         level=get_level(summary),
-        metrics=_list_metrics(summary, {item.failure for item in diagnoses}),
-        bottleneck=capacity.bottleneck if capacity.offered_bytes else "",
+        metrics=list_metrics(
+            summary,
+            has_full_store=bool(full_nodes),
+            has_storm=any(item.failure == Failure.TIMER_STORM for item in diagnoses),
+        ),
+        bottleneck=capacity.bottleneck if capacity.offered_bytes and not summary.is_stopped else "",
         callouts=[
             *list_callouts(run, findings),
+            *list_backlog_callouts(run),
+            *([build_update_callout(updates)] if updates.rows else []),
             *_list_deviations(run),
             *([shortened_callout] if shortened.rows else []),
             *_list_remedies(run, findings, remedies),

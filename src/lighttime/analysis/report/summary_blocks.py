@@ -2,14 +2,12 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import chain
 from typing import Final
-
-from msgspec.structs import astuple
 
 from lighttime.analysis.formatting import format_percent, format_seconds
 from lighttime.analysis.report.figures import (
     BLUE,
-    GRAY,
     ORANGE,
     PURPLE,
     RED,
@@ -18,14 +16,14 @@ from lighttime.analysis.report.figures import (
     TimeScale,
     build_bar_chart,
 )
-from lighttime.analysis.report.link_activity import LinkActivity
+from lighttime.analysis.report.link_activity import LinkActivity, compute_busy_time
 from lighttime.analysis.report.page import Chart
 from lighttime.analysis.summary import CAUSE_DESCRIPTIONS, Airtime, Outcomes, Summary
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.plan.constants import SECOND, UNLIMITED
 from lighttime.plan.units import describe_size
 
-_AIRTIME_COLORS: Final = (BLUE, TEAL, ORANGE, PURPLE, SLATE, GRAY)
+_AIRTIME_COLORS: Final = (BLUE, TEAL, ORANGE, PURPLE, SLATE)
 _OUTCOME_COLORS: Final = {
     "delivered": BLUE,
     "refused": ORANGE,
@@ -33,6 +31,7 @@ _OUTCOME_COLORS: Final = {
     "report_pending": "#e58f8c",
     "held": PURPLE,
     "lost": "black",
+    "green_missing": TEAL,
 }
 _PROMISE_TEXTS: Final = {
     "delivery": "An accepted bundle is delivered exactly once, or its expiry is reported.",
@@ -43,17 +42,27 @@ _PROMISE_TEXTS: Final = {
 }
 
 
-def build_airtime_chart(
-    labels: Sequence[str], airtimes: Sequence[Airtime], period: str = "in the whole run"
-) -> Chart:
+def format_utilization(airtime: Airtime) -> str:
+    busy_time = compute_busy_time(airtime)
+    return format_percent(busy_time, busy_time + airtime.idle)
+
+
+def build_airtime_chart(labels: Sequence[str], airtimes: Sequence[Airtime]) -> Chart:
     series = {
-        name: [100 * getattr(item, name) / (sum(astuple(item)) or 1) or None for item in airtimes]
+        name: [
+            100 * getattr(item, name) / (compute_busy_time(item) or 1) or None for item in airtimes
+        ]
         for name in Airtime.__struct_fields__
+        if name != "idle"
     }
+    labels = [
+        f"{label} ({format_utilization(item)} busy)" if compute_busy_time(item) else label
+        for label, item in zip(labels, airtimes, strict=True)
+    ]
     caption = (
-        f"Shares of contact time {period}. Useful is first transmissions; repair, data that the "
-        "receiver lacked; spurious, data that it already had; refused, data that it had no "
-        "storage for."
+        "Shares of transmission time; each label has the busy share of contact time. Useful is "
+        "first transmissions; repair, data that the receiver lacked; spurious, data that it "
+        "already had; refused, data that it had no storage for."
     )
     return build_bar_chart(
         "Airtime by use",
@@ -66,12 +75,12 @@ def build_airtime_chart(
     )
 
 
-def list_outcome_names(counts: Sequence[Outcomes]) -> list[str]:
-    """Return "delivered" and the other final outcomes that occur in `counts`."""
+def list_outcome_names(sizes: Sequence[Outcomes]) -> list[str]:
+    """Return "delivered" and the other final outcomes that occur in `sizes`."""
     return [
         name
         for name in _OUTCOME_COLORS
-        if name == "delivered" or any(getattr(item, name) for item in counts)
+        if name == "delivered" or any(getattr(item, name) for item in sizes)
     ]
 
 
@@ -89,7 +98,7 @@ def build_duration_chart(
     title: str,
     labels: Sequence[str],
     seconds: Mapping[str, Sequence[float | None]],
-    colors: Sequence[str],
+    colors: Sequence[str] = (),
 ) -> Chart:
     scale = TimeScale(SECOND * max(value or 0 for values in seconds.values() for value in values))
     series = {
@@ -136,11 +145,13 @@ def tabulate_custodians(summary: Summary) -> TextTable:
 
 
 def tabulate_flows(summary: Summary) -> TextTable:
-    names = ["offered", *list_outcome_names([summary.bundles])]
+    names = ["offered", *list_outcome_names([summary.bytes])]
     flows = sorted(
         summary.flows,
         key=lambda flow: (
             (flow.bundles.delivered - flow.bundles.offered) / (flow.bundles.offered or 1),
+            -flow.bytes.green_missing,
+            -flow.late / (flow.bundles.offered or 1),
             -flow.bytes.offered,
         ),
     )
@@ -149,7 +160,7 @@ def tabulate_flows(summary: Summary) -> TextTable:
             flow.name,
             f"{flow.bundles.offered:,}",
             *(describe_size(getattr(flow.bytes, name)) for name in names),
-            format_percent(flow.bundles.delivered, flow.bundles.offered),
+            format_percent(flow.bytes.delivered, flow.bytes.offered),
             f"{flow.late:,}" if flow.latency else NO_VALUE,
             format_seconds(flow.latency.p50) if flow.latency else NO_VALUE,
             format_seconds(flow.latency.p99) if flow.latency else NO_VALUE,
@@ -158,8 +169,11 @@ def tabulate_flows(summary: Summary) -> TextTable:
         for flow in flows
     ]
     headers = ("flow", "bundles", *names, "delivery ratio", "late", "p50", "p99", "max latency")
-    failed_count = sum(flow.bundles.delivered < flow.bundles.offered for flow in flows)
-    return TextTable("Flows", headers, rows, highlighted_rows=range(failed_count))
+    failed_count = sum(
+        bool(flow.late) or flow.bytes.delivered < flow.bytes.offered for flow in flows
+    )
+    caption = "The delivery ratio is of bytes, and includes late ones."
+    return TextTable("Flows", headers, rows, caption, range(failed_count))
 
 
 def tabulate_links(summary: Summary, activity: LinkActivity) -> TextTable:
@@ -169,18 +183,26 @@ def tabulate_links(summary: Summary, activity: LinkActivity) -> TextTable:
             f"{link.source}->{link.destination}",
             link.link_type,
             *(describe_size(getattr(link, f"{name}_bytes")) for name in names),
+            format_utilization(link.airtime_s),
             format_percent(activity.busy_times[index], activity.contact_times[index]),
         )
         for index, link in sorted(enumerate(summary.links), key=lambda item: -item[1].sent_bytes)
     ]
-    caption = f"Utilization is the busy share of contact time {activity.describe_period()}."
-    return TextTable("Links", ("link", "type", *names, "utilization"), rows, caption)
+    caption = (
+        "Utilization is the busy share of all contact time. The last column covers only the "
+        f"contact time {activity.describe_period()}."
+    )
+    headers = ("link", "type", *names, "utilization", "busy until 99% was sent")
+    return TextTable("Links", headers, rows, caption)
 
 
-def rank_nodes(summary: Summary) -> list[int]:
-    """Return the node indexes by descending peak share of the storage budget."""
-    shares = [node.peak_storage_bytes / (node.storage_bytes or UNLIMITED) for node in summary.nodes]
-    return sorted(range(len(shares)), key=lambda node: -shares[node])
+def rank_nodes(summary: Summary) -> tuple[list[int], list[int]]:
+    """Return the nodes with a budget by descending peak share of it, and the others by peak."""
+    nodes = summary.nodes
+    peaks = [node.peak_storage_bytes / (node.storage_bytes or 1) for node in nodes]
+    ranked = sorted(range(len(nodes)), key=lambda index: -peaks[index])
+    limited = [index for index in ranked if nodes[index].storage_bytes]
+    return limited, [index for index in ranked if not nodes[index].storage_bytes]
 
 
 def tabulate_nodes(summary: Summary) -> TextTable:
@@ -190,7 +212,7 @@ def tabulate_nodes(summary: Summary) -> TextTable:
         sent[link.source] += link.sent_bytes
         inbound[link.destination] += link.sent_bytes
     rows = []
-    for node in (summary.nodes[index] for index in rank_nodes(summary)):
+    for node in (summary.nodes[index] for index in chain(*rank_nodes(summary))):
         budget, peak = node.storage_bytes, node.peak_storage_bytes
         sizes = map(describe_size, (budget or UNLIMITED, peak, node.final_storage_bytes))
         share = format_percent(peak, budget) if budget else NO_VALUE

@@ -17,7 +17,7 @@ from lighttime.analysis.report.figures import (
     escape_label,
     round_values,
 )
-from lighttime.analysis.report.outages import list_outage_kinds
+from lighttime.analysis.report.outages import list_downtimes, list_outage_kinds
 from lighttime.analysis.report.page import Chart, JsonObject
 from lighttime.analysis.tables import Table
 from lighttime.ledger import schema
@@ -122,7 +122,7 @@ def _build_usage_traces(
 def _build_outage_markers(run: FinishedRun, links: list[int], scale: TimeScale) -> JsonObject:
     """Return a marker with details for each outage, which may be narrower than a pixel."""
     outages, kinds = run.outages, list_outage_kinds(run)
-    entries = []
+    entries, downtimes = [], list_downtimes(run)
     for row, link in enumerate(links):
         indexes = range(*outages.offsets[link : link + 2])[: _MAX_WINDOW_COUNT // len(links)]
         label = escape_label(run.format_link(link))
@@ -131,14 +131,9 @@ def _build_outage_markers(run: FinishedRun, links: list[int], scale: TimeScale) 
             for index in indexes
         ]
         entries += [
-            (
-                row,
-                crash.time,
-                crash.time + crash.downtime,
-                f"{escape_label(run.get_name(crash.node))} down",
-            )
-            for crash in run.run_config.crashes
-            if crash.node in (run.plan.link_source[link], run.plan.link_destination[link])
+            (row, start, end, f"{escape_label(run.get_name(node))} down")
+            for node, start, end in downtimes
+            if node in (run.plan.link_source[link], run.plan.link_destination[link])
         ]
     return {
         "x": scale.convert_times([start for _, start, _, _ in entries]),

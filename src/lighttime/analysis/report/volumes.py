@@ -1,13 +1,11 @@
 """Charts of bytes over time: cumulative delivery, and storage against budget."""
 
-from itertools import cycle
 from typing import Final
 
 import numpy as np
 import polars as pl
 from numpy.typing import ArrayLike
 
-from lighttime.analysis.audit.streams import get_stream_nodes
 from lighttime.analysis.explain.undelivered import find_undelivered
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.metrics.outcomes import Outcome
@@ -21,9 +19,11 @@ from lighttime.analysis.report.figures import (
     TimeScale,
     build_layout,
     escape_label,
+    list_series_colors,
     round_values,
 )
 from lighttime.analysis.report.page import Chart, JsonObject
+from lighttime.analysis.report.summary_blocks import rank_nodes
 from lighttime.analysis.tables import Table, expand_ranges
 from lighttime.ledger import schema
 from lighttime.plan.model import FloatArray, IntArray
@@ -43,25 +43,13 @@ def _create_grid(end: int) -> IntArray:
     return np.arange(_POINT_COUNT + 1) * (end // _POINT_COUNT + 1)
 
 
-def _list_unaudited_streams(run: FinishedRun) -> list[int]:
-    """Return the streams whose source has no ledger. The summary counts none of their bytes."""
-    flows, nodes = run.plan.flows, set(run.ledger.nodes)
-    streams = np.array(list(run.flow_summaries), np.int64)
-    return [
-        stream
-        for stream, source in np.column_stack([streams, get_stream_nodes(streams)[0]]).tolist()
-        if (flows[stream].source.node if stream < len(flows) else source) not in nodes
-    ]
-
-
 def _accumulate_sizes(
     run: FinishedRun, kind: int, grid: IntArray, min_stream: int = 0
 ) -> FloatArray:
-    """Return the sum of `count * size` over the records of `kind` before each time in `grid`."""
+    """Return the payload bytes that the records of `kind` have before each time in `grid`."""
     index = (pl.col("time") // int(grid[1]) + 1).alias("index")
-    is_selected, total = pl.col("stream") >= min_stream, pl.col("size").dot(pl.col("count"))
-    if streams := _list_unaudited_streams(run):
-        is_selected &= ~pl.col("stream").is_in(streams)
+    size = pl.col("size") - (pl.col("missing_size") if kind == schema.DELIVER else 0)
+    is_selected, total = pl.col("stream") >= min_stream, size.dot(pl.col("count"))
     sums = run.query_records(kind, lambda scan: scan.filter(is_selected).group_by(index).agg(total))
     return np.bincount(sums["index"], sums["size"], len(grid)).cumsum(dtype=np.float64)
 
@@ -128,27 +116,28 @@ def build_delivery_chart(run: FinishedRun, scale: TimeScale, bound: int, caption
         if len(ranges := undelivered[np.isin(undelivered.outcome, outcomes)]):
             data.append(_build_line(name, x, _accumulate_failures(ranges, grid), color))
     if run.plan.flows:
-        data.append(_build_limit("capacity bound", x, bound, PURPLE))
+        client_flows = (flow for flow in run.summary.flows if flow.stream >= len(run.plan.flows))
+        if client_size := sum(flow.bytes.offered for flow in client_flows):
+            caption += f" The line adds the {describe_size(client_size)} that clients offered."
+        data.append(_build_limit("capacity bound", x, bound + client_size, PURPLE))
     return _build_time_chart("Offered against delivered", data, scale, _SIZE_AXIS, caption)
 
 
 def build_delivery_comparison(runs: dict[str, FinishedRun], scale: TimeScale) -> Chart:
     """Plot the delivered bytes of `runs`, which are keyed by label."""
     data = []
-    for (label, run), color in zip(runs.items(), cycle(SERIES_COLORS)):
+    for (label, run), color in zip(runs.items(), list_series_colors(len(runs)), strict=True):
         grid = _create_grid(run.end_time)
         sizes = _accumulate_sizes(run, schema.DELIVER, grid)
         data.append(_build_line(escape_label(label), scale.convert_times(grid), sizes, color))
     return _build_time_chart("Delivered over time", data, scale, _SIZE_AXIS, "")
 
 
-def build_storage_chart(
-    run: FinishedRun, ranked_nodes: list[int], full_nodes: set[int], scale: TimeScale
+def _build_storage_chart(
+    run: FinishedRun, nodes: list[int], full_nodes: set[int], scale: TimeScale
 ) -> Chart:
-    """Plot the first of `ranked_nodes` that have a budget, or plain bytes if none has."""
+    """Plot the first of `nodes`, which either all have a budget or all have none."""
     summaries = run.summary.nodes
-    limited = [node for node in ranked_nodes if summaries[node].storage_bytes]
-    nodes = limited or ranked_nodes
     grid = _create_grid(scale.end)
     x = scale.convert_times(grid[:-1])
     data = []
@@ -164,11 +153,17 @@ def build_storage_chart(
         caption = (
             f"Showing the {len(data)} fullest of {len(nodes):,} nodes; the node table has all."
         )
-    if not limited:
-        return _build_time_chart("Storage (no node has a budget)", data, scale, _SIZE_AXIS, caption)
+    if not summaries[nodes[0]].storage_bytes:
+        return _build_time_chart("Storage without a budget", data, scale, _SIZE_AXIS, caption)
     yaxis: JsonObject = {"ticksuffix": "%", "hoverformat": ".3~r", "exponentformat": "none"}
     if max(data[0]["y"]) >= _MIN_FULL_SCALE_PERCENT:
         data.append(_build_limit("budget", x, 100, RED))
     else:
         caption += " The budget, 100%, is above the end of the axis."
     return _build_time_chart("Storage against budget", data, scale, yaxis, caption)
+
+
+def list_storage_charts(run: FinishedRun, full_nodes: set[int], scale: TimeScale) -> list[Chart]:
+    """Return a chart of the nodes with a budget, and one of the others."""
+    groups = rank_nodes(run.summary)
+    return [_build_storage_chart(run, nodes, full_nodes, scale) for nodes in groups if nodes]

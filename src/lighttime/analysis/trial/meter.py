@@ -29,6 +29,7 @@ from lighttime.scenario.run_config import RunConfig
 
 MEASURED_KINDS: Final = (COMMIT, CRASH, DELIVER, END, FORWARD, TRANSMIT)
 CRITICAL_PASSES_PER_PRIORITY: Final = 64
+_SHARE_UNIT: Final = 1e-6  # integer sums do not depend on the order of the records
 _BUCKET_WIDTH: Final = 0.01  # of the logarithm of a latency
 _BUCKET_COUNT: Final = math.ceil(math.log(NEVER) / _BUCKET_WIDTH)
 _BUCKET_VALUES: Final = np.exp((np.arange(_BUCKET_COUNT) + 0.5) * _BUCKET_WIDTH)
@@ -65,6 +66,9 @@ class OutcomeMeter:
         self._histograms = np.zeros((len(self._classes), _BUCKET_COUNT), np.int64)
         self._max_latency = np.zeros(len(self._classes), np.int64)
         self._max_deadline_share = np.zeros(len(self._classes))
+        self._partial_counts = np.zeros(len(self._classes), np.int64)
+        self._lateness = np.zeros(len(self._classes), object)  # the sum can exceed 64 bits
+        self._late_share_sums = np.zeros(len(self._classes), np.int64)  # in `_SHARE_UNIT`
         self._airtime = np.zeros(len(plan.link_source), np.int64)
         self._wasted_airtime = 0
         self._burst_count = 0
@@ -119,9 +123,17 @@ class OutcomeMeter:
         classes, latency = self._class_indexes[flows], records["time"][rows] - submissions.time
         late = (latency > submissions.deadline).astype(np.int64)
         self._missed_traffic.add_timely_deliveries(flows[late == 0], numbers[late == 0])
-        columns = np.ones_like(late), submissions.size, late, late * submissions.size
+        missing_sizes = records["missing_size"][rows]
+        sizes = submissions.size - missing_sizes
+        columns = np.ones_like(late), sizes, late, late * sizes
         for index, column in enumerate(columns, 2):
             np.add.at(self._totals[:, index], classes, column)
+        np.add.at(self._partial_counts, classes[(missing_sizes > 0) & (late == 0)], 1)
+        late_rows = np.flatnonzero(late)
+        lateness = latency[late_rows] - submissions.deadline[late_rows]
+        np.add.at(self._lateness, classes[late_rows], lateness.astype(object))
+        late_shares = (lateness / latency[late_rows] / _SHARE_UNIT).astype(np.int64)
+        np.add.at(self._late_share_sums, classes[late_rows], late_shares)
         buckets = (np.log(latency.clip(1)) / _BUCKET_WIDTH).astype(np.int64)
         np.add.at(self._histograms.reshape(-1), classes * _BUCKET_COUNT + buckets, 1)
         np.maximum.at(self._max_latency, classes, latency)
@@ -172,6 +184,9 @@ class OutcomeMeter:
         values = self._totals[indexes].sum(axis=0).tolist()
         values += [min(max_latency, int(value)) for value in (mean, median, p99, max_latency)]
         values.append(float(self._max_deadline_share[indexes].max(initial=0)))
+        values.append(int(self._partial_counts[indexes].sum()))
+        values.append(min(NEVER, int(self._lateness[indexes].sum())))
+        values.append(int(self._late_share_sums[indexes].sum()) * _SHARE_UNIT)
         return ClassOutcome(name, priority, *values)
 
     def build_outcome(self) -> Outcome:

@@ -8,7 +8,10 @@ from lighttime.plan.name_classes import MAX_CLASS_COUNT, classify_names
 
 
 class ClassOutcome(msgspec.Struct, frozen=True):
-    """The submissions of one priority, in one class of flows or in all. Late ones are delivered."""
+    """The submissions of one priority, in one class of flows or in all.
+
+    Late and partial submissions are delivered, but their missing best-effort bytes are not.
+    """
 
     name: str
     priority: int
@@ -23,10 +26,13 @@ class ClassOutcome(msgspec.Struct, frozen=True):
     p99_latency: int
     max_latency: int
     max_deadline_share: float  # the largest ratio of a latency to its deadline
+    partial_count: int = 0  # on time, but with missing best-effort bytes
+    lateness: int = 0  # the sum of the times by which submissions missed their deadlines
+    late_share_sum: float = 0  # the sum of each late submission's lateness divided by its latency
 
     @property
     def missed_count(self) -> int:
-        return self.offered_count - self.delivered_count + self.late_count
+        return self.offered_count - self.delivered_count + self.late_count + self.partial_count
 
 
 class Pass(msgspec.Struct, frozen=True):
@@ -80,7 +86,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
     @property
     def missed_count(self) -> int:
-        """The number of undelivered or late submissions."""
+        """The number of undelivered, late or partial submissions."""
         return sum(item.missed_count for item in self.priorities)
 
     @property
@@ -88,8 +94,16 @@ class Outcome(msgspec.Struct, frozen=True):
         return sum(item.late_count for item in self.priorities)
 
     @property
+    def lateness(self) -> int:
+        return sum(item.lateness for item in self.priorities)
+
+    @property
+    def partial_count(self) -> int:
+        return sum(item.partial_count for item in self.priorities)
+
+    @property
     def undelivered_count(self) -> int:
-        return self.missed_count - self.late_count
+        return sum(item.offered_count - item.delivered_count for item in self.priorities)
 
     @property
     def max_latency(self) -> int:
@@ -97,11 +111,11 @@ class Outcome(msgspec.Struct, frozen=True):
 
     @property
     def is_complete(self) -> bool:
-        return not self.undelivered_count
+        return not (self.undelivered_count or self.undelivered_bytes)
 
     @property
     def is_on_time(self) -> bool:
-        return not self.missed_count
+        return self.is_complete and not self.late_count
 
 
 def list_flow_classes(plan: Plan) -> list[tuple[str, int]]:

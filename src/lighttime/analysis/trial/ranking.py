@@ -22,16 +22,25 @@ MAX_CLASS_SLOWDOWN: Final = 0.1
 MIN_SIGN_DEVIATIONS: Final = 2
 
 
+def _compute_lateness_score(outcomes: Sequence[Outcome]) -> float:
+    return sum(
+        (1 << item.priority) * item.late_share_sum / max(1, item.offered_count)
+        for outcome in outcomes
+        for item in outcome.priorities
+    )
+
+
 def compute_miss_score(outcomes: Sequence[Outcome]) -> float:
     """Add the missed shares of the bytes and of each priority, weighted by 1, 2 and 4.
 
-    An undelivered submission counts twice as much as a late one.
+    An undelivered submission counts 2. A late one counts 1 plus the share of its latency that
+    followed its deadline. A partial one counts only by its missing bytes.
     """
-    return sum(
+    return _compute_lateness_score(outcomes) + sum(
         (outcome.missed_bytes + outcome.undelivered_bytes) / max(1, outcome.offered_bytes)
         + sum(
             (1 << item.priority)
-            * (2 * item.missed_count - item.late_count)
+            * (2 * (item.offered_count - item.delivered_count) + item.late_count)
             / max(1, item.offered_count)
             for item in outcome.priorities
         )
@@ -95,7 +104,9 @@ class Comparison:
     @property
     def delivers_less(self) -> bool:
         before, after = map(compute_miss_score, self._sides)
-        return after > before or self.compute_increase("undelivered_bytes") > 0
+        # Lateness is continuous, so any change of the settings moves it slightly.
+        tolerance = MIN_DELIVERY_GAIN * _compute_lateness_score(self.before)
+        return after > before + tolerance or self.compute_increase("undelivered_bytes") > 0
 
     @property
     def delivers_more(self) -> bool:
@@ -178,8 +189,8 @@ class Comparison:
 
     def describe_effects(self) -> tuple[str, str]:
         """Return the gains and the costs, as means per sample."""
-        count, size, waste = map(
-            self.compute_increase, ("missed_count", "missed_bytes", "wasted_airtime")
+        count, size, lateness, waste = map(
+            self.compute_increase, ("missed_count", "missed_bytes", "lateness", "wasted_airtime")
         )
         digits = (len(self.before) > 1) + (abs(count) < 0.05)
         storage = self._storage_increase
@@ -187,6 +198,7 @@ class Comparison:
         effects = [
             (count, 0.0, f"{abs(count):,.{digits}f} {{0}} missed submissions"),
             (size, 0, f"{describe_size(abs(size))} {{1}} missed"),
+            (lateness, SECOND, f"{describe_duration(abs(lateness))} {{1}} total lateness"),
             *(
                 (slowdown, 0.01, f"{abs(slowdown):.0%} {{1}} {name} latency")
                 for name, slowdown in zip(PRIORITY_NAMES, self._priority_slowdowns, strict=True)

@@ -1,14 +1,28 @@
 """Selects the best of several settings or runs, whatever their order."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.ranking import Comparison
+from lighttime.plan.model import ContactTable
+from lighttime.plan.settings import Settings
+from lighttime.scenario.model import ErrorModel
 
 _SIGNIFICANCE_LEVEL: Final = 0.05
 MIN_RANDOM_SAMPLE_COUNT: Final = math.ceil(math.log2(2 / _SIGNIFICANCE_LEVEL))
+
+
+def is_seed_dependent(
+    error_model: ErrorModel, actual: ContactTable, variants: Iterable[Settings]
+) -> bool:
+    """Return whether the seed can change a replay of the `actual` contacts with any `variants`."""
+    return (
+        error_model != ErrorModel()
+        or bool(((actual.loss > 0) & (actual.loss < 1)).any())
+        or any(settings.loss_model != Settings().loss_model for settings in variants)
+    )
 
 
 def _compute_p_value(win_count: int, loss_count: int) -> float:

@@ -11,9 +11,9 @@ import polars as pl
 
 from lighttime.analysis.formatting import join_names
 from lighttime.analysis.report.figures import (
-    SERIES_COLORS,
     build_layout,
     escape_distinct_labels,
+    list_series_colors,
 )
 from lighttime.analysis.report.page import Callout, Chart, Level, Page, Section, render_page
 from lighttime.analysis.text_table import TextTable, escape_controls
@@ -21,6 +21,7 @@ from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT, select_best
 from lighttime.plan.constants import MINUTE, SECOND
 from lighttime.plan.file_system import replace_file
+from lighttime.plan.units import format_count
 from lighttime.scenario.writer import write_files
 from lighttime.tuner.output.tables import summarize_outcomes
 from lighttime.tuner.sweep.result import Margin, SweepResult, Variant, describe_variant
@@ -46,6 +47,7 @@ def build_frame(outcomes: Mapping[tuple[Variant, float], Mapping[int, Outcome]])
                 for item in outcome.priorities
                 for name in ("median", "p99", "max")
             },
+            "lateness_s": outcome.lateness / SECOND,
             "airtime_s": sum(outcome.airtime) / SECOND,
             "wasted_airtime_s": outcome.wasted_airtime / SECOND,
             "max_peak_storage_bytes": max(outcome.peak_storage),
@@ -143,7 +145,7 @@ def _plot_measure(
         data.append({"mode": "lines+markers", "name": label, "x": x, "y": y, "error_y": errors})
     xaxis = {"title": {"text": "load"}} if has_loads else {"type": "category"}
     yaxis = {"ticksuffix": unit, "rangemode": "tozero"}
-    layout = build_layout(320, xaxis, yaxis, colorway=SERIES_COLORS)
+    layout = build_layout(320, xaxis, yaxis, colorway=list_series_colors(len(data)))
     return Chart(title, data, layout, "Mean and range over the seeds.", is_half_width=True)
 
 
@@ -155,7 +157,9 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
             result,
             "Bytes on time",
             "%",
-            lambda item: 100 - 100 * item.missed_bytes / item.offered_bytes,
+            lambda item: (
+                100 - 100 * item.missed_bytes / item.offered_bytes if item.offered_bytes else None
+            ),
         ),
         _plot_measure(
             result,
@@ -169,10 +173,13 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
         ("Traffic margin", list(map(_describe_margin, result.margins)), "neutral"),
         ("Keys without effect", list(_list_ineffective_keys(result)), "warning"),
     ]
+    verdict = f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time."
+    if result.failure_count:
+        verdict += f" {format_count(result.failure_count, 'other replay')} failed with an error."
     return Page(
         title=f"Sweep of {name}",
         subtitle="In-process replays with virtual payloads, not audited",
-        verdict=f"{on_time_count:,} of {len(outcomes):,} replays delivered everything on time.",
+        verdict=verdict,
         level="ok" if on_time_count == len(outcomes) + result.failure_count else "warning",
         callouts=[Callout(title, "", lines, level=level) for title, lines, level in texts if lines],
         sections=[Section("Results", [*charts, tabulate_sweep(result)])],

@@ -1,0 +1,77 @@
+"""The replays with which `lighttime compare` excludes chance and tests differences."""
+
+import contextlib
+import os
+import time
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from itertools import takewhile
+from typing import Final
+
+from lighttime.analysis.compare import Comparison
+from lighttime.analysis.finished_run import FinishedRun
+from lighttime.analysis.trial import ranking
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.selection import MIN_RANDOM_SAMPLE_COUNT
+from lighttime.scenario.changes import Change
+from lighttime.scenario.model import MAX_SEED
+from lighttime.tuner.remedies.replay import rebuild_scenario
+from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
+from lighttime.tuner.trials.samples import Sample, SampleModel
+from lighttime.tuner.trials.worker import list_trials
+
+SEED_COUNT: Final = 12
+_MAX_RECORDS_PER_SECOND: Final = 500_000  # no in-process replay writes its ledger faster
+
+
+class _Replayer:
+    def __init__(self, comparison: Comparison, executor: Executor | None) -> None:
+        self._executor = executor
+        first_seed = min(summary.seed for summary in comparison.summaries)
+        seeds = range(first_seed, first_seed + (SEED_COUNT if comparison.is_random else 1))
+        self._samples = [Sample(seed & MAX_SEED, is_recorded=True) for seed in seeds]
+        self._min_sample_count = min(len(seeds), MIN_RANDOM_SAMPLE_COUNT)
+        self.error = ""
+
+    def replay_run(
+        self, run: FinishedRun, changes: Sequence[tuple[Change, ...]], seconds: float
+    ) -> list[list[Outcome]]:
+        """Return, for each of `changes`, the outcomes of the first seeds; none if too few ended."""
+        round_count = -(-self._min_sample_count // len(os.sched_getaffinity(0)))
+        if round_count * run.summary.record_count > seconds * _MAX_RECORDS_PER_SECOND:
+            return [[] for _ in changes]
+        deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run.run_config))
+        batches = [list_trials(run.run_config.settings, self._samples, item) for item in changes]
+        with open_runner(model, None, Observer(), executor=self._executor) as runner:
+            runner.deadline = deadline
+            with contextlib.suppress(OutOfTimeError):
+                runner.run_trials("Replaying", [trial for batch in batches for trial in batch])
+        self.error = runner.last_error or self.error
+        results = ([runner.get_result(trial).outcome for trial in batch] for batch in batches)
+        prefixes = ([*filter(None, takewhile(bool, outcomes))] for outcomes in results)
+        return [items if len(items) >= self._min_sample_count else [] for items in prefixes]
+
+
+def replay_comparison(
+    comparison: Comparison, seconds: float, executor: Executor | None = None
+) -> str:
+    """Add the results of replays within `seconds` to `comparison`. Return an error, or ""."""
+    deadline, replayer = time.monotonic() + seconds, _Replayer(comparison, executor)
+    if comparison.needs_seeds:
+        samples: dict[int, list[Outcome]] = {}
+        for index in comparison.samples:
+            share = (deadline - time.monotonic()) / (len(comparison.samples) - len(samples))
+            (samples[index],) = replayer.replay_run(comparison.runs[index], [()], share)
+            if not samples[index]:
+                return replayer.error
+        count = min(map(len, samples.values()))
+        comparison.set_samples({index: items[:count] for index, items in samples.items()})
+    if changes := comparison.list_changes():
+        baseline, *results = replayer.replay_run(
+            comparison.replayed_run, [(), *zip(changes)], deadline - time.monotonic()
+        )
+        for change, outcomes in zip(changes, results, strict=True):
+            if count := min(len(baseline), len(outcomes)):
+                effect = ranking.Comparison(baseline[:count], outcomes[:count])
+                comparison.change_effects[change.description] = effect
+    return replayer.error
