@@ -45,6 +45,8 @@ class Finding:
     sizes: Counter[Outcome] = field(default_factory=Counter)  # undelivered bytes
     example: str = ""  # a bundle id
     counts: Counter[int] = field(default_factory=Counter)  # undelivered submissions by stream
+    late_size: int = 0  # bytes delivered after their deadline
+    late_counts: Counter[int] = field(default_factory=Counter)  # late submissions by stream
 
 
 def _sample_group(classifier: FailureClassifier, ranges: Table, max_count: int) -> Iterator[Sample]:
