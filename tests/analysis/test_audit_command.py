@@ -5,9 +5,6 @@ import shutil
 
 import pytest
 
-from lighttime.analysis.finished_run import FinishedRun
-from lighttime.analysis.report.figures import TimeScale
-from lighttime.analysis.report.volumes import build_delivery_chart, build_delivery_comparison
 from lighttime.analysis.summary import format_verdict, read_summary
 from lighttime.emulator.in_process import Simulation
 from lighttime.ledger import schema
@@ -64,25 +61,10 @@ def test_report_never_passes_a_damaged_ledger(tmp_path, damage_file):
     assert ("AUDIT FAILED" in page, "Audit passed" in page) == (True, False)
 
 
-def test_delivery_curve_ends_at_the_total_of_the_summary_without_a_source_ledger(tmp_path):
-    flows = [make_flow(*hop, count=10, interval=100, name=hop) for hop in ("ab", "bc")]
-    contacts = both_ways("a", "b", 0, 2000) + both_ways("b", "c", 0, 2000)
-    complete_size = create_run(tmp_path, make_run_config(contacts, flows)).summary.bytes.delivered
-    (tmp_path / "ledger/00000.parquet").unlink()
-    assert run_main("audit", tmp_path) == 1
-    run = FinishedRun(tmp_path)
-    scale = TimeScale(run.end_time)
-    curves = [
-        build_delivery_chart(run, scale, 0, "").data[1],
-        build_delivery_comparison({"run": run}, scale).data[0],
-    ]
-    assert run.summary.bytes.delivered == complete_size / 2
-    assert [curve["y"][-1] for curve in curves] == [complete_size / 2] * 2
-
-
 def test_wall_clock_error_of_a_short_link_is_stated():
     contacts = both_ways("a", "b", 0, 3000, 1e6, 0.6)
     editor = LedgerEditor(make_run_config(contacts, [make_flow("a", "b")], speed=60))
     editor.add_to_fields(1, schema.RECEIVE, wall_delay=5 * MILLISECOND)
     verdict = format_verdict(editor.audit_ledgers())
-    assert "up to 50.0% of the link delay, which exceeds 1%, and by up to 5.0 ms." in verdict
+    assert "up to 5.0 ms, which exceeds 1% of the link delay only on short links." in verdict
+    assert "50.0%" not in verdict

@@ -102,9 +102,8 @@ def test_comparison_puts_the_setting_that_a_replay_confirms_first(tmp_path, caps
     _, output = capture_command(capsys, "compare", before.directory, after.directory)
     rows = output.split("input or effective setting")[1].splitlines()[1:3]
     assert [" ".join(row.split()) for row in rows] == [
-        "flows.flow0.lifetime 10 min 1 h recovers all 30 kB, "
-        "with 30 more bundles after the deadline",
-        "routing.algorithm cgr balanced recovers 0 B of 30 kB",
+        "flows.flow0.lifetime 10 min 1 h recovers all 30 kB, with 30 bundles after the deadline",
+        "routing.algorithm cgr balanced no effect",
     ]
 
 

@@ -55,7 +55,7 @@ def test_report_draws_its_charts_and_zooms_them_together(browser, failing_run, t
     with open_report(browser, build_run_page(failing_run), tmp_path) as tab:
         assert "NOT delivered: 250 kB of 500 kB" in tab.inner_text(".verdict")
         assert tab.inner_text(".callout[open] b") == "Lost contact on relay->earth"
-        assert tab.locator(".chart:has(.trace path)").count() == 5
+        assert tab.locator(".chart:has(.trace path)").count() == 6
         full_range = tab.evaluate(GET_TIME_RANGES)[0]
         plot_area = tab.locator("figure:has-text('Contacts: planned') .nsewdrag")
         plot_area.scroll_into_view_if_needed()
@@ -68,10 +68,10 @@ def test_report_draws_its_charts_and_zooms_them_together(browser, failing_run, t
         origin_ticks = tab.locator("#section-2 .xtick").get_by_text("0 min", exact=True)
         origin_ticks.first.wait_for(state="detached")
         expected = pytest.approx([full_range[1] / 4, full_range[1] / 2], rel=0.02)
-        assert tab.evaluate(GET_TIME_RANGES) == [expected] * 3
+        assert tab.evaluate(GET_TIME_RANGES) == [expected] * 4
         tab.locator("[data-title='Reset axes']").first.click()
-        origin_ticks.nth(2).wait_for()
-        assert tab.evaluate(GET_TIME_RANGES) == [full_range] * 3
+        origin_ticks.nth(3).wait_for()
+        assert tab.evaluate(GET_TIME_RANGES) == [full_range] * 4
 
 
 def test_slider_cursor_and_tables_respond(browser, tmp_path):
@@ -93,7 +93,7 @@ def test_slider_cursor_and_tables_respond(browser, tmp_path):
         plot_area.hover()
         box = plot_area.bounding_box()
         positions = [cursor.bounding_box()["x"] for cursor in tab.locator(".time-cursor").all()]
-        assert positions == [pytest.approx(box["x"] + box["width"] / 2, abs=2)] * 3
+        assert positions == [pytest.approx(box["x"] + box["width"] / 2, abs=2)] * 4
         assert tab.evaluate(GET_TIME_RANGES)[0][0] == 0
 
         figure = tab.locator("figure:has(h3:text-is('Long'))")

@@ -8,6 +8,8 @@ from lighttime.analysis.compare import Comparison
 from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.summary import Restart
+from lighttime.tuner.run_comparison import replay_comparison
+from lighttime.tuner.trials.runner import InlineExecutor
 from tests.support.commands import capture_command
 from tests.support.finished_runs import create_run
 from tests.support.scenarios import both_ways, make_fault, make_flow, make_run_config
@@ -119,6 +121,73 @@ def test_late_bundles_are_a_different_result(tmp_path):
     comparison = compare_flows(tmp_path, make_flow("a", "b"), make_flow("a", "b", deadline=1))
     assert comparison.format_ranking().startswith("run0 is better.")
     assert build_comparison_page(comparison).level == "warning"
+
+
+def test_lateness_outweighs_a_slightly_larger_late_count(tmp_path):
+    flows = [make_flow("a", "b", count=10, interval=1, deadline=5000)]
+    contacts = {"hours": (100, 100.012, 40_000), "seconds": (5020, 5021, 5030)}  # 12 ms: one bundle
+    runs = []
+    for name, (start, end, next_start) in contacts.items():
+        rows = [("a", "b", start, end), ("a", "b", next_start, 41_000), ("b", "a", 0, 41_000)]
+        run_config = make_run_config(rows, flows, settings=["ltp.aggregation_time=0s"])
+        runs.append(create_run(tmp_path / name, run_config))
+    assert [run.summary.late_count for run in runs] == [9, 10]
+    ranking = Comparison(runs).format_ranking()
+    assert ranking.startswith("seconds is better.") and "less total lateness" in ranking
+
+
+def create_lossy_run(directory, seed, *settings):
+    flows = [make_flow("a", "b", count=4, size=20_000, interval=100, deadline=70)]
+    contacts = both_ways("a", "b", 0, 3000, 1e6, 60, 0.05)
+    return create_run(directory, make_run_config(contacts, flows, seed=seed, settings=settings))
+
+
+def test_runs_that_differ_by_chance_are_not_ranked(tmp_path):
+    runs = [create_lossy_run(tmp_path / str(seed), seed) for seed in range(4)]
+    runs.sort(key=lambda run: run.summary.late_count)
+    assert runs[0].summary.late_count < runs[-1].summary.late_count
+    comparison = Comparison([runs[0], runs[-1]])
+    for seconds in (0, 60):
+        assert comparison.format_ranking().startswith("One seed cannot decide")
+        assert not replay_comparison(comparison, seconds, InlineExecutor())
+    assert comparison.format_ranking().startswith("No run is better beyond chance.")
+
+
+def test_only_a_difference_that_replays_confirm_is_ranked(tmp_path):
+    settings = "routing.algorithm=cgr", "flows.*.lifetime=30s"
+    runs = [
+        create_lossy_run(tmp_path / "short", 0, *settings),
+        create_lossy_run(tmp_path / "long", 0),
+    ]
+    comparison = Comparison(runs)
+    assert comparison.tabulate_differences().caption.endswith("is not a ranking.")
+    replay_comparison(comparison, 60, InlineExecutor())
+    ranking = comparison.format_ranking()
+    assert ranking.startswith("long is better.") and ranking.endswith("with 12 seeds.")
+    table = comparison.tabulate_differences()
+    assert [(row[0], row[-1].split(",")[0]) for row in table.rows] == [
+        ("flows.flow0.lifetime", "recovers all 80 kB"),
+        ("routing.algorithm", "no effect"),
+    ]
+
+
+def test_storage_that_causes_lateness_precedes_routing_without_effect(tmp_path):
+    contacts = both_ways("a", "r", 0, 100) + both_ways("a", "r", 2000, 2100)
+    contacts += both_ways("r", "b", 200, 3000)
+    flows = [make_flow("a", "b", count=10, size=10_000, deadline=1000)]
+    runs = [
+        create_run(tmp_path / name, make_run_config(contacts, flows, settings=settings))
+        for name, settings in (
+            ("small", ["routing.algorithm=cgr", "nodes.r.storage=60kB"]),
+            ("large", ["nodes.r.storage=1MB"]),
+        )
+    ]
+    assert runs[0].summary.is_fully_delivered and runs[0].summary.late_count
+    comparison = Comparison(runs)
+    replay_comparison(comparison, 60, InlineExecutor())
+    table = comparison.tabulate_differences()
+    assert [row[0] for row in table.rows] == ["nodes.r.storage", "routing.algorithm"]
+    assert table.caption.startswith("Replays show a gain from nodes.*.storage;")
 
 
 def test_best_runs_do_not_depend_on_the_argument_order(tmp_path):

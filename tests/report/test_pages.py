@@ -14,14 +14,9 @@ from lighttime.plan.units import parse_size
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import capture_command
-from tests.support.finished_runs import create_run
+from tests.support.finished_runs import create_run, get_block
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
-
-
-def get_block(page, title):
-    blocks = (block for section in page.sections for block in section.blocks)
-    return next(block for block in blocks if block.title.startswith(title))
 
 
 @pytest.mark.parametrize("seed", range(10, 14))

@@ -17,6 +17,14 @@ def create_run(directory, run_config):
     return FinishedRun(directory)
 
 
+def get_block(page, title):
+    """Return the first chart or table of `page` whose title starts with `title`."""
+    blocks = (block for section in page.sections for block in section.blocks)
+    return next(
+        item for item in blocks if not isinstance(item, str) and item.title.startswith(title)
+    )
+
+
 def add_epoch(run_config):
     return replace(run_config, plan=replace(run_config.plan, has_epoch=True))
 

@@ -1,9 +1,11 @@
 """Which of several runs is better, in what, and how their inputs differ."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from itertools import chain
+from statistics import fmean
 from typing import Final
 
 from msgspec import structs
@@ -112,6 +114,17 @@ def _describe_effects(before: Sequence[Outcome], after: Sequence[Outcome]) -> st
     effects = ranking.Comparison(before, after).describe_effects()
     gains, costs = effects
     return f"{gains}; but {costs}" if all(effects) else gains or costs or "no notable difference"
+
+
+def _describe_change(effect: ranking.Comparison) -> str:
+    if any(item.is_complete for item in effect.before) or not all(
+        item.is_complete for item in effect.after
+    ):
+        return _describe_effects(effect.before, effect.after)
+    text = f"recovers all {describe_size(-effect.compute_increase('undelivered_bytes'))}"
+    if late_count := math.ceil(fmean(item.late_count for item in effect.after)):
+        text += f", with {format_count(late_count, 'bundle')} after the deadline"
+    return text
 
 
 class Comparison:
@@ -265,7 +278,7 @@ class Comparison:
             before, items = effect.before, effect.after
             winners = select_best([before, items], self.is_random)
             if len(winners) == 1:
-                effects[pattern] = _describe_effects(before, items)
+                effects[pattern] = _describe_change(effect)
             elif items == before:
                 effects[pattern] = "no effect"
             else:

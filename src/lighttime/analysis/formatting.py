@@ -48,4 +48,6 @@ def format_percent(part: float, total: float) -> str:
     percent = 100 * part / total
     if percent < 0.1:
         return "<0.1%"
+    if 100 < percent < 100.1:
+        return ">100%"
     return ">99.9%" if 99.9 < percent < 100 else f"{percent:.1f}%"

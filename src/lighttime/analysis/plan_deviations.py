@@ -57,8 +57,8 @@ def find_unplanned_contacts(run_config: RunConfig, end_time: int = NEVER) -> Dev
     overhangs, _ = clip_to_windows(passes, planned.offsets, planned.start - 1, planned.end + 1)
     bounds = {*zip(overhangs.link.tolist(), overhangs.start.tolist(), strict=True)}
     bounds.update(zip(overhangs.link.tolist(), overhangs.end.tolist(), strict=True))
-    rows = np.column_stack([passes.link, passes.start, passes.end])
-    rows = rows[passes.start < end_time].tolist()
+    columns = np.column_stack([passes.link, passes.start, passes.end])
+    rows = columns[passes.start < end_time].tolist()
     rows = [row for row in rows if bounds.isdisjoint([(row[0], row[1]), (row[0], row[2])])]
     if not rows:
         return None

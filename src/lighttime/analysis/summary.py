@@ -18,7 +18,7 @@ EXIT_AUDIT_FAILED: Final = 1
 EXIT_UNDELIVERED: Final = 3
 
 
-class Outcomes(msgspec.Struct):
+class Outcomes(msgspec.Struct, omit_defaults=True):
     """offered = refused + accepted, and accepted is the sum of the remaining fields."""
 
     offered: int

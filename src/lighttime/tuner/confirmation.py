@@ -28,7 +28,7 @@ class Confirmation:
 
     @property
     def late_count(self) -> int:
-        return sum(flow.late for flow in self.summary.flows)
+        return self.summary.late_count
 
     @property
     def missed_count(self) -> int:
@@ -36,13 +36,13 @@ class Confirmation:
 
     @property
     def is_on_time(self) -> bool:
-        return not self.missed_count
+        return self.summary.is_fully_delivered and not self.late_count
 
     def describe_result(self) -> str:
         summary = self.summary
         shortfall = describe_size(summary.bytes.offered - summary.bytes.delivered)
         delivery = "every byte was" if summary.is_fully_delivered else f"{shortfall} was NOT"
-        if summary.bundles.refused and summary.bundles.delivered == summary.bundles.accepted:
+        if summary.bundles.refused and summary.bytes.delivered == summary.bytes.accepted:
             delivery = f"full sources refused {shortfall}; every accepted byte was"
         late = f"; {format_count(self.late_count, 'submission')} arrived LATE"
         return (

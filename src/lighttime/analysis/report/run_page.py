@@ -22,7 +22,7 @@ from lighttime.analysis.report.link_activity import (
 )
 from lighttime.analysis.report.network import build_network_view
 from lighttime.analysis.report.outages import tabulate_outages
-from lighttime.analysis.report.page import Callout, Listing, Page, Section
+from lighttime.analysis.report.page import Callout, Level, Listing, Page, Section
 from lighttime.analysis.report.run_inputs import (
     build_update_callout,
     list_backlog_callouts,
@@ -42,7 +42,7 @@ from lighttime.solvers.bottleneck import assess_capacity
 
 REMEDY_TITLE: Final = "What to change"
 _MAX_CAUSE_COUNT: Final = 8
-_MIN_EXPANDED_SHARE: Final = 0.2  # of the undelivered bytes; the first cause is always expanded
+_MIN_EXPANDED_SHARE: Final = 0.2  # of the missed bytes; the first cause is always expanded
 _MAX_TIMELINE_LINK_COUNT: Final = 48
 _MAX_LINKS_PER_CAUSE: Final = 8
 _MAX_AIRTIME_LINK_COUNT: Final = 9
@@ -62,12 +62,16 @@ def _build_callout(run: FinishedRun, finding: Finding) -> Callout:
     if not finding.example:
         return replace(callout, level="warning")
     sizes = finding.sizes.most_common()
-    impact = ", ".join(f"{describe_size(size)} {outcome.name.lower()}" for outcome, size in sizes)
+    parts = [f"{describe_size(size)} {outcome.name.lower()}" for outcome, size in sizes]
+    parts += [f"{describe_size(finding.late_size)} late"] * bool(finding.late_size)
     arguments = [str(run.directory), finding.example]
     separator = ["--"] * any(argument.startswith("-") for argument in arguments)
     command = shlex.join(["lighttime", "explain", *separator, *arguments])
-    worst_loss = list_flow_losses(run, finding.counts)[0].format_text()
-    return replace(callout, impact=f"{impact}; {worst_loss}", command=command)
+    worst_loss = list_flow_losses(run, finding.counts + finding.late_counts)[0].format_text()
+    level: Level = "error" if sizes else "warning"
+    return replace(
+        callout, impact=f"{', '.join(parts)}; {worst_loss}", command=command, level=level
+    )
 
 
 def _list_green_losses(summary: Summary) -> list[Callout]:
@@ -93,9 +97,10 @@ def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
         )
         for violation in run.summary.violations[:_MAX_CAUSE_COUNT]
     ]
-    min_size = _MIN_EXPANDED_SHARE * (run.summary.bytes.offered - run.summary.bytes.delivered)
+    sizes = [item.sizes.total() + item.late_size for item in findings]
+    min_size = _MIN_EXPANDED_SHARE * sum(sizes)
     causes = [
-        replace(_build_callout(run, item), is_expanded=not index or item.sizes.total() >= min_size)
+        replace(_build_callout(run, item), is_expanded=not index or sizes[index] >= min_size)
         for index, item in enumerate(findings)
     ]
     return [*violations, *causes, *_list_green_losses(run.summary)]

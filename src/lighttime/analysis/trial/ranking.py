@@ -192,12 +192,18 @@ class Comparison:
         count, size, lateness, waste = map(
             self.compute_increase, ("missed_count", "missed_bytes", "lateness", "wasted_airtime")
         )
+        undelivered_size = self.compute_increase("undelivered_bytes")
         digits = (len(self.before) > 1) + (abs(count) < 0.05)
         storage = self._storage_increase
         # Each effect has an increase, the least magnitude that is reported, and a template.
         effects = [
             (count, 0.0, f"{abs(count):,.{digits}f} {{0}} missed submissions"),
             (size, 0, f"{describe_size(abs(size))} {{1}} missed"),
+            (
+                undelivered_size if undelivered_size != size else 0,
+                0,
+                f"{describe_size(abs(undelivered_size))} {{1}} undelivered",
+            ),
             (lateness, SECOND, f"{describe_duration(abs(lateness))} {{1}} total lateness"),
             *(
                 (slowdown, 0.01, f"{abs(slowdown):.0%} {{1}} {name} latency")

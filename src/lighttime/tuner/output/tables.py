@@ -6,7 +6,7 @@ from statistics import fmean
 
 import numpy as np
 
-from lighttime.analysis.formatting import join_names
+from lighttime.analysis.formatting import format_percent, join_names
 from lighttime.analysis.text_table import NO_VALUE, TextTable
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.plan.constants import PRIORITY_NAMES, UNLIMITED
@@ -117,7 +117,9 @@ def tabulate_latency_margins(result: TuningResult) -> TextTable:
             describe_latency([item.median_latency for item in items]),
             describe_latency([item.p99_latency for item in items]),
             describe_latency([max(item.max_latency for item in items)]),
-            f"{share:.0%}" if (share := max(item.max_deadline_share for item in items)) else "-",
+            format_percent(share, 1)
+            if (share := max(item.max_deadline_share for item in items))
+            else NO_VALUE,
             f"{sum(item.missed_count for item in items):,}",
         )
         for items in zip(*(outcome.classes for outcome in outcomes), strict=True)
@@ -137,7 +139,7 @@ def tabulate_storage_margins(plan: Plan, result: TuningResult) -> TextTable:
     rows = []
     for pattern in dict.fromkeys(patterns.tolist() if samples else []):
         peaks, limits = np.max(samples, axis=0)[patterns == pattern], budgets[patterns == pattern]
-        share = f"{(peaks / limits).max():.0%}" if limits.min() < UNLIMITED else NO_VALUE
+        share = format_percent((peaks / limits).max(), 1) if limits.min() < UNLIMITED else NO_VALUE
         rows.append((pattern, describe_size(peaks.max()), share))
     headers = "Nodes", "Largest peak", "Budget used"
     return TextTable("Storage on the unseen samples and in the confirming run", headers, rows)

@@ -8,12 +8,13 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.selection import is_seed_dependent
 from lighttime.plan.errors import InputError
 from lighttime.plan.settings import Settings
 from lighttime.plan.settings_file import describe_unused_patterns, load_settings
 from lighttime.plan.submissions import scale_traffic
 from lighttime.scenario.changes import Change
-from lighttime.scenario.model import MAX_SEED, ErrorModel, Scenario
+from lighttime.scenario.model import MAX_SEED, Scenario
 from lighttime.scenario.resolve import build_run_config, resolve_contacts
 from lighttime.scenario.traffic_limit import may_exceed_traffic_limit
 from lighttime.tuner.sweep.output import OUTPUT_NAMES, build_frame, write_outputs
@@ -40,16 +41,6 @@ def _check_load(scenario: Scenario, settings: Settings, load: float) -> None:
     """Raise the `InputError` with which `run` would refuse `settings` and `load`, if any."""
     if may_exceed_traffic_limit(scale_traffic(scenario.plan, load)):
         build_run_config(scenario, settings, load=load)
-
-
-def _uses_seed(scenario: Scenario, variants: Iterable[Settings]) -> bool:
-    """Return whether the seed can change a replay of `scenario` with one of `variants`."""
-    losses = resolve_contacts(scenario, scenario.seed)[1].loss
-    return (
-        scenario.error_model != ErrorModel()
-        or bool(((losses > 0) & (losses < 1)).any())
-        or any(settings.loss_model != Settings().loss_model for settings in variants)
-    )
 
 
 @dataclass
@@ -158,7 +149,8 @@ def sweep_scenario(
         finished = {point: grid.outcomes[point] for point in points if grid.outcomes[point]}
         outcomes = {point: list(by_seed.values()) for point, by_seed in finished.items()}
         counts = runner.error_count, runner.replay_count
-        uses_seed = _uses_seed(scenario, variants.values())
+        actual = resolve_contacts(scenario, scenario.seed)[1]
+        uses_seed = is_seed_dependent(scenario.error_model, actual, variants.values())
         result = SweepResult(build_frame(finished), margins, outcomes, *counts, uses_seed)
         write_outputs(directory, scenario.name, result)
     return result

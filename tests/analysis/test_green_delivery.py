@@ -1,0 +1,84 @@
+"""Lost best-effort bytes are not delivered, in any result."""
+
+import json
+import shutil
+
+import pytest
+
+from lighttime.analysis.compare import Comparison
+from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.summary import format_verdict, read_summary
+from lighttime.analysis.trial.recorded import measure_run
+from lighttime.emulator.smoke_test import measure_delivered_size
+from lighttime.ledger import schema
+from lighttime.tuner.confirmation import Confirmation
+from tests.support.commands import capture_command
+from tests.support.finished_runs import create_run, get_block
+from tests.support.scenarios import both_ways, make_flow, make_run_config
+
+OFFERED_SIZE = 500_000
+
+
+def create_green_run(directory, green_size=90_000, **options):
+    flows = [make_flow("a", "b", count=5, size=100_000, green_size=green_size, **options)]
+    contacts = both_ways("a", "b", 0, 900, 1e6, 1, 0.2)
+    return create_run(directory, make_run_config(contacts, flows, payload_mode="virtual"))
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    return create_green_run(tmp_path_factory.mktemp("runs") / "green")
+
+
+@pytest.fixture(scope="module")
+def arrived_size(run):
+    records = run.read_records(schema.DELIVER, 1)
+    missing_size = int(records.count @ records.missing_size)
+    assert records.count.sum() == 5 and missing_size > 20_000
+    return OFFERED_SIZE - missing_size
+
+
+def test_summary_and_exit_status(run, arrived_size, capsys):
+    summary = run.summary
+    assert summary.bytes.delivered == summary.flows[0].bytes.delivered == arrived_size
+    assert summary.bytes.delivered + summary.bytes.green_missing == summary.bytes.accepted
+    assert summary.has_passed and not summary.is_fully_delivered
+    assert "NOT delivered" in format_verdict(summary)
+    assert capture_command(capsys, "audit", run.directory)[0] == 0
+    assert capture_command(capsys, "audit", run.directory, "--require-delivery")[0] == 3
+    assert not Confirmation("", summary).is_on_time
+
+
+def test_summary_without_the_green_outcome_is_corrected(run, arrived_size, tmp_path):
+    path = shutil.copytree(run.directory, tmp_path / "run") / "summary.json"
+    content = json.loads(path.read_text())
+    content["bytes"]["delivered"] += content["bytes"].pop("green_missing")
+    path.write_text(json.dumps(content))
+    assert read_summary(path.parent).bytes.delivered == arrived_size
+
+
+def test_trial_and_check(run, arrived_size):
+    outcome = measure_run(run)
+    assert (outcome.delivered_bytes, outcome.missed_count) == (arrived_size, 5)
+    assert not (outcome.is_complete or outcome.is_on_time)
+    assert measure_delivered_size(run.plan, run.run_config.settings) == arrived_size
+
+
+def test_late_partial_submission_is_missed_once(tmp_path):
+    outcome = measure_run(create_green_run(tmp_path, deadline=0.5))
+    assert (outcome.missed_count, outcome.missed_bytes) == (5, OFFERED_SIZE)
+    assert not outcome.is_complete
+
+
+def test_pages(run, arrived_size, tmp_path):
+    page = build_run_page(run)
+    assert page.level == page.metrics[0].level == "error"
+    assert page.metrics[0].value == f"{arrived_size / OFFERED_SIZE:.1%}"
+    assert get_block(page, "Offered against").data[1]["y"][-1] == arrived_size
+    assert page.metrics[0].value in get_block(page, "Flows").rows[0]
+    assert "Best-effort data was lost" in [callout.title for callout in page.callouts]
+    comparison = Comparison([run, create_green_run(tmp_path / "red", green_size=0)])
+    assert comparison.best_indexes == [1]
+    assert comparison.format_verdict() == (
+        "Every bundle was delivered in red. Best-effort data was lost in green."
+    )
