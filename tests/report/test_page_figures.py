@@ -7,7 +7,9 @@ from lighttime.analysis.finished_run import FinishedRun
 from lighttime.analysis.report.comparison_page import build_comparison_page
 from lighttime.analysis.report.figures import TimeScale
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.report.summary_blocks import build_outcome_chart
 from lighttime.analysis.report.volumes import build_delivery_chart
+from lighttime.analysis.summary import Outcomes
 from lighttime.analysis.trial.recorded import measure_run
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
@@ -77,7 +79,7 @@ def test_missed_deadlines_are_not_green(tmp_path):
     assert [flows.rows[index][0] for index in flows.highlighted_rows] == ["alarm"]
     page = build_comparison_page(Comparison(runs), 0)
     assert [(item.value, item.level) for item in page.metrics] == [
-        ("100%, 1 late", "warning"),
+        ("100%, 1\N{NO-BREAK SPACE}late", "warning"),
         ("100%", "ok"),
     ]
     assert get_block(page, "Flows that differ").rows == [["alarm", "1 of 1, 1 late", "1 of 1"]]
@@ -93,6 +95,11 @@ def test_utilization_is_of_all_contact_time(tmp_path):
     page = create_page(tmp_path, both_ways("a", "b", 0, 1000), [make_flow("a", "b", size=750_000)])
     assert get_row(page, "Links", "a->b")["utilization"] == "0.6%"
     assert "a-&gt;b (0.6&#37; busy)" in get_block(page, "Airtime").layout["yaxis"]["ticktext"]
+
+
+def test_bar_label_does_not_round_a_loss_away():
+    chart = build_outcome_chart(["run"], [Outcomes(10**6, 1, 10**6 - 1, 10**6 - 1, 0, 0, 0, 0)])
+    assert [bar["text"] for bar in chart.data] == [["&gt;99.9&#37;"], ["&lt;0.1&#37;"]]
 
 
 def test_bound_includes_the_bytes_of_clients(passing_run):
@@ -122,6 +129,7 @@ def test_series_of_a_sweep_and_a_comparison_have_distinct_colors(passing_run):
     outcomes = {point: [outcome] for point in points}
     page = build_sweep_page("", SweepResult(build_frame(points), [], outcomes, 2, 14))
     assert len(set(get_block(page, "Bytes on time").layout["colorway"])) == 12
+    assert get_block(page, "Missed submissions").data[0]["y"] == (0,)
     assert page.verdict.endswith("2 other replays failed with an error.")
     page = build_comparison_page(Comparison([passing_run] * 9), 0)
     assert len({line["line"]["color"] for line in get_block(page, "Delivered over").data}) == 9

@@ -134,14 +134,17 @@ class Comparison:
         self.labels = [run.directory.resolve().name for run in runs]
         if len(set(self.labels)) < len(runs):
             self.labels = [f"{index}: {run.directory}" for index, run in enumerate(runs, 1)]
+        self._complete_summaries = [item for item in self.summaries if item.has_evidence]
         ranks = sorted(
             (rank, summary.nodes[node].name)
-            for summary in self.summaries
+            for summary in self._complete_summaries
             for nodes in rank_nodes(summary)
             for rank, node in enumerate(nodes)
         )
         self.fullest_nodes = list(dict.fromkeys(name for _, name in ranks))[:_MAX_NODE_COUNT]
-        self.priorities = [*dict.fromkeys(name for item in self.summaries for name in item.latency)]
+        self.priorities = [
+            *dict.fromkeys(chain(*(item.latency for item in self._complete_summaries)))
+        ]
         outcomes = _measure_runs(runs)
         self._has_equal_traffic = len({_summarize_traffic(runs[index]) for index in outcomes}) < 2
         self.is_random = len(outcomes) > 1 and any(_uses_seed(runs[index]) for index in outcomes)
@@ -353,7 +356,8 @@ class Comparison:
             "audit": "passed" if summary.has_passed else "FAILED",
         }
         values = {"delivery ratio": format_percent(summary.bytes.delivered, summary.bytes.offered)}
-        for name in ["offered", *list_outcome_names([item.bytes for item in self.summaries])]:
+        sizes = [item.bytes for item in self._complete_summaries]
+        for name in ["offered", *list_outcome_names(sizes)]:
             values[name] = describe_size(getattr(summary.bytes, name))
         values["late bundles"] = f"{summary.late_count:,}"
         for priority in self.priorities:

@@ -36,7 +36,7 @@ def _list_charts(comparison: Comparison, scale: TimeScale) -> list[Chart]:
     if not runs:
         return []
     labels, summaries = list(runs), [run.summary for run in runs.values()]
-    priorities = [*dict.fromkeys(name for summary in summaries for name in summary.latency)]
+    priorities = comparison.priorities
     charts = [
         build_delivery_comparison(runs, scale),
         build_outcome_chart(labels, [summary.bytes for summary in summaries]),

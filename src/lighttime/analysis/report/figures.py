@@ -9,6 +9,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import ArrayLike
 
+from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.page import Chart, JsonObject, TimeAxis
 from lighttime.plan.constants import HOUR, MILLISECOND, MINUTE, SECOND
 from lighttime.plan.model import Plan
@@ -126,6 +127,12 @@ def build_bar_chart(
 ) -> Chart:
     """Return horizontal bars: a row per label and a color per series, with `suffix` as the unit."""
     colors = colors or list_series_colors(len(series))
+
+    def format_value(value: float) -> str:
+        return (
+            format_percent(value, 100) if suffix == "%" else f"{float(f'{value:.3g}'):,g}{suffix}"
+        )
+
     data = [
         {
             "type": "bar",
@@ -133,12 +140,14 @@ def build_bar_chart(
             "name": escape_label(name),
             "x": list(values),
             "marker": {"color": color},
-            "texttemplate": f"%{{x:.3~r}}{suffix}",
+            "text": [
+                "" if value is None else escape_label(format_value(value)) for value in values
+            ],
             "textposition": "inside" if is_stacked else "outside",
             "textangle": 0,
             "insidetextanchor": "middle",
             "cliponaxis": False,
-            "hovertemplate": f"%{{x:.3~r}}{suffix}",
+            "hovertemplate": "%{text}",
         }
         for (name, values), color in zip(series.items(), colors, strict=True)
     ]

@@ -26,7 +26,7 @@ def build_delivery_metric(label: str, summary: Summary) -> Metric:
     )
     value = format_percent(sizes.delivered, sizes.offered)
     if summary.late_count:
-        value += f", {summary.late_count:,} late"
+        value += f", {summary.late_count:,}\N{NO-BREAK SPACE}late"
     return Metric(label, value, detail, get_level(summary))
 
 

@@ -1,7 +1,7 @@
 """The report of one run."""
 
 import shlex
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Final
 
@@ -32,7 +32,7 @@ from lighttime.analysis.report.run_metrics import build_delivery_metric, get_lev
 from lighttime.analysis.report.timeline import build_timeline
 from lighttime.analysis.report.volumes import build_delivery_chart, list_storage_charts
 from lighttime.analysis.shortened_passes import tabulate_shortened_passes
-from lighttime.analysis.summary import Airtime, Summary, format_verdict
+from lighttime.analysis.summary import Airtime, Summary, Violation, format_verdict
 from lighttime.ledger import schema
 from lighttime.plan.model import Flow
 from lighttime.plan.settings_file import format_settings
@@ -88,15 +88,19 @@ def _list_green_losses(summary: Summary) -> list[Callout]:
     return [Callout("Best-effort data was lost", impact, evidence)]
 
 
-def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
-    violations = [
+def _list_violations(violations: Iterable[Violation]) -> list[Callout]:
+    return [
         Callout(
             f"Audit check {violation.check} failed",
             format_count(violation.count, "violation"),
             [violation.description, *violation.examples[:1]],
         )
-        for violation in run.summary.violations[:_MAX_CAUSE_COUNT]
+        for violation in violations
     ]
+
+
+def list_callouts(run: FinishedRun, findings: list[Finding]) -> list[Callout]:
+    violations = _list_violations(run.summary.violations[:_MAX_CAUSE_COUNT])
     sizes = [item.sizes.total() + item.late_size for item in findings]
     min_size = _MIN_EXPANDED_SHARE * sum(sizes)
     causes = [
@@ -186,14 +190,16 @@ def _list_offered_flows(run: FinishedRun) -> list[Flow]:
 
 def _build_unverified_page(run: FinishedRun) -> Page:
     """Return a page without figures, which would cover only the readable ledgers."""
+    violations = run.summary.violations
+    note = "The missing records also fail checks of other nodes, whether or not those had a fault."
     return Page(
         title=run.summary.scenario,
         subtitle=f"run {run.directory.resolve().name}",
         verdict=format_verdict(run.summary),
         level="error",
         metrics=[build_delivery_metric("Delivered", run.summary)],
-        callouts=list_callouts(run, []),
-        sections=[Section("Audit", summary_blocks.tabulate_audit(run.summary))],
+        callouts=_list_violations(item for item in violations if item.promise == "evidence"),
+        sections=[Section("Audit", [note, *summary_blocks.tabulate_audit(run.summary)])],
     )
 
 

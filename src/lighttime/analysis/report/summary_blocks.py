@@ -91,7 +91,10 @@ def build_outcome_chart(labels: Sequence[str], sizes: Sequence[Outcomes]) -> Cha
     }
     colors = [_OUTCOME_COLORS[name] for name in series]
     title = "Outcome of the offered bytes"
-    return build_bar_chart(title, labels, series, "%", colors=colors, is_half_width=True)
+    caption = "Late bytes count as delivered."
+    return build_bar_chart(
+        title, labels, series, "%", colors=colors, caption=caption, is_half_width=True
+    )
 
 
 def build_duration_chart(

@@ -161,6 +161,7 @@ def build_sweep_page(name: str, result: SweepResult) -> Page:
                 100 - 100 * item.missed_bytes / item.offered_bytes if item.offered_bytes else None
             ),
         ),
+        _plot_measure(result, "Missed submissions", "", lambda item: item.missed_count),
         _plot_measure(
             result,
             "Worst latency",
