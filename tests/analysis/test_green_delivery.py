@@ -7,6 +7,7 @@ import pytest
 
 from lighttime.analysis.compare import Comparison
 from lighttime.analysis.report.run_page import build_run_page
+from lighttime.analysis.submission_table import read_submissions
 from lighttime.analysis.summary import format_verdict, read_summary
 from lighttime.analysis.trial.recorded import measure_run
 from lighttime.emulator.smoke_test import measure_delivered_size
@@ -55,6 +56,11 @@ def test_summary_without_the_green_outcome_is_corrected(run, arrived_size, tmp_p
     content["bytes"]["delivered"] += content["bytes"].pop("green_missing")
     path.write_text(json.dumps(content))
     assert read_summary(path.parent).bytes.delivered == arrived_size
+
+
+def test_submission_table(run, arrived_size):
+    frame = read_submissions(run)
+    assert (frame["size"] - frame["green_missing"]).sum() == arrived_size
 
 
 def test_trial_and_check(run, arrived_size):

@@ -129,7 +129,7 @@ def test_charts_separate_long_labels_and_omit_the_latency_of_no_delivery(tmp_pat
     padding = "0" * 30
     variations = {"flows.science.lifetime": [f"{padding}{n}.{padding} s" for n in (1, 7200)]}
     result = sweep_inline(make_relay_scenario(), tmp_path, seed_count=1, variations=variations)
-    delivery, latency, _ = build_sweep_page("", result).sections[0].blocks
+    delivery, _, latency, _ = build_sweep_page("", result).sections[0].blocks
     assert [trace["y"] for trace in delivery.data] == [(0,), (100,)]
     assert len({trace["x"] for trace in delivery.data}) == 2
     assert [trace["y"][0] is None for trace in latency.data] == [True, False]

@@ -91,7 +91,7 @@ def _list_names(run: FinishedRun, streams: IntArray, sequences: IntArray) -> pl.
 
 
 def _tabulate_batch(
-    run: FinishedRun, ranges: Table, stores: Table, index: SubmissionIndex
+    run: FinishedRun, ranges: Table, stores: Table, gaps: Table, index: SubmissionIndex
 ) -> pl.DataFrame:
     rows, sequences = expand_ranges(ranges.first, ranges.count)
     submissions, plan = ranges[rows], run.plan
@@ -104,6 +104,9 @@ def _tabulate_batch(
     )
     paths, hop_counts = _trace_paths(run, _expand_copies(stores, streams, sequences), submissions)
     distinct, ranks = np.unique(streams, return_inverse=True)
+    gap = gaps[search_rows([gaps.stream, gaps.first], [streams, sequences])]
+    has_gap = gap.is_found & (sequences < gap.first + gap.count)
+    has_gap &= submissions.outcome == Outcome.DELIVERED.value
 
     def select_names(names: Sequence[str], indexes: IntArray) -> pl.Series:
         return pl.Series(names, dtype=pl.String).gather(indexes)
@@ -121,6 +124,7 @@ def _tabulate_batch(
             "priority": select_names(PRIORITY_NAMES, submissions.priority),
             "size": sizes,
             "outcome": select_names([item.name.lower() for item in Outcome], submissions.outcome),
+            "green_missing": gap.missing_size * has_gap,
             "created": created,
             "delivered": submissions.time,
             "deadline": deadlines,
@@ -151,13 +155,15 @@ def tabulate_submissions(run: FinishedRun, streams: list[int] | None) -> Iterato
 
     stores = pl.concat(map(query_receipts, RECEIPT_KINDS))
     store_table = convert_frame(stores.sort("stream"))
+    has_gap = is_selected & (pl.col("missing_size") > 0)
+    gaps = convert_frame(run.query_records(schema.DELIVER, lambda scan: scan.filter(has_gap)))
     index = SubmissionIndex(run.plan.flows)
     bounds = np.flatnonzero(np.diff(ranges.count.cumsum() // _BATCH_SIZE)) + 1
     for start, end in itertools.pairwise([0, *bounds, len(ranges)]):
         batch = ranges[np.arange(start, end)]
         stream_bounds = [batch.stream.min(initial=NEVER), batch.stream.max(initial=-1) + 1]
         store_rows = np.arange(*store_table.stream.searchsorted(stream_bounds))
-        yield _tabulate_batch(run, batch, store_table[store_rows], index)
+        yield _tabulate_batch(run, batch, store_table[store_rows], gaps, index)
 
 
 def read_submissions(run: FinishedRun) -> pl.DataFrame:

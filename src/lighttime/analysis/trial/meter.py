@@ -21,7 +21,7 @@ from lighttime.ledger.schema import (
     USE_FIRST,
 )
 from lighttime.plan.arrays import expand_counts
-from lighttime.plan.constants import NEVER, PRIORITY_NAMES
+from lighttime.plan.constants import MILLISECOND, NEVER, PRIORITY_NAMES
 from lighttime.plan.model import IntArray
 from lighttime.plan.submissions import SubmissionIndex
 from lighttime.scenario.intervals import find_passes
@@ -67,7 +67,7 @@ class OutcomeMeter:
         self._max_latency = np.zeros(len(self._classes), np.int64)
         self._max_deadline_share = np.zeros(len(self._classes))
         self._partial_counts = np.zeros(len(self._classes), np.int64)
-        self._lateness = np.zeros(len(self._classes), object)  # the sum can exceed 64 bits
+        self._lateness = np.zeros(len(self._classes), np.int64)  # ms; a sum of ns can overflow
         self._late_share_sums = np.zeros(len(self._classes), np.int64)  # in `_SHARE_UNIT`
         self._airtime = np.zeros(len(plan.link_source), np.int64)
         self._wasted_airtime = 0
@@ -131,7 +131,7 @@ class OutcomeMeter:
         np.add.at(self._partial_counts, classes[(missing_sizes > 0) & (late == 0)], 1)
         late_rows = np.flatnonzero(late)
         lateness = latency[late_rows] - submissions.deadline[late_rows]
-        np.add.at(self._lateness, classes[late_rows], lateness.astype(object))
+        np.add.at(self._lateness, classes[late_rows], lateness // MILLISECOND)
         late_shares = (lateness / latency[late_rows] / _SHARE_UNIT).astype(np.int64)
         np.add.at(self._late_share_sums, classes[late_rows], late_shares)
         buckets = (np.log(latency.clip(1)) / _BUCKET_WIDTH).astype(np.int64)
@@ -185,7 +185,7 @@ class OutcomeMeter:
         values += [min(max_latency, int(value)) for value in (mean, median, p99, max_latency)]
         values.append(float(self._max_deadline_share[indexes].max(initial=0)))
         values.append(int(self._partial_counts[indexes].sum()))
-        values.append(min(NEVER, int(self._lateness[indexes].sum())))
+        values.append(min(NEVER, int(self._lateness[indexes].sum()) * MILLISECOND))
         values.append(int(self._late_share_sums[indexes].sum()) * _SHARE_UNIT)
         return ClassOutcome(name, priority, *values)
 
