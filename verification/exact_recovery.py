@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import re
 import shutil
 import signal
 import sys
@@ -11,6 +12,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 from random import Random
@@ -52,6 +54,12 @@ CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 # When the last fault occurs: as the nodes close, once some hosts have closed, or during a stop.
 STAGES = ["closing", "closed", "stop", "fast-forward"]
 MISSING_REPLICA_ERROR = "is empty and its mirror has no complete copy"
+DETACHED_STORE_ERROR = (
+    r"^CorruptStoreError: {directory}/current/\S+ was deleted or replaced while it was open$"
+)
+INCOMPLETE_LOG_ERROR = (
+    r"node (.+): its frame log ends at plan time .*; `lighttime resume` recovers all nodes together"
+)
 MAX_FAULT_INTERVAL_S = 0.3
 CHECKPOINT_TIMEOUT_S = 2
 CHECKPOINT_PERIODS_PER_NODE_S = [0.015, 0.03, 0.06, 1000]
@@ -89,6 +97,11 @@ class FaultyRun:
         self.launcher = testbed.start_command("run", scenario_directory, *options)
         self.plan_time = 0
         self.has_lost_all_replicas = False  # of an uncollected fast-forward, which must fail
+        self._damaged_log_names = set()  # of the nodes whose frame logs a fault has shortened
+
+    def expect_exception(self, pattern):
+        patterns = filter(None, [self.testbed.expected_exception, pattern])
+        self.testbed.expected_exception = "|".join(patterns)
 
     def list_host_options(self):
         return ["--hosts", self.testbed.write_hosts_file(self.daemons)] if self.daemons else []
@@ -114,6 +127,21 @@ class FaultyRun:
         if self.launcher.process.poll() is not None:
             return True
         return (self.directory / "run.json").exists() and read_manifest(self.directory).is_stopping
+
+    def has_failed_on_damaged_log(self):
+        """Return whether a host has failed the run, and check that an injected fault explains it.
+
+        A node whose frame log is damaged after its fast-forward on several hosts needs `resume`.
+        """
+        failures = [failure for host in self.list_hosts() if (failure := host.get_status().failure)]
+        for failure in failures:
+            match = re.fullmatch(INCOMPLETE_LOG_ERROR, failure)
+            assert self._has_fast_forward and len(self.daemons) > 1, failure
+            assert match and match[1] in self._damaged_log_names, failure
+        return bool(failures)
+
+    def record_log_damage(self, log_path):
+        self._damaged_log_names.add(self.plan.nodes[int(log_path.name)].name)
 
     def has_advanced(self):
         """Return whether all nodes run in the current epoch, and have passed the last fault."""
@@ -168,10 +196,14 @@ class FaultyRun:
         if not read_manifest(self.directory).is_stopping:
             host_count = self.random.randint(1, len(self.list_hosts()))
             for host in self.close_hosts(host_count, has_finished):
-                wait_for_phase(host, PHASE_CLOSED)
+                wait_until(partial(self.has_closed_or_failed, host), "the host's nodes have closed")
         getattr(self, name)()
         self.kill_launcher()
         return f"{name} after a close"
+
+    def has_closed_or_failed(self, host):
+        phases = {node.phase for node in host.get_status().nodes}
+        return phases == {PHASE_CLOSED} or self.has_failed_on_damaged_log()
 
     def inject_fault_before_stop(self, name):
         """Stop the run while it recovers from a fault."""
@@ -290,7 +322,10 @@ class FaultyRun:
             self.daemons[index].cut_power()
         host.kill_processes()
         for path in host.state.frame_directory.glob("*"):
-            os.truncate(path, choose_size(path, path.stat().st_size))
+            size = path.stat().st_size
+            os.truncate(path, new_size := choose_size(path, size))
+            if new_size < size and path.name.isdigit():
+                self.record_log_damage(path)
         if self.daemons:
             self.restart_daemon(index)
         self.kill_launcher()
@@ -335,6 +370,7 @@ class FaultyRun:
                 shutil.rmtree(store_directory, ignore_errors=True)
             if erases_log:
                 log_path.unlink()
+                self.record_log_damage(log_path)
 
     def restore_old_node_files(self):
         node = self.choose_node()
@@ -351,6 +387,7 @@ class FaultyRun:
                     shutil.rmtree(store_directory, ignore_errors=True)
                     backup.rename(store_directory)
                 log_path.write_bytes(log)
+                self.record_log_damage(log_path)
 
     def detach_open_store(self):
         """Replace a running node's store with a copy, which it does not write, or with nothing."""
@@ -361,6 +398,9 @@ class FaultyRun:
         with contextlib.suppress(FileNotFoundError):  # an earlier fault has removed it
             if not self.is_store_irreplaceable(node):
                 directory.rename(detached)
+                if self._has_fast_forward:  # only the store of a paced run verifies its paths
+                    pattern = re.escape(str(directory.resolve()))
+                    self.expect_exception(DETACHED_STORE_ERROR.format(directory=pattern))
                 if self.random.random() < 0.5:
                     shutil.copytree(detached, directory)
                 shutil.rmtree(detached)
@@ -376,7 +416,7 @@ class FaultyRun:
         is_collected = bool(read_manifest(self.directory).closed_nodes)
         if self._has_fast_forward and len(self.daemons) == 1 and not is_collected:
             self.has_lost_all_replicas = True
-            self.testbed.expected_exception = MISSING_REPLICA_ERROR
+            self.expect_exception(MISSING_REPLICA_ERROR)
         shutil.rmtree(self.daemons[index].directory)
         return index
 

@@ -267,6 +267,24 @@ def test_fast_forward_needs_its_last_disk_until_the_collection(
         check_stopped_result(run, expected)
 
 
+def test_close_accepts_only_a_failure_that_an_injected_fault_explains(testbed, ring, expected):
+    options = ("--speed", 1, "--fast-forward", "10000 s", "--payload", "virtual")
+    run = FaultyRun(testbed, ring, 2, Random(0), *options)  # that seed closes both hosts
+    wait_until(run.has_advanced, "the nodes run")
+    run.launcher.kill()
+    state = run.find_state(0)
+    with hold_file_lock(state.startup_lock_path):  # the clock cannot start
+        wait_until(state.get_completion_path(0, 0).exists, "node 0 has finished the fast-forward")
+        (state.frame_directory / "0").unlink()
+        kill_holders([state.get_node_lock(0)])
+    wait_until(state.read_failure, "the run has failed")
+    with pytest.raises(AssertionError, match="its frame log ends"):
+        run.has_failed_on_damaged_log()
+    run.record_log_damage(state.frame_directory / "0")
+    run.inject_fault_after_close("kill_launcher", has_finished=False)
+    check_stopped_result(run, expected)
+
+
 def test_fast_forward_recovers_exactly_and_then_serves_clients(testbed, ring):
     options = ("--speed", 100, "--fast-forward", "30000 s")
     run = FaultyRun(testbed, ring, 0, Random(1), *options)
