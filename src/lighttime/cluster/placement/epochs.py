@@ -1,6 +1,4 @@
-"""Plans a run's next epoch from what its hosts hold, without I/O. See docs/storage.md."""
-
-from typing import NamedTuple
+"""Plans a run's next epoch from what its hosts hold, without I/O. See docs/clusters.md."""
 
 import msgspec
 
@@ -21,14 +19,6 @@ class HostInventory(msgspec.Struct, frozen=True):
     confirmed_epoch: int = NO_EPOCH  # of its newest replica that has a commit under the clock
 
 
-class LaunchRecord(NamedTuple):
-    """What the run directory knows of the current epoch."""
-
-    is_deployed: bool  # a launcher may have started its nodes
-    has_served: bool  # a launcher has seen its clock
-    has_reached_all_hosts: bool = False  # certainly, although a release up to 0.3.0 began it
-
-
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:
     """Raise InputError if one of `hosts` has another host's disk. A disk may get a free name."""
     names, current_names = ({host.name for host in item} for item in (hosts, layout.hosts))
@@ -42,28 +32,6 @@ def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[st
             )
 
 
-def _list_replica_host_names(layout: Layout) -> list[str]:
-    return [layout.get_host_name(host) for host in layout.list_replica_hosts()]
-
-
-def may_have_served(layout: Layout, inventories: list[HostInventory], record: LaunchRecord) -> bool:
-    """Return False only with proof that the clock has not started in the epoch of `layout`.
-
-    The proof lasts only if the hosts were deactivated before they gave `inventories`.
-    """
-    if record.has_served or any(item.served_epoch >= layout.epoch for item in inventories):
-        return True
-    if not record.is_deployed or layout.lacks_replicas:
-        return False
-    names = set(_list_replica_host_names(layout))
-    witnesses = names & {item.name for item in inventories if item.epoch == layout.epoch}
-    if layout.has_identities:
-        return not witnesses
-    # Releases up to 0.3.0 started the clock without a record, once every node had a store.
-    nodes = {node for item in inventories for node in (*item.stores, *item.mirrors)}
-    return witnesses != names or len(nodes) == len(layout.node_names)
-
-
 def _is_newest_epoch_confirmed(inventories: list[HostInventory]) -> bool:
     """An epoch that began without confirmed frames recomputes, which supersedes earlier ones."""
     epochs = [
@@ -72,63 +40,75 @@ def _is_newest_epoch_confirmed(inventories: list[HostInventory]) -> bool:
     return any(item.confirmed_epoch >= max(epochs, default=0) for item in inventories)
 
 
+def find_required_epoch(layout: Layout, has_started: bool, inventories: list[HostInventory]) -> int:
+    """Return the last epoch whose clock has started, given the epoch record of `layout`.
+
+    A host's own record precedes the agreement, and is the only one on a single machine.
+    """
+    has_started = has_started or any(item.served_epoch >= layout.epoch for item in inventories)
+    return layout.epoch if has_started and layout.speed is not None else layout.required_epoch
+
+
+def _list_replica_epochs(inventories: list[HostInventory], node: int) -> list[int]:
+    return [
+        replicas.get(node, NO_EPOCH)
+        for item in inventories
+        for replicas in (item.stores, item.mirrors)
+    ]
+
+
+def lacks_current_replica(
+    layout: Layout, inventories: list[HostInventory], required_epoch: int
+) -> bool:
+    nodes = range(len(layout.node_names))
+    return any(max(_list_replica_epochs(inventories, node)) < required_epoch for node in nodes)
+
+
 def plan_epoch(
-    layout: Layout, hosts: list[HostEntry], inventories: list[HostInventory], record: LaunchRecord
+    layout: Layout,
+    hosts: list[HostEntry],
+    inventories: list[HostInventory],
+    required_epoch: int,
+    *,
+    is_forced: bool = False,
 ) -> Layout:
     """Return the layout after `layout` on `hosts`, which hold `inventories`.
 
-    Raise InputError if `hosts` omits a host that may have a node's only current replica.
+    Raise InputError if `hosts` omits a host that may have a node's only current replica. With
+    `is_forced`, such a node continues from its newest replica instead, or else from an empty store.
     """
-    required_epoch, fallback_epoch = layout.required_epoch, layout.fallback_epoch
-    witness_names = layout.witness_names
-    if layout.speed is not None and may_have_served(layout, inventories, record):
-        required_epoch, fallback_epoch = layout.epoch, required_epoch
-        is_assumed = layout.has_identities and not record.has_served
-        witness_names = _list_replica_host_names(layout) if is_assumed else []
-        is_complete = record.has_reached_all_hosts or any(
-            item.served_epoch >= layout.epoch for item in inventories
-        )
-        if not (layout.has_identities or is_complete):  # its launcher may have died meanwhile
-            names = {host.name for host in layout.hosts}
-            required_epoch = min([layout.epoch, *(i.epoch for i in inventories if i.name in names)])
-    if any(item.served_epoch >= required_epoch for item in inventories):
-        witness_names = []
-    elif any(item.name in witness_names and item.epoch == required_epoch for item in inventories):
-        required_epoch, witness_names = fallback_epoch, []
     nodes = range(len(layout.node_names))
+    min_epochs = [required_epoch] * len(nodes)
+    if is_forced:
+        min_epochs = [min(required_epoch, max(_list_replica_epochs(inventories, n))) for n in nodes]
     store_hosts: list[list[int]] = [[] for _ in nodes]
     mirror_hosts: list[list[int]] = [[] for _ in nodes]
-    lacks_replicas = False
-    if required_epoch > NO_EPOCH:
-        for host, inventory in enumerate(inventories):
-            for holders, epochs in (
-                (store_hosts, inventory.stores),
-                (mirror_hosts, inventory.mirrors),
-            ):
-                for node, epoch in epochs.items():
-                    if epoch >= required_epoch:
-                        holders[node].append(host)
-        for node in nodes:
-            if layout.hosts and not store_hosts[node] and not mirror_hosts[node]:
-                _check_omitted_hosts(layout, hosts, node)
-                lacks_replicas = True
+    for host, inventory in enumerate(inventories):
+        for holders, epochs in ((store_hosts, inventory.stores), (mirror_hosts, inventory.mirrors)):
+            for node, epoch in epochs.items():
+                if epoch >= min_epochs[node] > NO_EPOCH:
+                    holders[node].append(host)
+    for node in nodes:
+        # A node cannot run on a host with `voter_only`, but it can fetch a mirror from there.
+        store_hosts[node] = [h for h in store_hosts[node] if not (hosts and hosts[h].voter_only)]
+        is_held = store_hosts[node] or mirror_hosts[node]
+        if layout.hosts and min_epochs[node] > NO_EPOCH and not (is_held or is_forced):
+            _check_omitted_hosts(layout, hosts, node)
     return msgspec.structs.replace(
         relocate_nodes(layout, hosts, store_hosts, mirror_hosts),
-        has_stores=required_epoch > NO_EPOCH,
-        required_epoch=required_epoch,
-        witness_names=witness_names,
-        fallback_epoch=fallback_epoch,
+        has_stores=min(min_epochs) > NO_EPOCH,
+        required_epoch=min(min_epochs),
         has_identities=True,
-        lacks_replicas=lacks_replicas,
         has_confirmed_frames=layout.has_confirmed_frames or _is_newest_epoch_confirmed(inventories),
+        is_forced=layout.is_forced or is_forced,
     )
 
 
 def _check_omitted_hosts(layout: Layout, hosts: list[HostEntry], node: int) -> None:
     """If no holder of `node` is omitted, its replicas are lost, and the node will report that."""
-    holders = [layout.node_hosts[node], *layout.mirror_hosts[node : node + 1]]
+    holders = layout.get_replica_hosts(node)
     names = {layout.get_host_name(h) for h in (*holders, *layout.get_previous_mirrors(node))}
-    omitted = " and ".join(sorted(names - {host.name for host in hosts}))
+    omitted = " and ".join(sorted(names - {host.name for host in hosts if not host.voter_only}))
     if omitted and not layout.mirror_hosts:
         raise InputError(
             f"the hosts file omits {omitted}, whose nodes cannot move because the run has no "

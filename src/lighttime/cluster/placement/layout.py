@@ -18,6 +18,7 @@ class HostEntry(msgspec.Struct, frozen=True):
     address: Annotated[str, msgspec.Meta(min_length=1)]
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = DEFAULT_PORT
     name: str = ""  # identifies the host's disk across `resume --hosts`; default ADDRESS:PORT
+    voter_only: bool = False  # it votes on a paced run's epochs, and gets no node or mirror
     weight: Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None = None  # default: its cores' speed
     # The remaining keys apply when no daemon answers and one is started through OpenSSH.
     ssh: str | None = None
@@ -25,9 +26,20 @@ class HostEntry(msgspec.Struct, frozen=True):
     command: str = "lighttime"
     directory: str | None = None
 
-    def get_identity(self) -> tuple[str, int, str]:
+    def get_identity(self) -> tuple[str, int, str, bool]:
         """Return the leading fields; only a launcher uses the others."""
-        return self.address, self.port, self.name
+        return self.address, self.port, self.name, self.voter_only
+
+
+class DirectoryIdentity(msgspec.Struct, frozen=True):
+    """Identifies a run directory. A rename preserves `id`, and a copy or a rebuild does not."""
+
+    id: str = ""
+    machine: str = ""
+    path: str = ""
+
+    def get_voter_name(self) -> str:
+        return f"run directory {self.id}"
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -41,18 +53,14 @@ class Layout(msgspec.Struct, frozen=True):
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
-    has_stores: bool = False  # the clock may have started before this epoch began
+    epoch_id: str = ""  # random; empty if a release up to 0.4.0 began this epoch
+    directory: DirectoryIdentity = DirectoryIdentity()  # whose launcher began this epoch
+    has_stores: bool = False  # the clock has started in an earlier epoch
     required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
-    # If no host could say whether `required_epoch` has served: the names of those that can, and the
-    # required epoch if it has not.
-    witness_names: list[str] = []
-    fallback_epoch: int = -1
     has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
-    # Some node had no current replica. The clock then starts only after `run.json` records that.
-    lacks_replicas: bool = False
     # A node has committed under the clock in an earlier epoch, so none may be recomputed.
     has_confirmed_frames: bool = False
-    former_hosts: list[HostEntry] = []  # omitted in this or an earlier epoch
+    is_forced: bool = False  # `resume --force` began this or an earlier epoch, so the audit fails
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
@@ -60,12 +68,9 @@ class Layout(msgspec.Struct, frozen=True):
     def list_replica_hosts(self) -> list[int]:
         return sorted({*self.node_hosts, *self.mirror_hosts})
 
-    def is_self_mirrored(self) -> bool:
-        return len(self.hosts) == 1 and bool(self.mirror_hosts)
-
-    def lacks_witnesses(self) -> bool:
-        """Return whether its only host mirrors itself, and no former hosts were recorded."""
-        return self.is_self_mirrored() and not self.has_identities
+    def get_replica_hosts(self, node: int) -> list[int]:
+        """Return the host of the store of `node`, and then those of its mirrors."""
+        return [self.node_hosts[node], *self.mirror_hosts[node : node + 1]]
 
     def get_previous_mirrors(self, node: int) -> list[int]:
         return self.previous_mirror_hosts[node] if self.previous_mirror_hosts else []
@@ -79,6 +84,27 @@ class Layout(msgspec.Struct, frozen=True):
     def describe_node(self, node: int) -> str:
         location = f" on {self.get_host_name(self.node_hosts[node])}" if self.hosts else ""
         return f"node {self.node_names[node]}{location}"
+
+
+def strip_launcher_keys(layout: Layout) -> Layout:
+    """Return `layout` as hosts store it, without weights and OpenSSH arguments."""
+    hosts = [HostEntry(*host.get_identity()) for host in layout.hosts]
+    return msgspec.structs.replace(layout, hosts=hosts)
+
+
+def restore_launcher_keys(layout: Layout, entries: list[HostEntry]) -> Layout:
+    """OpenSSH arguments are executed, so they come from `entries` and never from a daemon."""
+    known = {entry.name: entry for entry in entries}
+    hosts = [
+        msgspec.structs.replace(
+            known.get(host.name, host),
+            address=host.address,
+            port=host.port,
+            voter_only=host.voter_only,
+        )
+        for host in strip_launcher_keys(layout).hosts
+    ]
+    return msgspec.structs.replace(layout, hosts=hosts)
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -116,12 +142,12 @@ def relocate_nodes(
 
     Nodes and mirrors stay on hosts whose names remain. The nodes of each other host move together,
     which preserves their groups, to the host that has the fewest nodes. A node goes to another
-    host only if that has its store.
+    host only if that has its store. The hosts with `voter_only` are last in `hosts`.
     """
     layout = msgspec.structs.replace(layout, epoch=layout.epoch + 1)
     if not layout.hosts:
         return layout
-    indexes = {host.name: index for index, host in enumerate(hosts)}
+    indexes = {host.name: index for index, host in enumerate(hosts) if not host.voter_only}
     kept = {
         old: indexes[host.name] for old, host in enumerate(layout.hosts) if host.name in indexes
     }
@@ -129,7 +155,7 @@ def relocate_nodes(
     targets = dict(kept)
     for host, node_count in Counter(layout.node_hosts).most_common():
         if host not in kept:
-            targets[host] = min(range(len(hosts)), key=node_counts.__getitem__)
+            targets[host] = min(range(len(indexes)), key=node_counts.__getitem__)
             node_counts[targets[host]] += node_count
     node_hosts = [
         holders[0] if holders and targets[host] not in holders else targets[host]
@@ -139,19 +165,13 @@ def relocate_nodes(
     for node, old_mirror in enumerate(layout.mirror_hosts):
         mirror = kept.get(old_mirror)
         if mirror is None or mirror == node_hosts[node]:
-            mirror = choose_mirror_host(node, node_hosts[node], len(hosts))
+            mirror = choose_mirror_host(node, node_hosts[node], len(indexes))
         mirror_hosts.append(mirror)
         previous_mirror_hosts.append([host for host in mirror_holders[node] if host != mirror])
-    known_hosts = {host.name: host for host in (*layout.former_hosts, *layout.hosts)}
     return msgspec.structs.replace(
         layout,
         hosts=hosts,
         node_hosts=node_hosts,
         mirror_hosts=mirror_hosts,
         previous_mirror_hosts=previous_mirror_hosts,
-        former_hosts=[
-            HostEntry(*host.get_identity())
-            for name, host in known_hosts.items()
-            if name not in indexes
-        ],
     )

@@ -1,0 +1,170 @@
+"""The rules by which a launcher or daemon reads and changes the epoch record, without I/O.
+
+Each procedure is a generator. It yields requests by target, and is sent the answers that arrived.
+A target is the name under which the caller addresses a host or a run directory.
+"""
+
+import enum
+from collections.abc import Generator, Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import (
+    Accept,
+    Ballot,
+    Learn,
+    Prepare,
+    Proposal,
+    Read,
+    Restore,
+    Vote,
+    VoterRequest,
+    VoterState,
+    has_promised,
+    merge_states,
+)
+
+ResultT = TypeVar("ResultT")
+Requests = dict[str, VoterRequest]
+Answers = dict[str, Vote | None]
+Procedure = Generator[Requests, Answers, ResultT]
+
+
+class Role(enum.Enum):
+    """Who asks the voters, which decides when a restarted one counts."""
+
+    DAEMON = enum.auto()
+    LAUNCHER = enum.auto()  # of a copied or rebuilt run directory
+    OWNER = enum.auto()  # a launcher of the run directory that began the known epoch
+
+
+@dataclass(frozen=True)
+class Survey:
+    votes: dict[str, Vote]  # by target
+    state: VoterState  # all of them merged with the record that the caller knew
+    counted_names: set[str]
+
+    @property
+    def record(self) -> EpochRecord:
+        return self.state.record
+
+    def has_majority(self) -> bool:
+        return self.record.has_majority(self.counted_names)
+
+    def has_pending_epoch(self) -> bool:
+        """Return whether a proposal of another epoch may have been chosen."""
+        proposal = self.state.accepted
+        return proposal is not None and not proposal.record.has_epoch_of(self.record.layout)
+
+    def has_forced_record(self) -> bool:
+        return any(vote.state.record.layout.is_forced for vote in self.votes.values())
+
+
+def _select_votes(answers: Answers) -> dict[str, Vote]:
+    return {target: vote for target, vote in answers.items() if vote is not None}
+
+
+def count_voters(record: EpochRecord, answers: Answers, role: Role) -> set[str]:
+    """Return the voters of `record` that count. One with an empty disk never does.
+
+    A restarted voter may have an old disk. It counts if all voters have answered, so that any
+    witness of a later record is among them, or if a launcher vouches for it. It has no effect
+    beside a majority that did not restart, from which `restore_voters` updates it.
+    """
+    voters = set(record.list_voters())
+    votes = [vote for vote in answers.values() if vote is not None and vote.name in voters]
+    names = {vote.name for vote in votes}
+    reached_names = names | answers.keys()
+    if role is Role.DAEMON:
+        is_complete = len(voters) > 1 and voters <= reached_names
+    else:
+        is_complete = all(host.name in reached_names for host in record.layout.hosts)
+    if is_complete or role is Role.OWNER:
+        return names
+    return {vote.name for vote in votes if vote.is_trusted}
+
+
+def survey_voters(targets: Iterable[str], known: EpochRecord, role: Role) -> Procedure[Survey]:
+    """Read the voters' states, and change none. `known` is a record that has been chosen."""
+    answers = yield dict.fromkeys(targets, Read())
+    first_votes = _select_votes(answers)
+    if not all(vote.is_trusted for vote in first_votes.values()):
+        # Only an answer from after a restart is certain to include what the restart has lost.
+        answers = yield dict.fromkeys(answers, Read())
+        for target, vote in _select_votes(answers).items():
+            if target not in first_votes or first_votes[target].incarnation != vote.incarnation:
+                del answers[target]
+    votes = _select_votes(answers)
+    states = (vote.state for vote in (*first_votes.values(), *votes.values()))
+    state = merge_states([VoterState(known), *states])
+    if role is Role.OWNER and not state.record.has_epoch_of(known.layout):
+        role = Role.LAUNCHER
+    return Survey(votes, state, count_voters(state.record, answers, role))
+
+
+def restore_voters(survey: Survey) -> Procedure[None]:
+    """Bring the voters up to date, so that the restarted ones count. `survey` has a majority."""
+    assert survey.has_majority()
+    version = survey.record.get_version()
+    requests: Requests = {
+        target: Restore(survey.state, vote.incarnation)
+        for target, vote in survey.votes.items()
+        if vote.name in survey.record.list_voters()
+        and not (vote.is_trusted and vote.state.record.get_version() == version)
+    }
+    if requests:
+        yield requests
+
+
+def announce_record(targets: Iterable[str], record: EpochRecord) -> Procedure[None]:
+    yield dict.fromkeys(targets, Learn(record))
+
+
+def propose_record(
+    survey: Survey, record: EpochRecord, nonce: int
+) -> Procedure[EpochRecord | None]:
+    """Return the successor of `survey.record`: `record`, or an earlier proposer's.
+
+    Return None if that is unknown, because a voter has failed or another proposer has intervened.
+    """
+    yield from restore_voters(survey)
+    base, ballot = survey.record, Ballot(survey.state.promised.number + 1, nonce)
+    voters = base.list_voters()
+
+    def select_promises(answers: Answers) -> dict[str, Vote]:
+        votes = _select_votes(answers).items()
+        return {t: vote for t, vote in votes if has_promised(vote, base, ballot)}
+
+    targets = [target for target, vote in survey.votes.items() if vote.name in voters]
+    promises = select_promises((yield dict.fromkeys(targets, Prepare(base, ballot))))
+    if not base.has_majority({vote.name for vote in promises.values()}):
+        return None
+    earlier = merge_states([vote.state for vote in promises.values()]).accepted
+    proposal = Proposal(ballot, earlier.record if earlier else record)
+    votes = select_promises((yield dict.fromkeys(promises, Accept(base, proposal)))).values()
+    names = {v.name for v in votes if v.state.accepted and v.state.accepted.ballot == ballot}
+    if not base.has_majority(names):
+        return None
+    yield from announce_record(survey.votes, proposal.record)
+    return proposal.record
+
+
+def confirm_epoch(survey: Survey, known: EpochRecord) -> Procedure[bool]:
+    """Return whether a majority shows that the epoch of `known` is still the current one."""
+    is_current = survey.record.has_epoch_of(known.layout) and not survey.has_pending_epoch()
+    if not (is_current and survey.has_majority()):
+        return False
+    yield from restore_voters(survey)
+    return True
+
+
+def agree_on_start(survey: Survey, known: EpochRecord, nonce: int) -> Procedure[bool]:
+    """Return whether the clock may run in the epoch of `known`, all of whose replicas exist."""
+    if not (yield from confirm_epoch(survey, known)):
+        return False
+    if survey.record.has_started:
+        return True
+    started = EpochRecord(survey.record.layout, has_started=True)
+    chosen = yield from propose_record(survey, started, nonce)
+    return chosen is not None and chosen.has_epoch_of(known.layout)
