@@ -11,8 +11,9 @@ import threading
 import time
 from pathlib import Path
 
-from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.mirror.sessions import MirrorAddress
 from lighttime.store.disk import DiskStore
 from lighttime.store.identity import ReplicaIdentity
 from lighttime.transport.gateway import forward_socket, read_route

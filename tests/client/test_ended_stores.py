@@ -8,6 +8,7 @@ import pytest
 
 from lighttime.client import Client
 from lighttime.store import layout
+from lighttime.store.interface import FrameId
 from lighttime.store.log_format import encode_segment
 from lighttime.store.watermark import Watermark, read_watermark
 from tests.client.test_send_recv import read_files
@@ -163,10 +164,10 @@ def truncate_log(directory):
 def advance_watermark(directory):
     """Make earth's store that of an earlier close."""
     path = layout.get_watermark_path(directory, 1)
-    sequence = read_watermark(path)
+    sequence = read_watermark(path).sequence
     assert sequence
     with closing(Watermark(path, is_synced=False)) as watermark:
-        watermark.write_sequence(sequence + 1)
+        watermark.write_frame(FrameId(sequence + 1))
 
 
 @pytest.mark.parametrize("outdate_store", [truncate_log, advance_watermark])

@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from lighttime.emulator.mirror import client, protocol
+from lighttime.emulator.mirror import client, protocol, sessions
 from lighttime.store import file_io
 from lighttime.store.disk import DiskStore
 from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
@@ -339,7 +339,7 @@ def test_full_disk_during_a_copy_to_the_mirror_is_named(tmp_path, monkeypatch):
             reasons.append(reason)
             assert "timed out" not in reason
 
-        monkeypatch.setattr(client.RetryLog, "record_failure", record_failure)
+        monkeypatch.setattr(sessions.RetryLog, "record_failure", record_failure)
         message = f"{host.directory}.* is full"
         store = host.create_store(tmp_path / "store")
         with closing(store), pytest.raises(DiskFullError, match=message):

@@ -6,9 +6,10 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from lighttime.emulator.mirror import client, protocol
-from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
+from lighttime.emulator.mirror import protocol, sessions
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import MAX_HANDSHAKE_COUNT
+from lighttime.emulator.mirror.sessions import MirrorAddress
 from lighttime.transport.gateway import create_route
 from tests.support.cluster import wait_until
 from tests.support.mirror_host import KEY, MirrorHost, list_child_pids
@@ -21,7 +22,7 @@ def test_retries_and_timeouts_grow_with_the_mirrors_of_a_host(monkeypatch):
         timeouts.append(timeout)
         raise ConnectionRefusedError
 
-    monkeypatch.setattr(client, "open_connection", refuse_connection)
+    monkeypatch.setattr(sessions, "open_connection", refuse_connection)
     mirror = MirrorClient(MirrorAddress("host", ("127.0.0.1", 1), 2500), KEY, "run", 0, 0)
 
     def record_delay(delay):

@@ -9,8 +9,9 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from lighttime.cluster.local.process_lock import get_process_state, is_process_alive
-from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.mirror.sessions import MirrorAddress
 from lighttime.store.disk import DiskStore
 from lighttime.store.identity import ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks

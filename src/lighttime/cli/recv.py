@@ -70,11 +70,13 @@ def receive_files(receiver: BundleReceiver, output: OutputDirectory, count: int)
             corrupt_count += print_saved(output.path, bundles, saving.result())
             acknowledge_batch(receiver, bundles)
             output.forget_bundles(bundles)
+            output.record_store_version(receiver.get_store_version())
             continue
         try:
             timeout = POLL_SECONDS if pending else None
             if bundles := receive_batch(receiver, count - received_count, timeout):
                 received_count += len(bundles)
+                output.record_store_version(receiver.get_store_version())
                 pending.append((bundles, output.start_saving(bundles, receiver.read_chunks)))
         except RunEndedError:
             count = received_count
@@ -132,11 +134,11 @@ def recv_command(
                 mailbox_name = f"{read_manifest(run_directory).layout.run_id}/{eid}"
                 earlier_name = f"{run_directory.resolve()}/{eid}"
                 # The directory is locked first, so that no other process acknowledges meanwhile.
-                with (
-                    OutputDirectory(output_directory, mailbox_name, earlier_name) as output,
-                    client.open_receiver(endpoint, stream=True) as receiver,
-                ):
-                    received_count, corrupt_count = receive_files(receiver, output, max_count)
+                with OutputDirectory(output_directory, mailbox_name, earlier_name) as output:
+                    with contextlib.suppress(InputError):  # no intact version, or an ended run
+                        client.verify_stores([output.read_store_version()])
+                    with client.open_receiver(endpoint, stream=True) as receiver:
+                        received_count, corrupt_count = receive_files(receiver, output, max_count)
     except ClientError as error:
         sys.exit(f"error: {error}")
     if received_count < (count or 0):

@@ -10,6 +10,7 @@ from lighttime.client.errors import (
     KeyConflictError,
     NodeDownError,
     NodeUnreachableError,
+    RolledBackError,
     StorageFullError,
 )
 from lighttime.client.model import Bundle, ExpiryReport, Receipt, Submission
@@ -32,6 +33,7 @@ __all__ = [
     "NodeUnreachableError",
     "Receipt",
     "Receiver",
+    "RolledBackError",
     "RunEndedError",
     "StorageFullError",
     "Submission",

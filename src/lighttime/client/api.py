@@ -23,10 +23,12 @@ from lighttime.client.model import (
 )
 from lighttime.client.receiver import BundleReceiver, Receiver
 from lighttime.client.start_marker import is_run_starting
+from lighttime.client.store_version import parse_store_version
 from lighttime.client.submitter import SubmitResult, Submitter
 from lighttime.plan.errors import InputError
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import load_run_config
+from lighttime.store.interface import NO_FRAME, FrameId
 
 DEFAULT_TIMEOUT_SECONDS: Final = 60.0
 # The wait for a run that has neither a directory nor a start marker.
@@ -91,6 +93,7 @@ class Client:
         self._converter = Converter(run_config)
         self.run_directory = Path(run_directory).absolute()
         self._timeout = timeout
+        self._seen_frames: dict[int, FrameId] = {}  # by node
         self._idle_submitters: dict[int, list[Submitter]] = defaultdict(list)  # by node
         self._connections: WeakValueDictionary[int, NodeConnection] = WeakValueDictionary()
 
@@ -189,6 +192,21 @@ class Client:
         connection = self._create_connection(found.node)
         return Receiver(connection, "reports", found.service, self._converter.build_reports)
 
+    def verify_stores(self, store_versions: Iterable[str] = ()) -> None:
+        """Present what this client has seen, and `store_versions` of earlier ones, to their nodes.
+
+        If a node's store lacks one of those commits, fail the run and raise `RolledBackError`.
+        """
+        if isinstance(store_versions, str):
+            store_versions = [store_versions]
+        frames = [parse_store_version(self._run_id, text) for text in store_versions]
+        frames += self._seen_frames.copy().items()
+        latest = {(node, frame.nonce): frame for node, frame in sorted(frames)}
+        for (node, _), frame in latest.items():
+            with contextlib.closing(self._create_connection(node, {node: frame})) as connection:
+                connection.present_frame()
+            self._seen_frames[node] = max(frame, self._seen_frames.get(node, NO_FRAME))
+
     def close(self) -> None:
         """Close all connections, including those of receivers."""
         for idle in list(self._idle_submitters.values()):
@@ -199,8 +217,17 @@ class Client:
             if (connection := reference()) is not None:
                 connection.close()
 
-    def _create_connection(self, node: int) -> MailboxConnection:
+    def _create_connection(
+        self, node: int, seen_frames: dict[int, FrameId] | None = None
+    ) -> MailboxConnection:
         name = self._converter.nodes[node].name
-        connection = MailboxConnection(self.run_directory, self._run_id, node, name, self._timeout)
+        connection = MailboxConnection(
+            self.run_directory,
+            self._run_id,
+            node,
+            name,
+            self._timeout,
+            self._seen_frames if seen_frames is None else seen_frames,
+        )
         self._connections[id(connection)] = connection
         return connection

@@ -5,12 +5,14 @@ import os
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final, TypeVar
 from weakref import WeakSet
 
 from lighttime.client.endpoints import RunEndedError, connect_to_node, read_run_identity
 from lighttime.client.errors import NodeUnreachableError, create_error
+from lighttime.client.store_version import format_store_version
 from lighttime.emulator.client_protocol import (
     MAX_WAIT_SECONDS,
     PROTOCOL_VERSION,
@@ -24,7 +26,7 @@ from lighttime.emulator.client_protocol import (
     encode_message,
 )
 from lighttime.plan.errors import InputError
-from lighttime.store.interface import Buffer
+from lighttime.store.interface import NO_FRAME, Buffer, FrameId
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import AuthenticationError
 
@@ -33,6 +35,7 @@ MAX_RETRY_SECONDS: Final = 0.1
 EPOCH_CHECK_SECONDS: Final = 1.0
 
 ReplyT = TypeVar("ReplyT", bound=Reply)
+ResultT = TypeVar("ResultT")
 
 
 def sleep_before_retry(start_time: float) -> None:
@@ -45,11 +48,20 @@ class NodeConnection:
     """Pipelines requests. All are idempotent, so the unanswered ones are repeated on reconnect.
 
     It reaches only `node` of the run `run_id`. One thread uses it, but any may call `close`.
+    `seen_frames` has the latest frame of each node's store in any reply. A client's connections
+    share it, and present it to the node whenever they connect.
     """
 
     def __init__(
-        self, run_directory: Path, run_id: str, node: int, node_name: str, timeout: float
+        self,
+        run_directory: Path,
+        run_id: str,
+        node: int,
+        node_name: str,
+        timeout: float,
+        seen_frames: dict[int, FrameId] | None = None,
     ) -> None:
+        self._seen_frames = {} if seen_frames is None else seen_frames
         self._run_directory = run_directory
         self._run_id = run_id
         self._node = node
@@ -69,6 +81,17 @@ class NodeConnection:
         self.discard_unanswered()
         self.send_request(request)
         return self.receive_reply(reply_type)
+
+    def present_frame(self) -> None:
+        """Connect without a request. Raise `RolledBackError` if the node lacks the seen frame."""
+        with self._lock:
+            self._disconnect()
+            self._retry_operation(self._reconnect)
+
+    def get_store_version(self) -> str:
+        """Return text that covers all replies so far."""
+        frame = self._seen_frames.get(self._node, NO_FRAME)
+        return format_store_version(self._run_id, self._node, frame)
 
     def send_request(self, request: Request, *payloads: Buffer) -> None:
         """Send `request` if there is a connection. Otherwise `receive_reply` sends it."""
@@ -90,6 +113,7 @@ class NodeConnection:
             self._unanswered.popleft()
         if isinstance(reply, Failure):
             raise create_error(reply)
+        self._record_frame(reply.frame)
         if not isinstance(reply, reply_type):
             raise TypeError(f"expected a {reply_type.__name__} reply, received {reply!r}")
         return reply, payloads
@@ -139,12 +163,21 @@ class NodeConnection:
             )
         return identity.epoch
 
+    def _record_frame(self, frame: FrameId) -> None:
+        if frame > self._seen_frames.get(self._node, NO_FRAME):
+            self._seen_frames[self._node] = frame
+
     def _receive_message(self) -> memoryview:
+        return self._retry_operation(
+            lambda: self._wait_for_message(self._connection or self._reconnect())
+        )
+
+    def _retry_operation(self, operation: Callable[[], ResultT]) -> ResultT:
         start_time = time.monotonic()
         while True:
             self._check_open()
             try:
-                return self._wait_for_message(self._connection or self._reconnect())
+                return operation()
             except (AuthenticationError, PermissionError) as error:
                 self.discard_unanswered()
                 raise InputError(f"no access to node {self._node_name}: {error}") from error
@@ -198,8 +231,12 @@ class NodeConnection:
         self._connection_count += 1
         expected_node = (self._run_id, self._epoch, self._node)
         hello = Hello(PROTOCOL_VERSION, *expected_node, self._client_id, self._connection_count)
+        hello.frame = self._seen_frames.get(self._node, NO_FRAME)
         connection.send(encode_message(hello))
         reply, _ = decode_message(self._wait_for_message(connection), REPLY_DECODER)
+        if isinstance(reply, Failure) and reply.reason == "rolled_back":
+            self._unanswered.clear()
+            raise create_error(reply)
         if not isinstance(reply, Hello) or reply.version != PROTOCOL_VERSION:
             raise InputError(
                 f"node {self._node_name} does not speak client protocol {PROTOCOL_VERSION}; "
@@ -210,6 +247,7 @@ class NodeConnection:
                 f"node {reply.node} of the run {reply.run_id} answered, in epoch {reply.epoch}"
             )
         self._epoch = reply.epoch
+        self._record_frame(reply.frame)
 
     def _disconnect(self) -> None:
         if self._connection is not None:

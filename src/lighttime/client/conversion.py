@@ -130,12 +130,16 @@ class Converter:
             metadata=encode_metadata(Metadata(name, destination=external)),
         )
 
-    def build_receipt(self, accepted: Accepted, has_generated_key: bool) -> Receipt:
+    def build_receipt(
+        self, accepted: Accepted, has_generated_key: bool, store_version: str
+    ) -> Receipt:
         bundle_id = self.format_bundle_id(accepted.stream, accepted.sequence)
         is_duplicate = accepted.is_duplicate and not has_generated_key
-        return Receipt(bundle_id, accepted.created / SECOND, is_duplicate)
+        return Receipt(bundle_id, accepted.created / SECOND, is_duplicate, store_version)
 
-    def build_bundles(self, entries: Entries, payloads: memoryview) -> list[Bundle]:
+    def build_bundles(
+        self, entries: Entries, payloads: memoryview, store_version: str
+    ) -> list[Bundle]:
         """A bundle above `CHUNK_SIZE` has an empty `payload`."""
         bundles = []
         end = 0
@@ -143,13 +147,15 @@ class Converter:
             start = end
             if entry.size <= CHUNK_SIZE and not entry.is_corrupt:
                 end += entry.size
-            bundles.append(self.build_bundle(entry, bytes(payloads[start:end])))
+            bundles.append(self.build_bundle(entry, bytes(payloads[start:end]), store_version))
         return bundles
 
-    def build_reports(self, entries: Entries, payloads: memoryview) -> list[ExpiryReport]:
+    def build_reports(
+        self, entries: Entries, payloads: memoryview, store_version: str
+    ) -> list[ExpiryReport]:
         return [self.build_report(entry) for entry in entries.reports]
 
-    def build_bundle(self, entry: BundleEntry, payload: bytes) -> Bundle:
+    def build_bundle(self, entry: BundleEntry, payload: bytes, store_version: str = "") -> Bundle:
         metadata = decode_metadata(entry.metadata)
         source = self._format_source(entry.source, entry.source_service)
         return Bundle(
@@ -164,6 +170,7 @@ class Converter:
             creation_time=entry.created / SECOND,
             delivery_time=entry.delivered / SECOND,
             size=entry.size,
+            store_version=store_version,
         )
 
     def build_report(self, entry: ReportEntry) -> ExpiryReport:

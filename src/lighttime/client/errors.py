@@ -31,6 +31,10 @@ class EndpointBusyError(ClientError):
     """Another receiver is reading the endpoint."""
 
 
+class RolledBackError(ClientError):
+    """The node's store lacks a commit that this client has seen. The run has failed."""
+
+
 class CorruptPayloadError(Exception):
     """A host's disk has damaged a payload beyond repair."""
 
@@ -50,6 +54,7 @@ _ERROR_TYPES: Final[dict[FailureReason, type[ClientError] | type[InputError]]] =
     "down": NodeDownError,
     "ended": RunEndedError,
     "busy": EndpointBusyError,
+    "rolled_back": RolledBackError,
 }
 
 

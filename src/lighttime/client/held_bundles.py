@@ -168,7 +168,7 @@ def export_held_bundles(
     Return the copies whose payloads are damaged or unreadable. The caller excludes concurrent
     exports.
     """
-    required_sequence = read_watermark(layout.get_watermark_path(run_directory, node))
+    required_sequence = read_watermark(layout.get_watermark_path(run_directory, node)).sequence
     held = _read_store(store_directory, required_sequence)
     if has_ended and held.outdated_reason:
         raise CorruptStoreError(held.outdated_reason)
@@ -281,7 +281,7 @@ def load_held_bundles(
         if get_index_path(run_directory, node).exists() or not (run_directory / "nodes").exists():
             return _read_export(run_directory, node)
         directory = layout.get_store_directory(run_directory, node_name)
-        required_sequence = read_watermark(layout.get_watermark_path(run_directory, node))
+        required_sequence = read_watermark(layout.get_watermark_path(run_directory, node)).sequence
         held = _read_store(directory, required_sequence)
         if problem := _describe_foreign_index(held.index, run_directory, node):
             raise StoreError(f"{directory} {problem}")

@@ -1,7 +1,6 @@
 """A receiver's connection, which continues on the node's store once the run has ended."""
 
 import time
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 from lighttime.client.connection import NodeConnection, sleep_before_retry
@@ -14,11 +13,7 @@ if TYPE_CHECKING:
 
 
 class MailboxConnection(NodeConnection):
-    def __init__(
-        self, run_directory: Path, run_id: str, node: int, node_name: str, timeout: float
-    ) -> None:
-        super().__init__(run_directory, run_id, node, node_name, timeout)
-        self._ended_node: EndedNode | None = None
+    _ended_node: "EndedNode | None" = None
 
     def call_mailbox(self, request: MailboxRequest) -> tuple[Entries, memoryview]:
         """Raise `RunEndedError` only for a `Receive` beyond the last entry of an ended run."""

@@ -34,6 +34,7 @@ class Receipt:
     bundle_id: str
     creation_time: float
     is_duplicate: bool  # an earlier request with the same key had already been accepted
+    store_version: str = field(default="", repr=False, compare=False)  # for `verify_stores`
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +52,7 @@ class Bundle:
     creation_time: float
     delivery_time: float
     size: int  # of the submitted payload
+    store_version: str = field(default="", repr=False, compare=False)  # for `verify_stores`
 
 
 @dataclass(frozen=True, slots=True)

@@ -25,7 +25,7 @@ from pathlib import Path
 from typing import Final
 
 from lighttime.client.conversion import MAX_NAME_SIZE
-from lighttime.client.errors import CorruptPayloadError, EndpointBusyError
+from lighttime.client.errors import ClientError, CorruptPayloadError, EndpointBusyError
 from lighttime.client.model import Bundle
 from lighttime.plan.errors import InputError
 from lighttime.plan.file_system import attribute_errors, replace_file, sync_path
@@ -108,6 +108,7 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self._list_path = directory / f"{self._prefix}saved"
         self._partial_path = directory / f"{self._prefix}partial"
         self._linking_path = directory / f"{self._prefix}linking"  # names the latest linked file
+        self._version_path = directory / f"{self._prefix}version"
         # Has the staged files that may have been saved. Their names are listed.
         self._uncertain_directory = directory / f"{self._prefix}uncertain"
         self._candidates: dict[str, Iterator[str]] = {}  # for the names that have collided
@@ -128,11 +129,28 @@ class OutputDirectory(AbstractContextManager["OutputDirectory"]):
         self._stager = ThreadPoolExecutor(1)
         self._linker = ThreadPoolExecutor(1)
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, error_type: object, error: object, traceback: object) -> None:
         self._stager.shutdown()
         self._linker.shutdown()
         with self._resources:
             self._discard_staged_files()
+            if not isinstance(error, ClientError):  # an unreachable node may be being restored
+                self._version_path.unlink(missing_ok=True)
+
+    def read_store_version(self) -> str:
+        """Return what a process that was killed or lost its node has recorded, or ""."""
+        with suppress(FileNotFoundError):
+            return self._version_path.read_text(errors="replace")
+        return ""
+
+    def record_store_version(self, version: str) -> None:
+        """The file is a lower bound, so it is not synced. `version` never gets shorter."""
+        with attribute_errors(self.path):
+            fd = os.open(self._version_path, os.O_WRONLY | os.O_CREAT, 0o666)
+            try:
+                os.write(fd, version.encode())
+            finally:
+                os.close(fd)
 
     def forget_acknowledged(self, acknowledged_number: int) -> None:
         """Forget the bundles that a killed process had acknowledged."""

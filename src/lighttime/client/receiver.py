@@ -43,11 +43,11 @@ class Receiver(Generic[ItemT]):
         connection: MailboxConnection,
         kind: MailboxKind,
         service: int,
-        convert_entries: Callable[[Entries, memoryview], list[ItemT]],
+        convert_entries: Callable[[Entries, memoryview, str], list[ItemT]],
     ) -> None:
         self._connection = connection
         self._mailbox = (kind, service)
-        self._convert_entries: Callable[[Entries, memoryview], list[ItemT]] = convert_entries
+        self._convert_entries: Callable[[Entries, memoryview, str], list[ItemT]] = convert_entries
         self._received_number = 0
         self._is_continuous = False  # it has waited without a timeout
         self._call_depth = 0
@@ -92,7 +92,7 @@ class Receiver(Generic[ItemT]):
             while True:
                 wait_seconds = min(MAX_WAIT_SECONDS, max(0, deadline - time.monotonic()))
                 request = Receive(*self._mailbox, self._received_number, max_count, wait_seconds)
-                items = self._convert_entries(*self._call_node(request))
+                items = self._convert_entries(*self._call_node(request), self.get_store_version())
                 if items:
                     self._received_number = items[-1].number
                 if items or (wait_seconds < MAX_WAIT_SECONDS and time.monotonic() >= deadline):
@@ -102,6 +102,10 @@ class Receiver(Generic[ItemT]):
         """Let the node delete an item, given itself or by its number, and all earlier items."""
         number = last.number if isinstance(last, Bundle | ExpiryReport) else operator.index(last)
         self._call_node(Acknowledge(*self._mailbox, number))
+
+    def get_store_version(self) -> str:
+        """Return text for `Client.verify_stores` that covers all items and acknowledgements."""
+        return self._connection.get_store_version()
 
     def close(self) -> None:
         self._connection.close()
@@ -143,11 +147,11 @@ class BundleReceiver(Receiver[Bundle]):
         self,
         connection: MailboxConnection,
         service: int,
-        build_bundles: Callable[[Entries, memoryview], list[Bundle]],
+        build_bundles: Callable[[Entries, memoryview, str], list[Bundle]],
         stream: bool,
     ) -> None:
-        def load_bundles(entries: Entries, payloads: memoryview) -> list[Bundle]:
-            return list(map(self._load_payload, build_bundles(entries, payloads)))
+        def load_bundles(entries: Entries, payloads: memoryview, version: str) -> list[Bundle]:
+            return list(map(self._load_payload, build_bundles(entries, payloads, version)))
 
         super().__init__(connection, "bundles", service, build_bundles if stream else load_bundles)
 

@@ -153,6 +153,7 @@ class Submitter:
         self, batch: _Batch, replies: Iterator[Accepted | Failure]
     ) -> list[SubmitResult]:
         results: list[SubmitResult] = []
+        version = self._connection.get_store_version()
         for item in batch.items:
             if isinstance(item, InputError):
                 results.append(item)
@@ -160,7 +161,7 @@ class Submitter:
                 results.append(create_error(reply))
             else:
                 offer, has_generated_key = item
-                results.append(self._converter.build_receipt(reply, has_generated_key))
+                results.append(self._converter.build_receipt(reply, has_generated_key, version))
                 if has_generated_key:
                     self._released_keys.append((offer.source_service, offer.key))
         return results

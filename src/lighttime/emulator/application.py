@@ -25,6 +25,7 @@ from lighttime.protocol.mailbox import (
     get_active_services,
     set_active_services,
 )
+from lighttime.store.interface import Store
 
 # A receiver that does not wait is active until this many checks, a second apart, find no request.
 # A count instead of a deadline, which would expire while the node is paused.
@@ -92,6 +93,9 @@ class ApplicationPort(MailboxReader):
             self._node_loop.call_when_durable(callback)
         else:
             callback()
+
+    def get_store(self) -> Store:
+        return self._node_loop.node.committer.store
 
     def claim_mailbox(self, kind: MailboxKind, service: int, owner: MailboxOwner) -> bool:
         """Reserve a mailbox for `owner`; return False if another one has it."""

@@ -16,6 +16,7 @@ from lighttime.plan.constants import BULK, EXPEDITED, NEVER
 from lighttime.plan.fragments import compute_charge, limit_to_relays
 from lighttime.plan.units import describe_size
 from lighttime.scenario.run_config import RunConfig
+from lighttime.store.interface import NO_FRAME, FrameId
 
 PROTOCOL_VERSION: Final = 3
 CLIENT_SERVICE_PREFIX: Final = "client-"
@@ -46,6 +47,7 @@ FailureReason = Literal[
     "down",
     "ended",
     "busy",
+    "rolled_back",
 ]
 MessageT = TypeVar("MessageT")
 
@@ -75,6 +77,8 @@ class Hello(Message):
 
     The request names the node that the client expects, and the reply the one that it has reached.
     A connection ends the connection with the same `client_id` and a lower `connection_number`.
+    `frame` is, in a reply of any type, the last durable frame of the node's store; in the request,
+    it is the latest one that the client has seen.
     """
 
     version: int
@@ -83,6 +87,7 @@ class Hello(Message):
     node: int = -1
     client_id: bytes = b""
     connection_number: int = 0
+    frame: FrameId = NO_FRAME
 
     def is_served_by(self, reply: "Hello") -> bool:
         """Return whether `reply` is from the expected node, in that epoch or a later one."""
@@ -163,6 +168,7 @@ class Accepted(Message):
 
 class Submitted(Message):
     results: list[Accepted | Failure]
+    frame: FrameId = NO_FRAME
 
 
 class BundleEntry(Message):
@@ -197,6 +203,7 @@ class Entries(Message):
     acknowledged_number: int
     bundles: list[BundleEntry] = []
     reports: list[ReportEntry] = []
+    frame: FrameId = NO_FRAME
 
 
 MailboxRequest = Receive | Download | Acknowledge

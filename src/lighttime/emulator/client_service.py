@@ -27,6 +27,8 @@ from lighttime.emulator.client_protocol import (
     decode_message,
     encode_message,
 )
+from lighttime.plan.directory_pin import resolve_pinned_paths
+from lighttime.store.errors import RolledBackStoreError
 from lighttime.transport.connection import Connection
 from lighttime.transport.event_loop import EventLoop
 from lighttime.transport.sockets import Acceptor, create_listener
@@ -107,6 +109,12 @@ class ClientConnection(Connection):
     def _handle_greeting(self, hello: Hello) -> None:
         """Fence the client's earlier connection, whose requests may still be on their way."""
         if hello.is_served_by(self._port.greeting):
+            try:
+                self._port.get_store().check_client_frame(hello.frame)
+            except RolledBackStoreError as error:  # the store makes the node's loop raise it too
+                text = resolve_pinned_paths(f"node {self._port.node_name}: {error}")
+                self.send(encode_message(Failure("rolled_back", text)))
+                return
             previous = self._service.connections.get(hello.client_id)
             if previous is not None:
                 assert previous._hello is not None
@@ -163,4 +171,6 @@ class ClientConnection(Connection):
         self, owner: MailboxOwner, reply: Reply, payloads: tuple[memoryview, ...]
     ) -> None:
         owner.unsent_reply_count -= 1
+        if not isinstance(reply, Failure):
+            reply.frame = self._port.get_store().get_servable_frame()
         self.send(encode_message(reply), *payloads)

@@ -11,7 +11,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from lighttime.store.errors import CorruptStoreError, StoreLockedError
+from lighttime.store.errors import CorruptStoreError, RolledBackStoreError, StoreLockedError
 from lighttime.store.file_io import (
     create_directory,
     create_entry,
@@ -19,6 +19,7 @@ from lighttime.store.file_io import (
     has_payload_space,
     wait_for_space,
 )
+from lighttime.store.history import check_witnessed_frame
 from lighttime.store.identity import (
     NO_EPOCH,
     ReplicaIdentity,
@@ -26,8 +27,8 @@ from lighttime.store.identity import (
     verify_identity,
     write_identity,
 )
-from lighttime.store.interface import BarrierFactory, Buffer, Recovery
-from lighttime.store.layout import WATERMARK_NAME, FileRange
+from lighttime.store.interface import NO_FRAME, BarrierFactory, Buffer, FrameId, Recovery
+from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
@@ -35,7 +36,7 @@ from lighttime.store.pieces import ignore_progress
 from lighttime.store.preservation import preserve_commits
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import Replica, open_replica
-from lighttime.store.replicator import Replicator
+from lighttime.store.replicator import Replicator, Witness
 from lighttime.store.watermark import Watermark, read_watermark
 
 _logger: Final = logging.getLogger(__name__)
@@ -48,11 +49,11 @@ def _is_always_running() -> bool:
 class DiskStore:
     """A store in `directory`, which `recover` creates if needed.
 
-    `recover` raises StoreError if the store is corrupt, is behind the file at `watermark_path`, was
-    last complete before `required_epoch`, or is empty despite `expect_existing`, unless
-    `replicator` can restore it from the mirror. The store of a paced run has an `identity`, and
-    its commits count as confirmed once `is_clock_running` returns True. `report_progress` is called
-    for each part that `recover` or `close` verifies.
+    `recover` raises StoreError if the store is corrupt, is behind `witness` or the file at
+    `watermark_path`, was last complete before `required_epoch`, or is empty despite
+    `expect_existing`, unless `replicator` can restore it from the mirror. The store of a paced run
+    has an `identity`, and its commits count as confirmed once `is_clock_running` returns True.
+    `report_progress` is called for each part that `recover` or `close` verifies.
     """
 
     _writer: LogWriter
@@ -65,21 +66,24 @@ class DiskStore:
         watermark_path: Path | None = None,
         expect_existing: bool = False,
         replicator: Replicator | None = None,
+        witness: Witness | None = None,
         identity: ReplicaIdentity | None = None,
         required_epoch: int = NO_EPOCH,
         is_clock_running: Callable[[], bool] = _is_always_running,
         report_progress: Callable[[], None] = ignore_progress,
     ) -> None:
-        assert replicator is None or identity is not None
+        assert replicator is None or witness is None
+        assert (replicator is None and witness is None) or identity is not None
         self._directory = directory
         self._watermark_path = watermark_path
         self._expect_existing = expect_existing
         self._replicator = replicator
+        self._witness = witness
         self._identity = identity
         self._stored_identity: ReplicaIdentity | None = None
         self._identity_lock = threading.Lock()  # the writer's thread repairs the file
         self._required_epoch = required_epoch
-        self._watermark_sequence = 0  # before the recovery
+        self._watermark_frame = NO_FRAME  # before the recovery
         self._is_clock_running = is_clock_running
         self._report_progress = report_progress
         self._resources = ExitStack()
@@ -103,6 +107,9 @@ class DiskStore:
             if self._replicator is not None:
                 resources.callback(self._replicator.close)
                 self._replicator.catch_up(state)
+            if self._witness is not None:
+                resources.callback(self._witness.close)
+                self._witness.fetch_frames(state)
             epoch = None if identity is None else identity.epoch
             replica = state.finish_recovery(self._replicator is not None, epoch, is_cleared)
             records = replica.take_records()
@@ -110,13 +117,15 @@ class DiskStore:
             is_restored = state.restored_marker.exists()
             self._restored_marker = state.restored_marker if is_restored else None
             self._snapshot_ticket = 0
-            watermarks = [
-                resources.enter_context(closing(Watermark(path, is_synced=is_synced)))
-                for path, is_synced in self._list_watermarks()
-            ]
+            watermark = None
+            if self._watermark_path is not None:
+                # Without another host, nothing else tells a damaged last frame from a torn one.
+                is_synced = self._replicator is None and self._witness is None
+                watermark = Watermark(self._watermark_path, is_synced=is_synced)
+                resources.callback(watermark.close)
             preserve = None if identity is None else self._preserve_commits
             self._writer = LogWriter(
-                replica, state.term, watermarks, preserve, self._repair_identity
+                replica, state.term, watermark, preserve, self._repair_identity
             )
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
@@ -126,6 +135,8 @@ class DiskStore:
             if self._replicator is not None:
                 self._restore_pieces(replica.find_damaged_pieces(), self._payloads.restore_range)
                 self._replicator.start_replication(self._writer)
+            if self._witness is not None:
+                self._witness.start_recording(self._writer)
             if identity is not None:
                 # The node acts on what it recovers, so that must be on the mirror, and in a
                 # version that supersedes the unacknowledged frames of all earlier terms.
@@ -138,33 +149,23 @@ class DiskStore:
         self._is_open = True
         return Recovery(records, is_restored, has_served)
 
-    def _list_watermarks(self) -> list[tuple[Path, bool]]:
-        """Return the path of each watermark, and whether it is synced."""
-        if self._watermark_path is None:
-            return []
-        watermarks = [(self._watermark_path, False)]
-        if self._replicator is None:  # nothing else tells a damaged last frame from a torn one
-            watermarks.append((self._directory / WATERMARK_NAME, True))
-        return watermarks
-
     def _preserve_commits(self, replica: Replica, sequence: int) -> None:
         assert self._identity is not None
-        paths = [path for path, _ in self._list_watermarks()]
         # No frame records that the last one of the previous incarnation was confirmed.
-        sequence = max(sequence, self._watermark_sequence)
+        frame = max(replica.get_history().identify_frame(sequence), self._watermark_frame)
         identity = self._stored_identity or self._identity  # its epoch may not be complete yet
-        preserve_commits(replica, sequence, identity, paths, self._report_progress)
+        preserve_commits(replica, frame, identity, self._watermark_path, self._report_progress)
 
     def _create_recovery_state(self) -> RecoveryState:
         stored = None
         if self._identity is not None:
             stored = self._stored_identity = verify_identity(self._directory, self._identity)
         is_expected = self._expect_existing or (stored is not None and not stored.is_disposable)
-        sequences = [read_watermark(path) for path, _ in self._list_watermarks()]
-        self._watermark_sequence = max([0, *sequences])
-        required_sequence = max(int(is_expected), self._watermark_sequence)
+        if self._watermark_path is not None:
+            self._watermark_frame = read_watermark(self._watermark_path)
+        required_sequence = max(int(is_expected), self._watermark_frame.sequence)
         identity_epoch = NO_EPOCH if stored is None else stored.epoch
-        return RecoveryState(
+        state = RecoveryState(
             self._directory,
             identity_epoch,
             self._required_epoch,
@@ -172,6 +173,8 @@ class DiskStore:
             self._report_progress,
             None if stored is None else self._preserve_commits,
         )
+        state.witnessed_frames[f"the watermark {self._watermark_path}"] = self._watermark_frame
+        return state
 
     def _store_identity(self, identity: ReplicaIdentity) -> None:
         self._identity = identity
@@ -213,6 +216,20 @@ class DiskStore:
     def get_durable_ticket(self) -> int:
         self._writer.clear_notification()
         return self._writer.durable_ticket
+
+    def get_servable_frame(self) -> FrameId:
+        return self._writer.get_servable_frame()
+
+    def check_client_frame(self, frame: FrameId) -> None:
+        writer = self._writer
+        name = f"the store in {self._directory}"
+        try:
+            check_witnessed_frame(writer.replica.get_history(), frame, name, "a client")
+        except RolledBackStoreError as error:
+            if writer.watermark is not None:
+                writer.watermark.seal_frame(frame)
+            writer.report_failure(error)
+            raise
 
     def get_notification_descriptor(self) -> int:
         return self._writer.get_notification_descriptor()

@@ -13,6 +13,10 @@ class DivergedError(StoreError):
     """Each of two replicas has confirmed frames that the other lacks."""
 
 
+class RolledBackStoreError(StoreError):
+    """A store lacks a frame that a witness or a client knows to be confirmed."""
+
+
 class DiskFullError(StoreError):
     """A host's disk has stayed full. The message names it."""
 

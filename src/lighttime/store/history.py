@@ -2,8 +2,9 @@
 
 import msgspec
 
-from lighttime.store.errors import DivergedError
+from lighttime.store.errors import DivergedError, RolledBackStoreError
 from lighttime.store.identity import NO_EPOCH
+from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.log_format import Incarnation
 
 
@@ -28,6 +29,18 @@ class History(msgspec.Struct, frozen=True, array_like=True):
         is_same_writer = self._find_writer(sequence) == other._find_writer(sequence)
         return is_same_writer and sequence <= self.sequence
 
+    def identify_frame(self, sequence: int) -> FrameId:
+        writer = self._find_writer(sequence)
+        return FrameId(sequence, 0 if writer is None else writer.nonce)
+
+    def has_frame(self, frame: FrameId) -> bool:
+        is_same_writer = not frame.nonce or frame == self.identify_frame(frame.sequence)
+        return is_same_writer and frame.sequence <= self.sequence
+
+    def get_servable_frame(self) -> FrameId:
+        """Return the last frame, or `NO_FRAME` if a later epoch may still discard all frames."""
+        return self.identify_frame(self.sequence) if self.confirmed_sequence else NO_FRAME
+
     def _find_writer(self, sequence: int) -> Incarnation | None:
         writers = (item for item in reversed(self.incarnations) if item.first_sequence <= sequence)
         return next(writers, None)
@@ -42,6 +55,32 @@ def check_replacement(old: History, new: History, old_name: str, new_name: str) 
             f"{old.get_epoch()}. Both are unchanged; resume without the host whose history is "
             "not to continue"
         )
+
+
+def check_witnessed_frame(
+    history: History, frame: FrameId, store_name: str, witness_name: str
+) -> None:
+    """Raise RolledBackStoreError unless `history` has `frame`, which was confirmed."""
+    if not history.has_frame(frame):
+        state = f"ends at frame {history.sequence}"
+        if frame.sequence <= history.sequence:
+            state = "has another frame with that number"
+        raise RolledBackStoreError(
+            f"{store_name} is {'out of date' if history.sequence else 'empty'}: {witness_name} "
+            f"has witnessed its confirmed log frame {frame.sequence}, but its log {state}, so "
+            "custody records and ledger rows are missing"
+        )
+
+
+def advance_witness(
+    stored: FrameId, history: History, store_name: str, witness_name: str
+) -> FrameId:
+    """Return what a witness that has `stored` records for a store that has synced `history`.
+
+    Of two incarnations that continue from one frame, only the first to get here can confirm any.
+    """
+    check_witnessed_frame(history, stored, store_name, witness_name)
+    return max(stored, history.get_servable_frame())
 
 
 class ReplicaSelection:

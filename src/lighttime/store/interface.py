@@ -3,11 +3,26 @@
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Annotated, Final, Protocol
+
+import msgspec
 
 Buffer = bytes | bytearray | memoryview
 # Returns the completion of a thread's payload writes so far, or None if there is no new one.
 BarrierFactory = Callable[[], Future[None] | None]
+
+
+_Natural = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class FrameId(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """Identifies a log frame. A restored store reuses sequence numbers, but with other nonces."""
+
+    sequence: _Natural = 0
+    nonce: _Natural = 0  # of the incarnation that wrote the frame; 0 matches any
+
+
+NO_FRAME: Final = FrameId()
 
 
 @dataclass
@@ -62,6 +77,15 @@ class Store(Protocol):
 
     def get_durable_ticket(self) -> int:
         """Return the latest durable ticket (0 if none) and clear the notification descriptor."""
+
+    def get_servable_frame(self) -> FrameId:
+        """Return the last durable frame if every later recovery must have it, else `NO_FRAME`."""
+
+    def check_client_frame(self, frame: FrameId) -> None:
+        """Raise RolledBackStoreError if the store lacks `frame`, which a client has witnessed.
+
+        All later commits, and all recoveries without that frame, then raise the same error.
+        """
 
     def get_notification_descriptor(self) -> int:
         """Return a descriptor that becomes readable when a background commit is durable."""

@@ -10,6 +10,8 @@ from typing import Final
 
 from lighttime.store.errors import CorruptStoreError
 from lighttime.store.file_io import sync_file
+from lighttime.store.history import History
+from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.ledger_archive import compress_large_rows
 from lighttime.store.log_format import Frame, Incarnation, Piece
 from lighttime.store.replica import VERIFY_INTERVAL_SECONDS, Replica
@@ -61,7 +63,7 @@ class LogWriter:
         self,
         replica: Replica,
         term: int,
-        watermarks: list[Watermark],
+        watermark: Watermark | None,
         preserve_commits: Callable[[Replica, int], None] | None = None,
         repair_identity: Callable[[], None] | None = None,
     ) -> None:
@@ -75,18 +77,21 @@ class LogWriter:
         # Until the run's clock starts, nothing relies on a frame, and a later epoch may drop it.
         self.is_confirming = False
         self._durable_sequence = 0
-        self._watermarks = watermarks
+        self._first_servable_sequence = 0  # of the first frame that records a confirmed one
+        self.watermark = watermark
         self._preserve_commits = preserve_commits
         self._repair_identity = repair_identity
         self._has_changed_files = False  # guarded by `replica_lock`
         self._send_frame: Callable[[Frame], None] | None = None
+        self._send_history: Callable[[History], None] | None = None
+        self._awaits_acknowledgements = False
         self._thread: threading.Thread | None = None
         self._is_asynchronous = False  # `_thread` writes all further groups
         self._lock = threading.Lock()  # guards all attributes below; taken after `replica_lock`
         self._condition = threading.Condition(self._lock)
         self._pending: CommitGroup | None = None
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
-        self._mirrored_sequence = 0
+        self._acknowledged_sequence = 0
         self._error: Exception | None = None
         self._is_observed = False  # by a caller of `get_notification_descriptor`
         self._is_notified = False
@@ -104,12 +109,27 @@ class LogWriter:
         From now on a frame is durable only after `acknowledge_sequence`.
         """
         self._send_frame = send_frame
+        self._awaits_acknowledgements = True
+
+    def attach_witness(self, send_history: Callable[[History], None]) -> None:
+        """Call `send_history` after each frame is synced locally.
+
+        From now on a frame is durable only after `acknowledge_sequence`.
+        """
+        self._send_history = send_history
+        self._awaits_acknowledgements = True
 
     def acknowledge_sequence(self, sequence: int) -> None:
-        """Record that the mirror has synced the frames up to `sequence`."""
+        """Record that the mirror or the witness has synced the frames up to `sequence`."""
         with self._lock:
-            self._mirrored_sequence = sequence
+            self._acknowledged_sequence = sequence
             self._advance_durable_ticket()
+
+    def get_servable_frame(self) -> FrameId:
+        sequence = self._durable_sequence
+        if not 0 < self._first_servable_sequence <= sequence:
+            return NO_FRAME
+        return self.replica.get_history().identify_frame(sequence)
 
     def report_failure(self, error: Exception) -> None:
         """Make the committing thread raise `error`. The caller must not hold `replica_lock`."""
@@ -234,12 +254,16 @@ class LogWriter:
         )
         if self.is_confirming:
             frame.confirmed_sequence = self._durable_sequence
+        if frame.confirmed_sequence and not self._first_servable_sequence:
+            self._first_servable_sequence = frame.sequence
         try:
             compress_large_rows(frame)
             if group.barrier is not None:
                 group.barrier.result()
             self._append_frame(frame, group.is_payload_dirty)
-            if self._send_frame is None:  # a watermark may be synced, so `_lock` is not held
+            if self._send_history is not None:
+                self._send_history(self.replica.get_history())
+            if not self._awaits_acknowledgements:  # the watermark is synced, without `_lock`
                 self._confirm_frame(frame.sequence)
             with self._lock:
                 self._in_flight.append((frame.sequence, group.ticket))
@@ -261,10 +285,11 @@ class LogWriter:
 
     def _advance_durable_ticket(self) -> None:
         while self._in_flight and (
-            self._send_frame is None or self._in_flight[0][0] <= self._mirrored_sequence
+            not self._awaits_acknowledgements
+            or self._in_flight[0][0] <= self._acknowledged_sequence
         ):
             sequence, ticket = self._in_flight.popleft()
-            if self._send_frame is not None:
+            if self._awaits_acknowledgements:
                 self._confirm_frame(sequence)
             self.durable_ticket = ticket
             self._condition.notify_all()
@@ -273,9 +298,8 @@ class LogWriter:
 
     def _confirm_frame(self, sequence: int) -> None:
         self._durable_sequence = sequence
-        if self.is_confirming:
-            for watermark in self._watermarks:
-                watermark.write_sequence(sequence)
+        if self.is_confirming and self.watermark is not None:
+            self.watermark.write_frame(self.replica.get_history().identify_frame(sequence))
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:

@@ -6,7 +6,7 @@ from typing import Final
 
 from lighttime.store import log_format
 from lighttime.store.extents import ExtentAllocator
-from lighttime.store.interface import BarrierFactory, Buffer, Recovery
+from lighttime.store.interface import NO_FRAME, BarrierFactory, Buffer, FrameId, Recovery
 from lighttime.store.log_format import SECTOR_SIZE, Frame, SegmentHeader
 
 _SALT: Final = b"inmemory"
@@ -89,6 +89,12 @@ class MemoryStore:
 
     def get_durable_ticket(self) -> int:
         return self._durable_ticket
+
+    def get_servable_frame(self) -> FrameId:
+        return NO_FRAME
+
+    def check_client_frame(self, frame: FrameId) -> None:
+        assert frame == NO_FRAME
 
     def get_notification_descriptor(self) -> int:
         """Return a descriptor that is never readable, as nothing is synced in the background."""

@@ -11,9 +11,10 @@ from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.history import check_replacement
 from lighttime.store.identity import ReplicaIdentity, verify_identity, write_identity
+from lighttime.store.interface import FrameId
 from lighttime.store.layout import RESTORED_NAME, FileRange
 from lighttime.store.replica import Replica, install_replica, open_replica
-from lighttime.store.watermark import Watermark, read_watermark
+from lighttime.store.watermark import raise_watermark
 
 # The restore or deletion may still be in progress, and would also change the new files.
 _DELAY_SECONDS: Final = 0.5
@@ -23,14 +24,14 @@ _logger: Final = logging.getLogger(__name__)
 
 def preserve_commits(
     replica: Replica,
-    sequence: int,
+    frame: FrameId,
     identity: ReplicaIdentity,
-    watermark_paths: list[Path],
+    watermark_path: Path | None,
     report_progress: Callable[[], None],
 ) -> None:
-    """Make the next recovery reach the confirmed frame `sequence`, or fail.
+    """Make the next recovery reach the confirmed `frame`, or fail.
 
-    The watermarks, which may have been restored too, are raised to `sequence`. If the open files
+    The watermark, which may have been restored too, is raised to `frame`. If the open files
     of `replica` are intact, a copy of them replaces those in its directory.
     """
     directory = replica.files_directory.parent
@@ -38,9 +39,8 @@ def preserve_commits(
     time.sleep(_DELAY_SECONDS)
     try:
         verify_identity(directory, identity)
-        for path in watermark_paths:
-            with closing(Watermark(path, is_synced=True)) as watermark:
-                watermark.write_sequence(max(sequence, read_watermark(path)))
+        if watermark_path is not None:
+            raise_watermark(watermark_path, frame)
         _install_open_files(replica, report_progress)
         write_identity(directory, identity)
     except (StoreError, OSError) as error:

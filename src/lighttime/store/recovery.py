@@ -10,7 +10,8 @@ from typing import Final
 from lighttime.store import layout
 from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import create_entry
-from lighttime.store.history import History, ReplicaSelection
+from lighttime.store.history import History, ReplicaSelection, check_witnessed_frame
+from lighttime.store.interface import FrameId
 from lighttime.store.layout import RESTORED_NAME, FileRange
 from lighttime.store.log_format import Incarnation
 from lighttime.store.replica import Replica, create_replica, install_replica, open_replica
@@ -47,6 +48,7 @@ class RecoveryState:
         self.selection = ReplicaSelection(
             f"the store in {directory}", history, identity_epoch, required_epoch, required_sequence
         )
+        self.witnessed_frames: dict[str, FrameId] = {}  # by the name of the witness
         # Of the new incarnation. Its mirrors may raise the term.
         self.term = history.term + 1
         self.nonce = secrets.randbits(_NONCE_BITS)
@@ -96,6 +98,8 @@ class RecoveryState:
                 f"{selection.name} is {'out of date' if history.sequence else 'empty'} and"
                 f" {remedy}: the custody records and ledger rows of {missing} are missing"
             )
+        for witness_name, frame in self.witnessed_frames.items():
+            check_witnessed_frame(history, frame, selection.name, witness_name)
         if is_cleared and history.confirmed_sequence:
             raise StoreError(f"{selection.name} may have served clients, so it cannot be cleared")
         if self._replica is None or is_cleared:

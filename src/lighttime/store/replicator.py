@@ -1,4 +1,4 @@
-"""The contract between a disk store and the client of its mirror."""
+"""The contracts between a disk store and the client of its mirror or witness."""
 
 from collections.abc import Callable
 from typing import Protocol
@@ -26,3 +26,16 @@ class Replicator(Protocol):
 
     def close(self) -> None:
         """Stop replication and release all threads and sockets."""
+
+
+class Witness(Protocol):
+    """Keeps only the `FrameId` of the store's last confirmed frame, on another host."""
+
+    def fetch_frames(self, state: RecoveryState) -> None:
+        """Add to `state.witnessed_frames`."""
+
+    def start_recording(self, writer: LogWriter) -> None:
+        """Attach to `writer` and keep the witness up to date."""
+
+    def close(self) -> None:
+        """Stop recording and release all threads and sockets."""

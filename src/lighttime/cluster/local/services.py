@@ -8,6 +8,7 @@ from itertools import chain
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.cluster.placement.witnesses import has_mirror_server, list_witness_hosts
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
@@ -16,8 +17,10 @@ from lighttime.emulator.context import (
     NodeContext,
     record_step,
 )
-from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
@@ -25,6 +28,7 @@ from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
+from lighttime.migrations.store_watermark import migrate_store_watermark
 from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
@@ -45,7 +49,7 @@ class HostServices:
         self._layout = assignment.layout
         self._host = assignment.host
         self._key = key
-        if key is not None and self._layout.mirror_hosts:
+        if key is not None and has_mirror_server(self._layout):
             get_tls_context(key, is_client=True)
         self._run_config = load_run_config(state.input_directory)
         share_cost_tables(self._run_config.routing_tables)
@@ -148,6 +152,19 @@ class HostServices:
         identity = read_identity(directory)
         return identity.is_disposable if identity else not has_files(directory)
 
+    def _create_witness(self, node: int) -> WitnessClient | None:
+        layout = self._layout
+        if not layout.hosts or not (hosts := list_witness_hosts(layout)[self._host]):
+            return None
+        assert self._key is not None
+        node_count = layout.node_hosts.count(self._host)
+        addresses = [
+            MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
+            for host in hosts
+        ]
+        report_error = partial(self._state.record_mirror_error, node)
+        return WitnessClient(addresses, self._key, layout.run_id, node, layout.epoch, report_error)
+
     def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
         directory = self._state.get_store_directory(layout.node_names[node])
@@ -179,11 +196,14 @@ class HostServices:
         is_disposable = self._is_store_disposable(node)
         # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
         is_epoch_required = has_served and layout.has_identities
+        watermark_path = get_watermark_path(self._state.directory, node)
+        migrate_store_watermark(directory, watermark_path)
         return DiskStore(
             directory,
-            watermark_path=get_watermark_path(self._state.directory, node),
+            watermark_path=watermark_path,
             expect_existing=layout.has_stores or has_served,
             replicator=replicator,
+            witness=self._create_witness(node),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
             required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,

@@ -44,6 +44,7 @@ from lighttime.cluster.local.stack_dumps import enable_stack_dumps
 from lighttime.cluster.local.subprocesses import SupervisorRequest
 from lighttime.cluster.manifest import get_lock_path
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.cluster.placement.witnesses import has_mirror_server
 from lighttime.emulator.context import (
     PHASE_CLOSED,
     PHASE_FINISHED,
@@ -63,7 +64,13 @@ from lighttime.emulator.recomputation import NewEpochRequiredError
 from lighttime.emulator.sync.frame_log import LostFramesError, get_checksum_seed
 from lighttime.plan.directory_pin import pin_directory, resolve_pinned_paths
 from lighttime.plan.huge_pages import remap_code_to_huge_pages
-from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
+from lighttime.store.errors import (
+    CorruptStoreError,
+    DiskFullError,
+    FencedError,
+    RolledBackStoreError,
+    StoreError,
+)
 from lighttime.transport.retry_log import RetryLog
 
 MAX_ERROR_COUNT: Final = 3
@@ -150,7 +157,7 @@ class Supervisor:
                 for index, (name, main) in enumerate(services.list_workers())
             ]
             self._children[:0] = [self._coordinator, *workers]
-        if self._layout.mirror_hosts:
+        if has_mirror_server(self._layout):
             mirror_server = Child(
                 name="mirror-server",
                 description="the mirror server",
@@ -325,7 +332,7 @@ class Supervisor:
                 "the stored history, so start a new run"
             )
         except StoreError as error:
-            if isinstance(error, FencedError | DiskFullError):
+            if isinstance(error, FencedError | DiskFullError | RolledBackStoreError):
                 self._state.record_failure(f"{child.description}: {error}")
             elif child.row[STATUS_PHASE] == PHASE_STARTING or not isinstance(
                 error, CorruptStoreError

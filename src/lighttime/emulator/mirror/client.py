@@ -2,17 +2,17 @@
 
 import contextlib
 import logging
-import random
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import Final, NamedTuple, TypeVar
+from typing import Final, TypeVar
 
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.protocol import receive_message, send_message
+from lighttime.emulator.mirror.sessions import MirrorAddress, SessionClient, check_reply
 from lighttime.store import file_io
-from lighttime.store.errors import CorruptStoreError, DiskFullError, FencedError, StoreError
+from lighttime.store.errors import CorruptStoreError, FencedError
 from lighttime.store.history import History, check_replacement
 from lighttime.store.layout import PAYLOAD_NAME, FileRange
 from lighttime.store.log_format import Frame, Piece
@@ -20,37 +20,12 @@ from lighttime.store.log_writer import LogWriter
 from lighttime.store.pieces import REMOVED, match_piece, read_pages
 from lighttime.store.recovery import RecoveryState
 from lighttime.store.replica import Replica
-from lighttime.transport.blocking import BlockingConnection, open_connection
-from lighttime.transport.gateway import create_route
-from lighttime.transport.retry_log import RetryLog
+from lighttime.transport.blocking import BlockingConnection
 
-_MIN_RETRY_SECONDS: Final = 0.02
-_MAX_RETRY_SECONDS: Final = 0.5
-_MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
 _RECONCILE_INTERVAL_SECONDS: Final = 2.0
-_CONNECT_TIMEOUT_SECONDS: Final = 5.0
-# All nodes of a host's mirrors connect at once. Together they retry no faster than this,
-_MAX_ATTEMPTS_PER_SECOND: Final = 200
-# and each waits until a host that serves this many per second would have served them all.
-_MIN_SESSIONS_PER_SECOND: Final = 50
 
 _logger: Final = logging.getLogger(__name__)
 _Reply = TypeVar("_Reply")
-
-
-class _ServerError(ConnectionError):
-    """The mirror server ended the session with `protocol.Failed`."""
-
-    def __init__(self, message: protocol.Failed) -> None:
-        prefix = "" if message.is_disk_full else "the mirror server failed with "
-        super().__init__(prefix + message.reason)
-        self.full_disk_error = DiskFullError(message.reason) if message.is_disk_full else None
-
-
-class MirrorAddress(NamedTuple):
-    host: str  # its name in the hosts file
-    gateway: tuple[str, int]
-    mirror_count: int = 1  # of all nodes that connect to it
 
 
 class _SessionProgress:
@@ -68,14 +43,13 @@ class _SessionProgress:
             self.report_progress()
 
 
-class MirrorClient:
+class MirrorClient(SessionClient):
     """The `Replicator` of `node`, whose mirror is at `address`.
 
     `previous_addresses` held the mirror in earlier epochs; recovery also fences and consults
-    them. While a mirror is unreachable, recovery and durability wait. `report_error` receives the
-    cause of a lasting outage, and "" whenever a session succeeds. `report_progress` is called for
-    each part that is copied in either direction, or that the mirror verifies, but not again in a
-    retry. Once `is_stopping` returns True, every new session for the frames is a retry.
+    them. While a mirror is unreachable, recovery and durability wait. `report_progress` is called
+    for each part that is copied in either direction, or that the mirror verifies, but not again in
+    a retry. Once `is_stopping` returns True, every new session for the frames is a retry.
     """
 
     def __init__(
@@ -90,29 +64,18 @@ class MirrorClient:
         report_progress: Callable[[], None] = lambda: None,
         is_stopping: Callable[[], bool] = lambda: False,
     ) -> None:
+        super().__init__(f"the mirror session of node {node}", key, run_id, report_error)
         self._address = address
         self._previous_addresses = previous_addresses
-        self._key = key
-        self._route = create_route(key, run_id, protocol.MIRROR_SERVICE)
         self._run_id = run_id
         self._node = node
         self._nonce = 0
         self._epoch = epoch
-        self._report_error = report_error
         self._report_progress = report_progress
         self._is_stopping = is_stopping
-        self._retry_log = RetryLog(f"the mirror session of node {node}")
-        self._retry_seconds = _MIN_RETRY_SECONDS
-        self._disk_full_time: float | None = None  # of the first such failure in a row
-        self._random = random.Random()
-        self._closing = threading.Event()
-        self._thread: threading.Thread | None = None
-        self._connection: BlockingConnection | None = None
-        self._connection_lock = threading.Lock()  # orders `close` with changes of `_connection`
         self._is_streaming = False  # guarded by the writer's `replica_lock`
         # A replica lacks these, and the other one may only have been unable to read them.
         self._incomplete_pieces: set[Piece] = set()
-        self._has_server_failed = False  # in the last session that failed
 
     def catch_up(self, state: RecoveryState) -> None:
         def connect_mirror(
@@ -171,76 +134,6 @@ class MirrorClient:
                 del missing[file_range.offset]
         return unreadable_pages
 
-    def close(self) -> None:
-        with self._connection_lock:
-            self._closing.set()
-            if self._connection is not None:
-                self._connection.shutdown()
-        if self._thread is not None:
-            self._thread.join()
-            self._thread = None
-
-    def _retry_session(
-        self,
-        address: MirrorAddress,
-        run_session: Callable[[BlockingConnection], None],
-        connect: Callable[[MirrorAddress], contextlib.AbstractContextManager[BlockingConnection]],
-    ) -> None:
-        """Call `run_session` on new connections until it returns or the client is closed."""
-        while not self._closing.is_set():
-            try:
-                with connect(address) as connection:
-                    run_session(connection)
-                return
-            except OSError as error:
-                reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
-                server_error = error if isinstance(error, _ServerError) else None
-            self._has_server_failed = server_error is not None and not server_error.full_disk_error
-            if self._retry_log.record_failure(reason):
-                self._report_error(reason)
-            self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
-            min_seconds = address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
-            self._retry_seconds = max(self._retry_seconds, min_seconds)
-            self._closing.wait(self._retry_seconds * self._random.uniform(0.5, 1.5))
-            limit = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
-            self._retry_seconds = min(2 * self._retry_seconds, limit)
-
-    def _check_disk_full_timeout(self, error: DiskFullError | None) -> None:
-        """Raise `error` if all sessions have ended with one for `DISK_FULL_TIMEOUT_SECONDS`."""
-        if error is None:
-            self._disk_full_time = None
-            return
-        self._disk_full_time = self._disk_full_time or time.monotonic()
-        if time.monotonic() - self._disk_full_time >= file_io.DISK_FULL_TIMEOUT_SECONDS:
-            raise error
-
-    def _record_success(self) -> None:
-        self._disk_full_time = None
-        self._retry_seconds = _MIN_RETRY_SECONDS
-        self._retry_log.record_success()
-        self._report_error("")
-
-    @contextlib.contextmanager
-    def _open_connection(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
-        timeout = _CONNECT_TIMEOUT_SECONDS + address.mirror_count / _MIN_SESSIONS_PER_SECOND
-        with open_connection(address.gateway, self._key, timeout, self._route) as connection:
-            connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
-            yield connection
-
-    @contextlib.contextmanager
-    def _connect_mirror(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
-        """Open the connection on which frames are sent, and which `close` shuts down."""
-        with self._open_connection(address) as connection:
-            with self._connection_lock:
-                self._connection = connection
-                if self._closing.is_set():
-                    connection.shutdown()
-            try:
-                yield connection
-            finally:
-                with self._connection_lock:
-                    self._connection = None
-
     def _describe_mirror(self, host: str) -> str:
         return f"the mirror of node {self._node} on host {host}"
 
@@ -253,7 +146,7 @@ class MirrorClient:
             progress.record_step()
         if isinstance(reply, protocol.TermRejected):
             return reply
-        return _check_reply(reply, protocol.Opened)
+        return check_reply(reply, protocol.Opened)
 
     def _fetch_if_newer(
         self,
@@ -465,26 +358,15 @@ def _receive_synced_sequence(
             writer.full_mirror_disk = message.full_disk
         else:
             progress.record_step()
-    return _check_reply(message, protocol.Synced).sequence
+    return check_reply(message, protocol.Synced).sequence
 
 
 def _receive_copy(connection: BlockingConnection) -> Iterator[FileRange]:
     _receive_reply(connection, protocol.BeginCopy)
     while isinstance(message := receive_message(connection), FileRange):
         yield message
-    _check_reply(message, protocol.EndCopy)
+    check_reply(message, protocol.EndCopy)
 
 
 def _receive_reply(connection: BlockingConnection, expected_type: type[_Reply]) -> _Reply:
-    return _check_reply(receive_message(connection), expected_type)
-
-
-def _check_reply(message: protocol.Message, expected_type: type[_Reply]) -> _Reply:
-    if isinstance(message, expected_type):
-        return message
-    if isinstance(message, protocol.Refused):
-        error_type = FencedError if message.is_fenced else StoreError
-        raise error_type(f"the mirror refused the node: {message.reason}")
-    if isinstance(message, protocol.Failed):
-        raise _ServerError(message)
-    raise protocol.create_order_error(message)
+    return check_reply(receive_message(connection), expected_type)

@@ -1,4 +1,4 @@
-"""The messages between a node and its mirror. See docs/storage.md."""
+"""The messages between a node and its mirror or witness. See docs/storage.md."""
 
 from collections.abc import Iterable
 from typing import Final
@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 
 from lighttime.store.history import History
+from lighttime.store.interface import FrameId
 from lighttime.store.layout import FileRange
 from lighttime.store.log_format import Frame, Offset, Piece
 from lighttime.transport.blocking import BlockingConnection
@@ -100,6 +101,24 @@ class EndCopy(_Message):
     """Ends a copy. A mirror replies with `Synced`."""
 
 
+class OpenWitness(_Message):
+    """Replaces `Open` for a node without a mirror. The reply is `Witnessed` or `Refused`."""
+
+    node: Offset
+    host: str  # as in `Open`
+    epoch: Offset
+
+
+class Witnessed(_Message):
+    frame: FrameId  # the witness has synced it
+
+
+class RecordHistory(_Message):
+    """The node has synced `history`. One `Witnessed` may answer several of these."""
+
+    history: History
+
+
 class _Chunk(_Message):
     """A part of an encoded message above `CHUNK_SIZE`, such as the snapshot of a large backlog."""
 
@@ -109,7 +128,9 @@ class _Chunk(_Message):
 
 _CopyMessage = Fetch | FetchPieces | BeginCopy | FileRange | EndCopy
 _OpenMessage = Open | Opened | TermRejected | Refused
-Message = _OpenMessage | Failed | Append | Synced | DiskStatus | Verifying | _CopyMessage
+_FrameMessage = Append | Synced | DiskStatus | Verifying
+_WitnessMessage = OpenWitness | Witnessed | RecordHistory
+Message = _OpenMessage | Failed | _FrameMessage | _CopyMessage | _WitnessMessage
 
 _decode: Final = msgspec.msgpack.Decoder(Message | _Chunk).decode
 

@@ -18,6 +18,7 @@ import msgspec
 from lighttime.emulator.mirror import protocol
 from lighttime.emulator.mirror.ownership import Owner, find_blocking_term
 from lighttime.emulator.mirror.protocol import receive_message, send_message
+from lighttime.emulator.mirror.witness import serve_witness
 from lighttime.plan.directory_pin import resolve_pinned_paths
 from lighttime.plan.file_system import sync_path
 from lighttime.store import file_io, layout
@@ -121,10 +122,12 @@ def _serve_connection(
                 directory /= str(request.node)
                 protocol.send_copy(connection, read_stored_pieces(directory, request.pieces))
                 return
-            if not isinstance(request, protocol.Open):
+            if not isinstance(request, protocol.Open | protocol.OpenWitness):
                 raise protocol.create_order_error(request)
             if request.host != host:
                 raise ConnectionRefusedError(f"this is host {host}; expected host {request.host}")
+            if isinstance(request, protocol.OpenWitness):
+                serve_witness(connection, directory, request, epoch)
             directory /= str(request.node)
             with contextlib.closing(_Session(connection, directory, epoch)) as session:
                 session.serve_requests(request)

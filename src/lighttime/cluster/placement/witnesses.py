@@ -1,0 +1,24 @@
+"""Which host witnesses the commits of each host's unmirrored stores, without I/O."""
+
+from lighttime.cluster.placement.layout import Layout
+
+
+def has_mirror_server(layout: Layout) -> bool:
+    """Return whether the hosts run a mirror server, for mirrors or as witnesses."""
+    return bool(layout.mirror_hosts) or (layout.speed is not None and len(layout.hosts) > 1)
+
+
+def list_witness_hosts(layout: Layout) -> list[list[int]]:
+    """Return, by host, the hosts that its nodes ask at a recovery. The first records their commits.
+
+    Unmirrored nodes cannot move, so a ring in the order of the nodes outlasts any change of the
+    hosts' names and order. Every proper subset of the ring has a witness outside the subset.
+    """
+    witnesses: list[list[int]] = [[] for _ in layout.hosts]
+    if layout.mirror_hosts or not has_mirror_server(layout):
+        return witnesses
+    ring = list(dict.fromkeys(layout.node_hosts))
+    for host, successor in zip(ring, [*ring[1:], ring[0]], strict=True):
+        others = [other for other in range(len(layout.hosts)) if other != host]
+        witnesses[host] = others if successor == host else [successor]
+    return witnesses

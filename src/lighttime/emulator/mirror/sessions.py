@@ -1,0 +1,142 @@
+"""A node's connections to the mirror servers of other hosts, and their retries."""
+
+import contextlib
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import Final, NamedTuple, TypeVar
+
+from lighttime.emulator.mirror import protocol
+from lighttime.store import file_io
+from lighttime.store.errors import DiskFullError, FencedError, StoreError
+from lighttime.transport.blocking import BlockingConnection, open_connection
+from lighttime.transport.gateway import create_route
+from lighttime.transport.retry_log import RetryLog
+
+_MIN_RETRY_SECONDS: Final = 0.02
+_MAX_RETRY_SECONDS: Final = 0.5
+_MAX_SERVER_ERROR_RETRY_SECONDS: Final = 5.0  # the server logs each such attempt
+_CONNECT_TIMEOUT_SECONDS: Final = 5.0
+# All nodes of a host's mirrors connect at once. Together they retry no faster than this,
+_MAX_ATTEMPTS_PER_SECOND: Final = 200
+# and each waits until a host that serves this many per second would have served them all.
+_MIN_SESSIONS_PER_SECOND: Final = 50
+
+_Reply = TypeVar("_Reply")
+
+
+class _ServerError(ConnectionError):
+    """The mirror server ended the session with `protocol.Failed`."""
+
+    def __init__(self, message: protocol.Failed) -> None:
+        prefix = "" if message.is_disk_full else "the mirror server failed with "
+        super().__init__(prefix + message.reason)
+        self.full_disk_error = DiskFullError(message.reason) if message.is_disk_full else None
+
+
+class MirrorAddress(NamedTuple):
+    host: str  # its name in the hosts file
+    gateway: tuple[str, int]
+    mirror_count: int = 1  # of all nodes that connect to it
+
+
+class SessionClient:
+    """`report_error` receives the cause of a lasting outage, and "" whenever a session succeeds."""
+
+    def __init__(
+        self, description: str, key: bytes, run_id: str, report_error: Callable[[str], None]
+    ) -> None:
+        self._key = key
+        self._route = create_route(key, run_id, protocol.MIRROR_SERVICE)
+        self._report_error = report_error
+        self._retry_log = RetryLog(description)
+        self._retry_seconds = _MIN_RETRY_SECONDS
+        self._disk_full_time: float | None = None  # of the first such failure in a row
+        self._has_server_failed = False  # in the last session that failed
+        self._random = random.Random()
+        self._closing = threading.Event()
+        self._thread: threading.Thread | None = None
+        self._connection: BlockingConnection | None = None
+        self._connection_lock = threading.Lock()  # orders `close` with changes of `_connection`
+
+    def close(self) -> None:
+        with self._connection_lock:
+            self._closing.set()
+            if self._connection is not None:
+                self._connection.shutdown()
+        if self._thread is not None:
+            self._thread.join()
+            self._thread = None
+
+    def _retry_session(
+        self,
+        address: MirrorAddress,
+        run_session: Callable[[BlockingConnection], None],
+        connect: Callable[[MirrorAddress], contextlib.AbstractContextManager[BlockingConnection]],
+    ) -> None:
+        """Call `run_session` on new connections until it returns or the client is closed."""
+        while not self._closing.is_set():
+            try:
+                with connect(address) as connection:
+                    run_session(connection)
+                return
+            except OSError as error:
+                reason = f"{address.gateway[0]} port {address.gateway[1]}: {error}"
+                server_error = error if isinstance(error, _ServerError) else None
+            self._has_server_failed = server_error is not None and not server_error.full_disk_error
+            if self._retry_log.record_failure(reason):
+                self._report_error(reason)
+            self._check_disk_full_timeout(server_error.full_disk_error if server_error else None)
+            min_seconds = address.mirror_count / _MAX_ATTEMPTS_PER_SECOND
+            self._retry_seconds = max(self._retry_seconds, min_seconds)
+            self._closing.wait(self._retry_seconds * self._random.uniform(0.5, 1.5))
+            limit = _MAX_SERVER_ERROR_RETRY_SECONDS if server_error else _MAX_RETRY_SECONDS
+            self._retry_seconds = min(2 * self._retry_seconds, limit)
+
+    def _check_disk_full_timeout(self, error: DiskFullError | None) -> None:
+        """Raise `error` if all sessions have ended with one for `DISK_FULL_TIMEOUT_SECONDS`."""
+        if error is None:
+            self._disk_full_time = None
+            return
+        self._disk_full_time = self._disk_full_time or time.monotonic()
+        if time.monotonic() - self._disk_full_time >= file_io.DISK_FULL_TIMEOUT_SECONDS:
+            raise error
+
+    def _record_success(self) -> None:
+        self._disk_full_time = None
+        self._retry_seconds = _MIN_RETRY_SECONDS
+        self._retry_log.record_success()
+        self._report_error("")
+
+    @contextlib.contextmanager
+    def _open_connection(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
+        timeout = _CONNECT_TIMEOUT_SECONDS + address.mirror_count / _MIN_SESSIONS_PER_SECOND
+        with open_connection(address.gateway, self._key, timeout, self._route) as connection:
+            connection.set_unacknowledged_timeout(protocol.UNACKNOWLEDGED_TIMEOUT_SECONDS)
+            yield connection
+
+    @contextlib.contextmanager
+    def _connect_mirror(self, address: MirrorAddress) -> Iterator[BlockingConnection]:
+        """Open the connection on which frames are sent, and which `close` shuts down."""
+        with self._open_connection(address) as connection:
+            with self._connection_lock:
+                self._connection = connection
+                if self._closing.is_set():
+                    connection.shutdown()
+            try:
+                yield connection
+            finally:
+                with self._connection_lock:
+                    self._connection = None
+
+
+def check_reply(message: protocol.Message, expected_type: type[_Reply]) -> _Reply:
+    if isinstance(message, expected_type):
+        return message
+    if isinstance(message, protocol.Refused):
+        error_type = FencedError if message.is_fenced else StoreError
+        raise error_type(f"the mirror refused the node: {message.reason}")
+    if isinstance(message, protocol.Failed):
+        raise _ServerError(message)
+    raise protocol.create_order_error(message)
