@@ -140,16 +140,29 @@ def test_recv_passes_bundles_without_any_intact_copy(directory, save_files):
     ]
 
 
+@pytest.mark.parametrize("size", [0, 20])
 @pytest.mark.parametrize("command", ["recv", "extract"])
-def test_zeroed_acknowledgement_file_is_named(stopped_run, directory, save_files, command):
+def test_zeroed_acknowledgement_file_is_named(stopped_run, directory, save_files, command, size):
     assert save_files("recv")[::2] == (0, stopped_run[1])
     (path,) = directory.glob("acknowledged/*-bundles-*")
     content = path.read_bytes()
-    path.write_bytes(bytes(len(content)))
+    path.write_bytes(bytes(size))
     status, output, files = save_files(command)
     assert (status, files) == (2, {}) and f"{path.name} is damaged" in output
     path.write_bytes(content)
     assert save_files("recv")[::2] == (0, {})
+
+
+def test_empty_acknowledgement_file_of_an_earlier_release_is_no_damage(
+    stopped_run, directory, save_files
+):
+    (directory / "acknowledged").mkdir()
+    for name in ("1-bundles-1", "1-bundles-2"):
+        (directory / "acknowledged" / name).touch()
+    assert save_files("extract")[::2] == (0, CONTENTS)
+    assert save_files("recv")[::2] == (0, stopped_run[1])
+    assert save_files("recv")[::2] == (0, {})
+    assert int((directory / "acknowledged/1-bundles-2").read_bytes()) == 0
 
 
 def truncate_log(directory):

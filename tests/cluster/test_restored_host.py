@@ -1,4 +1,4 @@
-"""A host without mirrors whose disk is restored from a backup made before the clock started."""
+"""A host without mirrors whose disk is restored from a backup."""
 
 import errno
 import os
@@ -8,12 +8,13 @@ import pytest
 
 from lighttime.client import Client
 from lighttime.cluster.manifest import read_manifest
+from lighttime.emulator.context import PHASE_RUNNING
 from lighttime.scenario.writer import format_scenario, write_files
 from tests.cluster.test_clock_start import DELAYED_CLOCK
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
-ROLLBACK_ERROR = "the store of node b on "
+ROLLBACK_ERROR = "nodes/b is out of date: host "
 
 
 class UnmirroredRun:
@@ -81,7 +82,7 @@ def run(request, testbed, customize_python):
     permission_path = testbed.directory / "start-clock"
     source = DELAYED_CLOCK.replace("layout.epoch", f"layout.epoch > {epoch}")
     customize_python(source.format(path=str(permission_path)))
-    testbed.expected_exception = "^FencedError"
+    testbed.expected_exception = "^FencedError|^RolledBackStoreError"
     return UnmirroredRun(testbed, permission_path, epoch)
 
 
@@ -102,13 +103,13 @@ def test_restored_host_fails_the_run_until_its_disk_returns(
     (host,) = find_local_hosts(run.relay.directory)
     wait_until(
         lambda: (
-            (status := host.get_status()).has_served
-            or status.failure
+            (status := host.get_status()).failure
             or read_manifest(run.directory).failure
+            or any(node.phase >= PHASE_RUNNING for node in status.nodes if node.pid)
         ),
-        "the relay's host has the clock, or the run has failed",
+        "the relay runs, or the run has failed",
     )
-    assert not host.get_status().has_served
+    assert ROLLBACK_ERROR in host.get_status().failure + read_manifest(run.directory).failure
     if has_launcher:
         assert ROLLBACK_ERROR in run.launcher.wait_for_exit(1)
     assert ROLLBACK_ERROR in testbed.run_command("resume", "run", expected_status=1)
@@ -116,6 +117,27 @@ def test_restored_host_fails_the_run_until_its_disk_returns(
     run.swap_relay_directory()
     run.start_daemons([run.relay.directory.name])
     assert run.count_held_bundles() == 52
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_host_restored_from_a_backup_under_the_clock_fails_the_run(testbed, run, is_restored):
+    name = run.relay.directory.name
+    run.cut_power([name])
+    shutil.rmtree(testbed.directory / "backup")
+    shutil.copytree(run.relay.directory, testbed.directory / "backup")
+    run.start_daemons([name])
+    with Client(run.directory) as client:
+        client.submit("b:9", "c:9", b"committed after the backup")
+    run.cut_power([name])
+    if is_restored:
+        run.swap_relay_directory()
+        run.start_daemons([name])
+        assert ROLLBACK_ERROR in run.launcher.wait_for_exit(1)
+        assert ROLLBACK_ERROR in testbed.run_command("stop", "run", expected_status=1)
+        run.cut_power([name])
+        run.swap_relay_directory()
+    run.start_daemons([name])
+    assert run.count_held_bundles() == 53
 
 
 def test_deleted_service_record_is_no_rollback(run):
@@ -142,11 +164,8 @@ def test_existing_service_record_is_synced_before_it_is_acknowledged(run, monkey
             host.record_service(0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-after-failed-resume.md"
-)
 def test_host_restored_after_a_failed_resume_fails_the_run(testbed, run):
-    testbed.expected_exception = "^FencedError|is empty and it has no mirror"
+    testbed.expected_exception = "^FencedError|^RolledBackStoreError|is empty and it has no mirror"
     name = run.relay.directory.name
     run.launcher.kill()
     run.erase_host(name)

@@ -17,6 +17,8 @@ from tests.support.mirror_host import KEY, MirrorHost
 from tests.support.restores import RESTORE_METHODS, restore_files
 from tests.support.stores import Workload, wait_until_durable
 
+UNWITNESSED_LIMIT = "journal/bugs/replica-restored-while-open.md: no witness survives"
+
 
 @pytest.fixture
 def host(tmp_path):
@@ -189,16 +191,23 @@ def test_store_that_waits_for_its_mirror_is_rewritten(host, tmp_path, monkeypatc
     assert b"".join(read_ledger_chunks(directory)) == workload.rows
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/replica-restored-while-open.md")
+@pytest.mark.parametrize(
+    "has_client",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason=UNWITNESSED_LIMIT))],
+)
 def test_mirrored_store_that_is_killed_before_its_next_verification_keeps_its_commits(
-    host, tmp_path
+    host, tmp_path, has_client
 ):
     with closing(host.create_store(tmp_path / "disk/store")) as store:
         workload = fill_store(store, tmp_path)
+        client_frame = store.get_servable_frame()
     # A kill directly after the restore leaves the files of the backup, and the mirror is lost.
     with (
         closing(MirrorHost(tmp_path / "new_mirrors")) as new_host,
         closing(new_host.create_store(tmp_path / "backup/store", 1, required_epoch=0)) as store,
         suppress(StoreError),
     ):
-        assert list(filter(None, store.recover().records)) == workload.records
+        records = store.recover().records
+        if has_client:
+            store.check_client_frame(client_frame)
+        assert list(filter(None, records)) == workload.records

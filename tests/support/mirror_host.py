@@ -12,6 +12,7 @@ from lighttime.cluster.local.process_lock import get_process_state, is_process_a
 from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
 from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.store.disk import DiskStore
 from lighttime.store.identity import ReplicaIdentity
 from lighttime.store.ledger_archive import read_ledger_chunks
@@ -80,6 +81,11 @@ class MirrorHost:
         )
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, replicator=client, identity=identity, **options)
+
+    def create_witnessed_store(self, directory, epoch=0, **options):
+        witness = WitnessClient([self.address], KEY, "run", 0, epoch)
+        identity = ReplicaIdentity("run", 0, "node-host", epoch)
+        return DiskStore(directory, witness=witness, identity=identity, **options)
 
     def verify_mirror(self, workload, epoch=0):
         """Check that a node with an empty disk recovers all of `workload`."""

@@ -19,8 +19,9 @@ from lighttime.client.held_bundles import (
 )
 from lighttime.emulator.client_protocol import MailboxKind
 from lighttime.emulator.mailbox_reader import Fragment, MailboxReader
+from lighttime.migrations.acknowledgements import may_have_empty_files, migrate_acknowledgements
 from lighttime.plan.errors import InputError
-from lighttime.plan.file_system import attribute_errors, sync_path
+from lighttime.plan.file_system import attribute_errors, replace_file
 from lighttime.protocol.custody.journal import Journal
 from lighttime.protocol.mailbox import Mailbox, find_repeated_submission, register_external_bundle
 from lighttime.protocol.ranges import find_present
@@ -33,6 +34,21 @@ Identity = tuple[int, int]  # the stream and the sequence number of a submission
 def _get_key(copy: HeldCopy) -> tuple[int, int, int]:
     """Return what all copies of a fragment have in common."""
     return copy.header.stream, copy.sequence, copy.header.offset
+
+
+def _create_number_file(path: Path) -> None:
+    """Unless `path` exists, create it atomically with the number 0, so that it is never empty."""
+    create_directory(path.parent)
+    directory_fd = os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(directory_fd, fcntl.LOCK_EX)
+        migrate_acknowledgements(path.parent)
+        if not path.exists():
+            with replace_file(path) as temporary_path:
+                temporary_path.write_bytes(b"0\n")
+        os.fsync(directory_fd)
+    finally:
+        os.close(directory_fd)
 
 
 class EndedNode(MailboxReader):
@@ -86,9 +102,9 @@ class EndedNode(MailboxReader):
 
     def claim_mailbox(self, kind: MailboxKind, service: int) -> None:
         """Become the only receiver of a mailbox, until `close`."""
-        create_directory(self._directory)
         path = self._directory / f"{self._node}-{kind}-{service}"
-        self._claimed_fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+        _create_number_file(path)
+        self._claimed_fd = os.open(path, os.O_RDWR)
         try:
             fcntl.flock(self._claimed_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -96,7 +112,6 @@ class EndedNode(MailboxReader):
             raise EndpointBusyError(
                 f"another receiver is reading the {kind} of {self._node_name}:{service}"
             ) from None
-        sync_path(self._directory)
         try:
             self.remove_acknowledged(kind, service)
         except InputError:
@@ -119,7 +134,8 @@ class EndedNode(MailboxReader):
         """Remove and return the entries that receivers have acknowledged since the run's end."""
         path = self._directory / f"{self._node}-{kind}-{service}"
         try:
-            number = int(path.read_bytes() or 0) if path.exists() else 0
+            default = b"0" if may_have_empty_files(self._directory) else b""
+            number = int(path.read_bytes() or default) if path.exists() else 0
         except ValueError:
             raise InputError(
                 f"{path} is damaged, so it is unknown which {kind} of {self._node_name}:{service} "

@@ -152,7 +152,7 @@ class HostServices:
         identity = read_identity(directory)
         return identity.is_disposable if identity else not has_files(directory)
 
-    def _create_witness(self, node: int) -> WitnessClient | None:
+    def _create_witness(self, node: int, has_served: bool) -> WitnessClient | None:
         layout = self._layout
         if not layout.hosts or not (hosts := list_witness_hosts(layout)[self._host]):
             return None
@@ -160,7 +160,7 @@ class HostServices:
         node_count = layout.node_hosts.count(self._host)
         addresses = [
             MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
-            for host in hosts
+            for host in (hosts[:1] if has_served else hosts)
         ]
         report_error = partial(self._state.record_mirror_error, node)
         return WitnessClient(addresses, self._key, layout.run_id, node, layout.epoch, report_error)
@@ -203,7 +203,7 @@ class HostServices:
             watermark_path=watermark_path,
             expect_existing=layout.has_stores or has_served,
             replicator=replicator,
-            witness=self._create_witness(node),
+            witness=self._create_witness(node, has_served),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
             required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,

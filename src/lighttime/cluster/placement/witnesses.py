@@ -9,7 +9,7 @@ def has_mirror_server(layout: Layout) -> bool:
 
 
 def list_witness_hosts(layout: Layout) -> list[list[int]]:
-    """Return, by host, the hosts that its nodes ask at a recovery. The first records their commits.
+    """Return, by host, the witness of its nodes, and then the hosts that may have been so before.
 
     Unmirrored nodes cannot move, so a ring in the order of the nodes outlasts any change of the
     hosts' names and order. Every proper subset of the ring has a witness outside the subset.

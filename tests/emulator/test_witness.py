@@ -1,0 +1,153 @@
+"""An unmirrored store whose last confirmed frame is recorded on another host."""
+
+import select
+import shutil
+from contextlib import closing, suppress
+
+import pytest
+from msgspec.structs import replace
+from xxhash import xxh3_64_digest
+
+from lighttime.cluster.placement.layout import HostEntry, Layout
+from lighttime.cluster.placement.witnesses import list_witness_hosts
+from lighttime.emulator.mirror.witness import get_witness_path
+from lighttime.migrations.store_watermark import migrate_store_watermark
+from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
+from lighttime.store.interface import NO_FRAME, FrameId
+from lighttime.store.watermark import raise_watermark, read_watermark
+from tests.support.cluster import wait_until
+from tests.support.mirror_host import MirrorHost
+from tests.support.restores import RESTORE_METHODS, restore_files
+from tests.support.stores import wait_until_durable
+
+
+@pytest.fixture
+def host(tmp_path):
+    with closing(MirrorHost(tmp_path / "witness")) as host:
+        yield host
+
+
+def commit_record(store, wait=True):
+    return store.commit(b"record", b"", snapshot=False, wait=wait)
+
+
+def read_witness(host):
+    return read_watermark(get_witness_path(host.directory, 0))
+
+
+def test_commit_is_durable_only_after_the_witness_has_it(host, tmp_path):
+    with closing(host.create_witnessed_store(tmp_path / "store")) as store:
+        store.recover()
+        commit_record(store)
+        frame = store.get_servable_frame()
+        assert read_witness(host) == frame != NO_FRAME
+        host.kill_server()
+        descriptor = store.get_notification_descriptor()
+        tickets = [commit_record(store, wait=False) for _ in range(10)]
+        assert not select.select([descriptor], [], [], 0.5)[0]
+        assert store.get_servable_frame() == frame
+        host.start_server()
+        wait_until_durable(store, tickets[-1])
+        assert read_witness(host) == store.get_servable_frame() > frame
+
+
+def test_commit_before_the_clock_needs_no_witness(host, tmp_path):
+    store = host.create_witnessed_store(tmp_path / "store", is_clock_running=lambda: False)
+    with closing(store):
+        store.recover()
+        host.kill_server()
+        commit_record(store)
+        assert read_witness(host) == store.get_servable_frame() == NO_FRAME
+    host.start_server()
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+@pytest.mark.parametrize("backup_commit_count", [None, 0, 2])
+def test_restored_store_fails_unchanged_until_its_disk_returns(
+    host, tmp_path, backup_commit_count, epoch
+):
+    directory, backup = tmp_path / "store", tmp_path / "backup"
+    backup.mkdir()
+    with closing(host.create_witnessed_store(directory)) as store:
+        store.recover()
+        for count in range(3):
+            if count == backup_commit_count:
+                shutil.copytree(directory, backup, dirs_exist_ok=True)
+            commit_record(store)
+    files = {path: path.read_bytes() for path in backup.rglob("*") if path.is_file()}
+    with pytest.raises(RolledBackStoreError, match=r"backup is .*: host mirror-host has witnessed"):
+        host.create_witnessed_store(backup, epoch).recover()
+    assert {path: path.read_bytes() for path in backup.rglob("*") if path.is_file()} == files
+    with closing(host.create_witnessed_store(directory, epoch)) as store:
+        assert store.recover().records.count(b"record") == 3
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize("method", RESTORE_METHODS)
+def test_old_or_empty_witness_of_an_idle_store_catches_up(host, tmp_path, method, has_restarted):
+    with closing(host.create_witnessed_store(tmp_path / "store")) as store:
+        store.recover()
+        commit_record(store)
+        shutil.copytree(host.directory, tmp_path / "backup")
+        commit_record(store)
+        if has_restarted:
+            host.kill_server()
+        restore_files(tmp_path / "backup", host.directory, method)
+        if has_restarted:
+            host.start_server()
+        wait_until(lambda: read_witness(host) == store.get_servable_frame(), "it has caught up")
+
+
+def test_recovered_frames_are_witnessed_before_the_node_uses_them(host, tmp_path):
+    with closing(host.create_witnessed_store(tmp_path / "store")) as store:
+        store.recover()
+        commit_record(store)
+    host.wait_for_session_exit()
+    shutil.rmtree(host.directory)
+    with closing(host.create_witnessed_store(tmp_path / "store")) as store:
+        store.recover()
+        assert read_witness(host) == store.get_servable_frame() != NO_FRAME
+
+
+def test_only_one_copy_of_a_running_store_confirms_commits(host, tmp_path):
+    original = host.create_witnessed_store(tmp_path / "store")
+    original.recover()
+    commit_record(original)
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    with closing(host.create_witnessed_store(tmp_path / "copy")) as copy:
+        copy.recover()
+        with pytest.raises(StoreError, match="its store is out of date"):
+            commit_record(original)
+        commit_record(copy)
+    with suppress(StoreError):
+        original.close()
+    with pytest.raises(RolledBackStoreError):
+        host.create_witnessed_store(tmp_path / "store").recover()
+
+
+def test_witness_refuses_an_earlier_epoch(host, tmp_path):
+    host.kill_server()
+    host.start_server(epoch=1)
+    with pytest.raises(FencedError):
+        host.create_witnessed_store(tmp_path / "store").recover()
+
+
+def test_witnesses_do_not_depend_on_the_order_of_the_hosts():
+    hosts = [HostEntry(name, name=name) for name in "wxyz"]
+    layout = Layout("0" * 16, list("abcd"), [2, 0, 2, 1], 60, hosts)
+    assert list_witness_hosts(layout) == [[1], [2], [0], []]
+    reversed_layout = replace(layout, hosts=hosts[::-1], node_hosts=[1, 3, 1, 2])
+    assert list_witness_hosts(reversed_layout) == [[], [3], [1], [2]]
+    assert list_witness_hosts(replace(layout, node_hosts=[1] * 4)) == [[], [0, 2, 3], [], []]
+    assert not any(list_witness_hosts(replace(layout, speed=None)))
+    assert not any(list_witness_hosts(replace(layout, mirror_hosts=[3] * 4)))
+
+
+@pytest.mark.parametrize(("outer", "expected"), [(3, FrameId(7)), (9, FrameId(9, 1))])
+def test_watermark_in_the_store_of_an_earlier_release_is_kept(tmp_path, outer, expected):
+    data = b"LTWITN1\n" + (7).to_bytes(8, "little")
+    (tmp_path / "watermark").write_bytes(data + xxh3_64_digest(data))
+    raise_watermark(tmp_path / "control/0", FrameId(outer, 1))
+    migrate_store_watermark(tmp_path, tmp_path / "control/0")
+    assert read_watermark(tmp_path / "control/0") == expected
+    assert not (tmp_path / "watermark").exists()
