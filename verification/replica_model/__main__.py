@@ -1,0 +1,39 @@
+"""Search for schedules that lose or repeat a bundle, or that stall a run which could continue."""
+
+import argparse
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from verification.replica_model.schedules import draw_schedule
+from verification.replica_model.search import Result, check_schedule, shrink_schedule
+
+
+def check_seed(seed: int) -> Result:
+    return check_schedule(draw_schedule(seed))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=10_000)
+    parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--traces", type=int, default=2, help="per kind of violation")
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    outcomes: Counter[str] = Counter()
+    violation_count = operation_count = 0
+    with ProcessPoolExecutor(options.jobs) as executor:
+        for seed, result in zip(seeds, executor.map(check_seed, seeds, chunksize=50), strict=True):
+            outcomes[result.outcome] += 1
+            violation_count += result.is_violation
+            operation_count += result.operation_count
+            if result.is_violation and outcomes[result.outcome] <= options.traces:
+                trace = check_schedule(shrink_schedule(draw_schedule(seed))).trace
+                print(f"seed {seed}: {trace}\n", flush=True)
+    print(f"{violation_count} violations, {operation_count} operations; {dict(outcomes)}")
+    return int(violation_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

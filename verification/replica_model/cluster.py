@@ -1,0 +1,204 @@
+"""The model's machines, disks, run directories and network."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from random import Random
+from typing import NamedTuple, Self
+
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
+from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
+from lighttime.emulator.mirror.ownership import Owner
+from lighttime.store.history import History
+from lighttime.store.identity import NO_EPOCH
+from lighttime.store.interface import NO_FRAME, FrameId
+
+HOST_NAMES = "abcd"
+NODE_NAMES = ["x", "y"]
+
+Process = Iterator[None]
+
+
+class Operation(NamedTuple):
+    """A client's request that changes a store."""
+
+    number: int
+    node: int
+    bundle: int  # `number` for a submission; otherwise the submission that is acknowledged
+
+    def is_delivery(self) -> bool:
+        return self.bundle != self.number
+
+
+@dataclass(frozen=True)
+class Replica:
+    history: History = field(default_factory=History)
+    operations: frozenset[Operation] = frozenset()
+    identity_epoch: int = NO_EPOCH
+
+
+@dataclass(frozen=True)
+class WitnessedFrame:
+    frame: FrameId = NO_FRAME
+    operations: frozenset[Operation] = frozenset()  # up to `frame`; only the oracle reads them
+
+
+@dataclass
+class Disk:
+    """The dictionaries are by node, and all their values are immutable."""
+
+    layout: Layout | None = None
+    host: int = 0
+    is_active: bool = False
+    failure: str = ""
+    served_epoch: int = NO_EPOCH
+    voter: VoterState | None = None
+    stores: dict[int, Replica] = field(default_factory=dict)
+    watermarks: dict[int, FrameId] = field(default_factory=dict)
+    mirrors: dict[int, Replica] = field(default_factory=dict)
+    owners: dict[int, Owner] = field(default_factory=dict)
+    witnesses: dict[int, WitnessedFrame] = field(default_factory=dict)
+
+    def copy_files(self) -> Self:
+        return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
+
+    def get_name(self) -> str:
+        return self.layout.get_host_name(self.host) if self.layout else ""
+
+    def get_inventory(self) -> HostInventory:
+        if self.layout is None:
+            return HostInventory()
+        stores, mirrors = (
+            {node: r.identity_epoch for node, r in replicas.items() if r.identity_epoch > NO_EPOCH}
+            for replicas in (self.stores, self.mirrors)
+        )
+        replicas = (*self.stores.values(), *self.mirrors.values())
+        epochs = (r.identity_epoch for r in replicas if r.history.confirmed_sequence)
+        return HostInventory(
+            *(self.get_name(), self.layout.epoch, self.served_epoch),
+            *(stores, mirrors, max(epochs, default=NO_EPOCH)),
+        )
+
+    def list_operations(self) -> set[Operation]:
+        """Return the operations of which this disk has a copy or a witnessed frame."""
+        items = (*self.stores.values(), *self.mirrors.values(), *self.witnesses.values())
+        return {operation for item in items for operation in item.operations}
+
+
+@dataclass(eq=False)
+class Voter:
+    """A machine or a run directory."""
+
+    label: str  # in traces and partitions
+    disk: Disk = field(default_factory=Disk)
+    is_up: bool = True
+    is_trusted: bool = False
+    incarnation: str = ""
+    processes: dict[str, Process] = field(default_factory=dict)
+
+    def get_name(self) -> str:
+        return self.disk.get_name()
+
+    def get_vote(self) -> Vote | None:
+        disk = self.disk
+        if disk.layout is None:
+            return None
+        states = filter(None, [disk.voter, VoterState(self.get_record())])
+        return Vote(self.get_name(), merge_states([*states]), self.is_trusted, self.incarnation)
+
+    def get_record(self) -> EpochRecord:
+        """Return the record that the assignment or `run.json` implies."""
+        return EpochRecord(self.disk.layout)
+
+
+@dataclass(eq=False)
+class Machine(Voter):
+    has_supervisor: bool = False
+    has_clock: bool = False
+    running_nodes: set[int] = field(default_factory=set)
+
+    def kill_processes(self) -> None:
+        self.processes, self.running_nodes = {}, set()
+        self.has_supervisor = self.has_clock = False
+
+    def deactivate_run(self) -> None:
+        self.disk.is_active = False
+        self.kill_processes()
+
+    def has_epoch_of(self, layout: Layout) -> bool:
+        return self.disk.layout is not None and self.get_record().has_epoch_of(layout)
+
+
+@dataclass(eq=False)
+class RunDirectory(Voter):
+    """`disk` has the `layout` and `served_epoch` of `run.json`, and the directory's vote."""
+
+    is_trusted: bool = True
+    identity: DirectoryIdentity = field(default_factory=DirectoryIdentity)
+    is_deployed: bool = False
+
+    def get_name(self) -> str:
+        return self.identity.get_voter_name()
+
+    def get_record(self) -> EpochRecord:
+        return EpochRecord(self.disk.layout, self.disk.served_epoch == self.disk.layout.epoch)
+
+
+class Configuration(NamedTuple):
+    host_count: int
+    node_hosts: tuple[int, ...]
+    is_mirrored: bool
+    voter_only_names: str = ""
+    is_directory_local: bool = False  # the daemons can read the original run directory
+    is_detached: bool = False  # each launcher is killed once it has started the nodes
+    is_lossy: bool = False  # voters' messages are also lost and delayed without a partition
+
+
+class Cluster:
+    """`machines` is indexed by port. The last one is a spare for copied disks."""
+
+    def __init__(self, configuration: Configuration) -> None:
+        self.configuration = configuration
+        self.is_lossy = configuration.is_lossy
+        self.machines = [Machine(label) for label in (*HOST_NAMES, "spare")]
+        self.ports = {name: port for port, name in enumerate(HOST_NAMES)}  # in the operator's file
+        self.directories: dict[str, RunDirectory] = {}
+        self.isolated_labels: set[str] = set()
+        self.network = Voter("network")  # its processes are delayed messages
+        self.numbers = itertools.count(1)
+        self.random = Random()
+        self.trace: list[str] = []
+        self._events: set[str] = set()
+
+    def log_action(self, text: str) -> None:
+        self.trace.append(text)
+        self._events.clear()
+
+    def log_event(self, text: str) -> None:
+        if text not in self._events:
+            self._events.add(text)
+            self.trace.append(f"    {text}")
+
+    def list_hosts(self, names: str) -> list[HostEntry]:
+        voter_only_names = self.configuration.voter_only_names
+        hosts = [HostEntry("", self.ports[name], name, name in voter_only_names) for name in names]
+        return sorted(hosts, key=lambda host: host.voter_only)
+
+    def create_directory(self, label: str, disk: Disk) -> RunDirectory:
+        identity = DirectoryIdentity(f"{label}{next(self.numbers)}", path=label)
+        self.directories[label] = RunDirectory(label, disk, identity=identity)
+        return self.directories[label]
+
+    def can_reach(self, source: Voter, target: Voter) -> bool:
+        labels = self.isolated_labels
+        return target.is_up and (source.label in labels) == (target.label in labels)
+
+    def find_machine(self, source: Voter, host: HostEntry) -> Machine | None:
+        machine = self.machines[host.port]
+        return machine if self.can_reach(source, machine) else None
+
+    def restart_daemon(self, machine: Machine) -> None:
+        machine.kill_processes()
+        machine.is_trusted, machine.incarnation = False, str(next(self.numbers))

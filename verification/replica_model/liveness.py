@@ -1,0 +1,106 @@
+"""Checks that a run continues if it has a majority and its disks suffice."""
+
+from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
+from verification.replica_model.oracle import ViolationError
+from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
+from verification.replica_model.simulation import Simulation
+
+MAX_STEP_COUNT = 20_000
+POLL_STEP_COUNT = 100
+
+
+def _has_majority(
+    simulation: Simulation, machines: list[Machine], directory: RunDirectory | None
+) -> bool:
+    """Either all hosts answer, or the run directory that began the epoch vouches for a majority."""
+    layout = simulation.oracle.chain[-1].layout
+    names = {host.name for host in layout.hosts}
+    vote_count = sum(machine.get_name() in names for machine in machines)
+    voter_count = len(names) | 1
+    votes = filter(None, (voter.get_vote() for voter in filter(None, [*machines, directory])))
+    if not any(vote.state.record.has_epoch_of(layout) for vote in votes):
+        return False  # only the voters of its predecessor that are down know it
+    if directory:
+        return 2 * (vote_count + voter_count - len(names)) > voter_count
+    has_all_hosts = all(simulation.get_machine(name) in machines for name in names)
+    return has_all_hosts and 2 * vote_count > voter_count
+
+
+def _has_sufficient_disks(simulation: Simulation, machines: list[Machine]) -> bool:
+    """Each node has a replica of the last epoch that may have served, with all its operations."""
+    oracle = simulation.oracle
+    layout = oracle.chain[-1].layout
+    epochs = [record.layout.epoch for record in oracle.chain if record.has_started]
+    epochs += [layout.required_epoch, *(machine.disk.served_epoch for machine in machines)]
+    if max(epochs) < 0:
+        return True
+    for node in range(len(layout.node_names)):
+        operations = {item for item in oracle.confirmed if item.node == node}
+        replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]
+        replicas += [m.disk.mirrors[node] for m in machines if node in m.disk.mirrors]
+        # A frame that a witness has recorded may have been confirmed to a neighbor.
+        frames = [m.disk.witnesses[node].frame for m in machines if node in m.disk.witnesses]
+        frames += [m.disk.watermarks[node] for m in machines if node in m.disk.watermarks]
+        sequence = max((frame.sequence for frame in frames), default=0)
+        # A later epoch may have recovered from an older replica, and so diverged.
+        newest_epoch = max((replica.history.get_epoch() for replica in replicas), default=0)
+        if not any(
+            r.history.get_epoch() == newest_epoch and operations <= r.operations for r in replicas
+        ):
+            return False
+        if not any(
+            replica.identity_epoch >= max(epochs)
+            and replica.history.sequence >= sequence
+            and operations <= replica.operations
+            for replica in replicas
+        ):
+            return False
+    return True
+
+
+def _wait_until_served(simulation: Simulation) -> bool:
+    for _ in range(MAX_STEP_COUNT // POLL_STEP_COUNT):
+        if max(simulation.clients.request_counts.values()) <= 0:
+            return True
+        simulation.run_steps(POLL_STEP_COUNT)
+    return False
+
+
+def check_recovery(simulation: Simulation, seed: int) -> str:
+    """End the faults, perhaps with one host down for good, and resume. Return the outcome."""
+    cluster, oracle = simulation.cluster, simulation.oracle
+    if oracle.is_forced:
+        return "forced"
+    cluster.is_lossy = False
+    cluster.network.processes.clear()
+    for label in cluster.directories:
+        simulation.detach(label)
+    simulation.heal()
+    for machine in cluster.machines:
+        machine.is_up = False
+    cluster.random.seed(seed)
+    names = HOST_NAMES
+    if cluster.random.random() < 0.5:
+        names = names.replace(cluster.random.choice(oracle.chain[-1].layout.hosts).name, "")
+    machines = list(map(simulation.get_machine, names))
+    for machine in cluster.machines:
+        if machine in machines:
+            machine.is_up = True
+        else:
+            cluster.restart_daemon(machine)
+    simulation.run_steps(SETTLING_STEP_COUNT)
+    if any(simulation.get_machine(name).get_name() not in ("", name) for name in HOST_NAMES):
+        return "misnamed disk"  # an empty disk at a recorded address has received its name
+    identity = oracle.chain[-1].layout.directory
+    directory = next((d for d in cluster.directories.values() if d.identity == identity), None)
+    if not _has_majority(simulation, machines, directory):
+        return "no majority"
+    if any(vote.state.accepted for v in filter(None, [*machines, directory]) if (vote := v.get_vote())):
+        return "pending proposal"  # `resume` must complete it, which may change the voters
+    if not _has_sufficient_disks(simulation, machines):
+        return "insufficient disks"
+    label = directory.label if directory else "rebuilt"
+    simulation.apply_action(Action("resume", (label, names), 0, seed))
+    if not _wait_until_served(simulation):
+        raise ViolationError("stall: the run has a majority and sufficient disks")
+    return "recovered"

@@ -1,0 +1,174 @@
+"""A node's process: `DiskStore.recover`, and then a commit for each request of a client."""
+
+from collections.abc import Generator
+from dataclasses import dataclass, field, replace
+
+from lighttime.cluster.placement import witnesses
+from lighttime.emulator.mirror import ownership
+from lighttime.emulator.mirror.ownership import Owner
+from lighttime.store import history as histories
+from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
+from lighttime.store.history import History, ReplicaSelection
+from lighttime.store.interface import NO_FRAME
+from lighttime.store.log_format import Incarnation
+from verification.replica_model.cluster import (
+    Cluster,
+    Machine,
+    Operation,
+    Process,
+    Replica,
+    WitnessedFrame,
+)
+from verification.replica_model.oracle import Oracle
+
+
+@dataclass
+class Clients:
+    """Requests go to any node that runs, as those of a TCPCL peer do, which knows no epoch."""
+
+    request_counts: dict[int, int] = field(default_factory=dict)  # by node, still to be answered
+    receipts: dict[int, WitnessedFrame] = field(default_factory=dict)  # of the one that keeps them
+
+
+class Node:
+    def __init__(
+        self, cluster: Cluster, oracle: Oracle, clients: Clients, machine: Machine, node: int
+    ) -> None:
+        self._cluster, self._oracle, self._clients = cluster, oracle, clients
+        self._machine, self._node = machine, node
+        self._disk, self._layout = machine.disk, machine.disk.layout
+        self._mirror_hosts = self._layout.get_replica_hosts(node)[1:]
+        self._witness_hosts = witnesses.list_witness_hosts(self._layout)[self._disk.host]
+        self._claim = Owner()
+
+    def run_process(self) -> Process:
+        yield from self._recover_store()
+        self._machine.running_nodes.add(self._node)
+        while True:
+            yield
+            if self._machine.has_clock and self._clients.request_counts.get(self._node, 0) > 0:
+                yield from self._serve_client()
+
+    def _get_store(self) -> Replica:
+        return self._disk.stores.get(self._node, Replica())
+
+    def _connect_host(self, host: int) -> Generator[None, None, Machine]:
+        """Wait until the mirror server with the expected name answers."""
+        entry = self._layout.hosts[host]
+        while True:
+            yield
+            machine = self._cluster.find_machine(self._machine, entry)
+            if machine and machine.has_supervisor and machine.get_name() == entry.name:
+                return machine
+
+    def _claim_mirror(self, machine: Machine) -> int | None:
+        disk, node = machine.disk, self._node
+        history, owner = disk.mirrors.get(node, Replica()).history, disk.owners.get(node, Owner())
+        term = ownership.find_blocking_term(self._claim, owner, history, disk.layout.epoch)
+        if term is None:
+            disk.owners[node] = self._claim
+        return term
+
+    def _write_replica(self, machine: Machine, replicas: dict[int, Replica], new: Replica) -> None:
+        old = replicas.get(self._node, Replica())
+        self._oracle.check_replacement(machine, old.operations - new.operations)
+        replicas[self._node] = replace(new, identity_epoch=old.identity_epoch)
+        self._oracle.record_operations(machine, new.operations)
+
+    def _recover_store(self) -> Process:
+        disk, layout, node = self._disk, self._layout, self._node
+        has_served = disk.served_epoch == layout.epoch
+        store, watermark = self._get_store(), disk.watermarks.get(node, NO_FRAME)
+        selection = ReplicaSelection(
+            *("the store", store.history, store.identity_epoch),
+            layout.epoch if has_served else layout.required_epoch,
+            max(int(layout.has_stores or has_served), watermark.sequence),
+        )
+        self._claim = Owner(layout.epoch, store.history.term + 1, next(self._cluster.numbers))
+        previous_hosts = [] if has_served else layout.get_previous_mirrors(node)
+        for host in (*previous_hosts, *self._mirror_hosts):
+            machine = yield from self._connect_host(host)
+            while (term := self._claim_mirror(machine)) is not None:
+                self._claim = self._claim._replace(term=term + 1)
+            mirror = machine.disk.mirrors.get(node, Replica())
+            if selection.is_superseded_by("its mirror", mirror.history, mirror.identity_epoch):
+                yield
+                self._write_replica(self._machine, disk.stores, mirror)
+                selection.record_replacement(mirror.history)
+        frames = [watermark]
+        for host in self._witness_hosts:
+            machine = yield from self._connect_host(host)
+            ownership.check_epoch(layout.epoch, machine.disk.layout.epoch)
+            frames.append(machine.disk.witnesses.get(node, WitnessedFrame()).frame)
+        if not selection.can_continue():
+            raise StoreError("no replica is current")
+        history = selection.history
+        for frame in frames:
+            histories.check_witnessed_frame(history, frame, "the store", "a witness")
+        sequence = history.sequence + 1
+        incarnations = [*history.incarnations, Incarnation(*self._claim, sequence)]
+        history = History(incarnations, self._claim.term, sequence, history.confirmed_sequence)
+        yield from self._commit_frame(replace(self._get_store(), history=history))
+        disk.stores[node] = replace(self._get_store(), identity_epoch=layout.epoch)
+
+    def _serve_client(self) -> Process:
+        """Accept a bundle, or deliver the oldest one and commit its acknowledgement."""
+        random, node, store = self._cluster.random, self._node, self._get_store()
+        keeps_receipts = random.random() < 0.2
+        receipt = WitnessedFrame()
+        if keeps_receipts:
+            receipt = self._clients.receipts.get(node, receipt)
+        try:
+            histories.check_witnessed_frame(store.history, receipt.frame, "the store", "a client")
+        except RolledBackStoreError:
+            self._disk.watermarks[node] = receipt.frame
+            raise
+        missing = {item for item in self._oracle.confirmed if item.node == node} - store.operations
+        delivered = {item.bundle for item in store.operations if item.is_delivery()}
+        held = {item.bundle for item in store.operations} - delivered
+        number = next(self._cluster.numbers)
+        operation = Operation(number, node, min(held) if held and random.random() < 0.4 else number)
+        sequence = store.history.sequence
+        history = History(store.history.incarnations, self._claim.term, sequence + 1, sequence)
+        store = replace(store, history=history, operations=store.operations | {operation})
+        yield from self._commit_frame(store)
+        self._disk.watermarks[node] = history.identify_frame(history.sequence)
+        self._clients.request_counts[node] -= 1
+        self._oracle.confirm_operation(self._machine, operation, missing, receipt.operations)
+        latest = self._clients.receipts.get(node, WitnessedFrame())
+        if keeps_receipts and history.get_servable_frame() > latest.frame:
+            receipt = WitnessedFrame(history.get_servable_frame(), store.operations)
+            self._clients.receipts[node] = receipt
+
+    def _commit_frame(self, store: Replica) -> Process:
+        """A mirror may sync the last frame of `store` before the node does, but a witness not."""
+        if self._witness_hosts or self._cluster.random.random() < 0.5:
+            yield
+            self._write_replica(self._machine, self._disk.stores, store)
+        for host in self._mirror_hosts:
+            yield from self._write_mirror(host, store)
+        for host in self._witness_hosts[:1] if store.history.confirmed_sequence else []:
+            machine = yield from self._connect_host(host)
+            ownership.check_epoch(self._layout.epoch, machine.disk.layout.epoch)
+            stored = machine.disk.witnesses.get(self._node, WitnessedFrame()).frame
+            frame = histories.advance_witness(stored, store.history, "the store", "its witness")
+            if frame.sequence == store.history.sequence:
+                machine.disk.witnesses[self._node] = WitnessedFrame(frame, store.operations)
+                self._oracle.record_operations(machine, store.operations)
+        yield
+        self._write_replica(self._machine, self._disk.stores, store)
+
+    def _write_mirror(self, host: int, store: Replica) -> Process:
+        node = self._node
+        while True:
+            machine = yield from self._connect_host(host)
+            disk, session = machine.disk, machine.processes
+            if self._claim_mirror(machine) is not None:
+                raise FencedError("another incarnation owns its mirror")
+            old_history = disk.mirrors.get(node, Replica()).history
+            histories.check_replacement(old_history, store.history, "its mirror", "the store")
+            self._write_replica(machine, disk.mirrors, store)
+            yield
+            if machine.processes is session and disk.owners[node] == self._claim:
+                disk.mirrors[node] = replace(disk.mirrors[node], identity_epoch=self._claim.epoch)
+                return

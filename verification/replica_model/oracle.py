@@ -1,0 +1,233 @@
+"""Judges what the model's clients see. It uses no decision of the product.
+
+A *fact* is a confirmed operation or a chosen epoch record. Its *witnesses* are the disks on which
+the product has recorded it, and for an operation the client that keeps its receipts. A disk ceases
+to be one when a fault removes the fact, or when the operator declares the disk lost:
+
+- for an operation, by resuming the run without that host;
+- for a record, by a `resume` that the disk does not answer. Only the run directory that began the
+  epoch may declare a host lost in that way, and any `resume` a run directory.
+
+A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
+left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
+directories, crashes and partitions alone excuse nothing.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Ballot, Proposal
+from lighttime.cluster.placement.layout import Layout
+from verification.replica_model.cluster import (
+    NODE_NAMES,
+    Cluster,
+    Machine,
+    Operation,
+    RunDirectory,
+    Voter,
+)
+
+RecordKey = tuple[str, bool]
+Fact = Operation | RecordKey
+
+
+class ViolationError(AssertionError):
+    """The message starts with the kind of violation, as in "loss: ..."."""
+
+
+class LimitReachedError(Exception):
+    """A rollback without a surviving witness has taken effect, so nothing more is promised."""
+
+
+def get_key(record: EpochRecord) -> RecordKey:
+    return record.layout.epoch_id, record.has_started
+
+
+def describe_epoch(layout: Layout) -> str:
+    return f"epoch {layout.epoch} (#{layout.epoch_id})"
+
+
+class Oracle:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.chain: list[EpochRecord] = []  # the chosen records, in order
+        self.confirmed: dict[Operation, EpochRecord] = {}
+        self.is_forced = False
+        self._acceptors: dict[tuple[RecordKey, Ballot], set[str]] = defaultdict(set)
+        self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
+        self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
+        self._rolled_back: set[Fact] = set()
+        self._machines: dict[str, set[Voter]] = {}  # by epoch ID
+
+    def _list_facts(self, voter: Voter) -> set[Fact]:
+        facts: set[Fact] = set(voter.disk.list_operations())
+        if vote := voter.get_vote():
+            keys = list(map(get_key, self.chain))
+            key = get_key(vote.state.record)
+            facts.update(keys[: keys.index(key) + 1] if key in keys else [key])
+            if vote.state.accepted:
+                facts.add(get_key(vote.state.accepted.record))
+        return facts
+
+    def record_operations(self, machine: Machine, operations: Iterable[Operation]) -> None:
+        for operation in operations:
+            self._witnesses[operation].add(machine)
+            self._recipients[operation].add(machine)
+
+    def record_vote(self, voter: Voter) -> None:
+        for fact in self._list_facts(voter):
+            if not isinstance(fact, Operation):
+                self._witnesses[fact].add(voter)
+                self._recipients[fact].add(voter)
+
+    def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
+        """Call this after a fault has changed the disk of `voter`."""
+        self._remove_facts(voter, self._list_facts(voter), is_old_copy)
+
+    def record_substitution(self, original: Voter, copy: Voter) -> None:
+        """The operator takes `copy` for `original`, which equals a restore of the latter."""
+        self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
+        for witnesses in self._witnesses.values():
+            witnesses.discard(original)
+
+    def _remove_facts(self, voter: Voter, kept_facts: set[Fact], is_old_copy: bool) -> None:
+        for fact, recipients in self._recipients.items():
+            if voter in recipients and fact not in kept_facts:
+                self._witnesses[fact].discard(voter)
+                if is_old_copy:
+                    self._rolled_back.add(fact)
+
+    def record_resume(self, directory: RunDirectory, answering: set[Voter]) -> None:
+        """The launcher of `directory` has found a majority among `answering`."""
+        layout = directory.disk.layout
+        is_owner = layout.directory == directory.identity
+        for fact, witnesses in self._witnesses.items():
+            if not isinstance(fact, Operation):
+                silent = witnesses - answering
+                witnesses -= {v for v in silent if is_owner or isinstance(v, RunDirectory)}
+        # The directory knows that every host had this assignment, so it sees that one lost it.
+        disks = [v.disk for v in answering if isinstance(v, Machine)]
+        names = {host.name for host in layout.hosts}
+        if (
+            is_owner
+            and directory.is_deployed
+            and any(disk.get_name() in names and disk.layout.epoch < layout.epoch for disk in disks)
+            and not any(d.layout == layout and d.host in layout.list_replica_hosts() for d in disks)
+        ):
+            self._witnesses[layout.epoch_id, True].add(directory)
+
+    def record_acceptance(self, voter: Voter, base: EpochRecord, proposal: Proposal) -> None:
+        """A proposal is chosen once more than half of the voters of `base` have accepted it."""
+        names = self._acceptors[get_key(base), proposal.ballot]
+        names.add(voter.get_name())
+        voter_names = {host.name for host in base.layout.hosts}
+        if len(voter_names) % 2 == 0:
+            voter_names.add(base.layout.directory.get_voter_name())
+        if 2 * len(names & voter_names) > len(voter_names):
+            self.record_choice(base, proposal.record)
+
+    def record_choice(self, base: EpochRecord | None, record: EpochRecord) -> None:
+        """`record` succeeds `base`, which is None for a run's first record."""
+        keys = list(map(get_key, self.chain))
+        self.is_forced |= record.layout.is_forced
+        if get_key(record) in keys or record.layout.is_forced:
+            return
+        if base is not None and get_key(base) != keys[-1]:
+            if get_key(base) not in keys:
+                raise ViolationError(f"fork: {describe_epoch(base.layout)} was never chosen")
+            # A launcher that has missed only the start may assume it.
+            is_start_assumed = record.layout.required_epoch == base.layout.epoch
+            if not (is_start_assumed and keys[-1] == (base.layout.epoch_id, True)):
+                text = f"fork: {describe_epoch(record.layout)} is a second successor"
+                self._report_outdated_record(keys.index(get_key(base)), record.layout, text)
+        self.chain.append(record)
+        self._cluster.log_event(
+            f"{describe_epoch(record.layout)} is chosen to start"
+            if record.has_started
+            else f"{describe_epoch(record.layout)} is chosen, with nodes on "
+            f"{','.join(map(record.layout.get_host_name, record.layout.node_hosts))}"
+        )
+        machines = self._find_machines(record.layout)
+        for fact, witnesses in self._witnesses.items():
+            if isinstance(fact, Operation):
+                witnesses &= machines
+
+    def _find_machines(self, layout: Layout) -> set[Voter]:
+        """Return the machines that had the addresses of `layout` when it was chosen."""
+        machines = {self._cluster.machines[host.port] for host in layout.hosts}
+        return self._machines.setdefault(layout.epoch_id, machines)
+
+    def _report_outdated_record(self, index: int, layout: Layout, text: str) -> None:
+        """The hosts of `layout` act as if `chain[index]` had no successor."""
+        base = self.chain[index].layout
+        known = self._find_machines(base) | self._find_machines(layout)
+        identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
+        if len(base.hosts) % 2 == 0 or len(base.hosts) == 1:  # a sole voter waits for `resume`
+            identities.add(base.directory)
+        known.update(d for d in self._cluster.directories.values() if d.identity in identities)
+        self._report_contradiction(get_key(self.chain[index + 1]), known, text)
+
+    def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
+        if fact not in self._rolled_back:
+            raise ViolationError(f"{text}, although no old disk lacks it")
+        if witnesses := self._witnesses[fact] & known:
+            labels = ", ".join(sorted(witness.label for witness in witnesses))
+            raise ViolationError(f"{text}, although it is witnessed by {labels}")
+        raise LimitReachedError(text)
+
+    def check_replacement(self, machine: Machine, lost: Iterable[Operation]) -> None:
+        """A node overwrites a replica on `machine`, which thereby loses the operations `lost`."""
+        if machine.disk.layout.is_forced:
+            return
+        for operation in self.confirmed.keys() & lost:
+            text = f"loss: operation {operation.number} is overwritten on {machine.label}"
+            self._report_contradiction(operation, {machine}, text)
+
+    def confirm_operation(
+        self,
+        machine: Machine,
+        operation: Operation,
+        missing: set[Operation],
+        receipts: frozenset[Operation],
+    ) -> None:
+        """`machine` answers a client that has `receipts`.
+
+        Its store lacks `missing`, which were confirmed before the client asked.
+        """
+        layout = machine.disk.layout
+        if layout.is_forced:  # its audit fails
+            return
+        server = f"node {NODE_NAMES[operation.node]} on {machine.label} in {describe_epoch(layout)}"
+        self._cluster.log_event(f"{server} serves")
+        keys = list(map(get_key, self.chain))
+        if (layout.epoch_id, True) not in keys:
+            raise ViolationError(f"start: {server} serves before a majority has agreed to start")
+        index = keys.index((layout.epoch_id, True))
+        delivered = {item.bundle: item for item in self.confirmed if item.is_delivery()}
+        contradicted = [
+            (item, f"loss: {server} lacks bundle {item.bundle}")
+            for item in sorted(missing)
+            if item.bundle not in delivered
+        ]
+        if earlier := delivered.get(operation.bundle):
+            contradicted.insert(0, (earlier, f"repeat: {server} delivers {earlier.bundle} again"))
+        contradicted += [
+            (item, f"rollback: {server} lacks operation {item.number}") for item in sorted(missing)
+        ]
+        limit = None
+        for item, text in contradicted:
+            if item in receipts:
+                raise ViolationError(f"{text}, although its client has the receipt")
+            try:
+                if keys.index(get_key(self.confirmed[item])) > index:
+                    self._report_outdated_record(index, layout, text)
+                self._report_contradiction(item, self._find_machines(layout), text)
+            except LimitReachedError as error:
+                limit = limit or error
+        if limit:
+            raise limit
+        has_other_host = sum(not host.voter_only for host in layout.hosts) > 1
+        if has_other_host and not self._recipients[operation] - {machine}:
+            raise ViolationError(f"witness: {server} confirms what no other host has recorded")
+        self.confirmed[operation] = self.chain[index]

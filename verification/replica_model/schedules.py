@@ -1,0 +1,128 @@
+"""Schedules of faults and commands: their text form, and how a seed draws one."""
+
+from random import Random
+from typing import NamedTuple, Self
+
+from verification.replica_model.cluster import HOST_NAMES, Configuration
+
+DIRECTORY_LABELS = ["run", "second"]
+ACTION_COUNTS = [4, 7, 12]
+SETTLING_STEP_COUNT = 400
+STEP_COUNTS = [0, 3, 10, 25, 60, 150, SETTLING_STEP_COUNT, SETTLING_STEP_COUNT]
+RACING_STEP_COUNTS = [0, 0, 3, 6, 12, 25, 50]  # launchers overlap
+HOST_ACTIONS = {
+    "crash": 3,
+    "boot": 3,
+    "kill_nodes": 1,
+    "erase": 2,
+    "restore": 4,
+    "restore_stores": 1,
+    "swap_addresses": 1,
+    "start_copy": 1,
+    "list_copy": 1,
+}
+DIRECTORY_ACTIONS = {
+    "resume": 8,
+    "force": 1,
+    "detach": 2,
+    "lose_directory": 1,
+    "copy_directory": 1,
+    "restore_directory": 1,
+}
+NETWORK_ACTIONS = {"partition": 4, "heal": 1}
+# An action of the second kind is inserted somewhere before each one of the first.
+PREREQUISITES = {
+    "restore": "back_up",
+    "restore_stores": "back_up",
+    "restore_directory": "back_up_directory",
+    "list_copy": "start_copy",
+}
+EPOCH_ACTION_SETS = [
+    ["resume", "partition", "restore"],
+    ["resume", "partition", "erase"],
+    ["resume", "partition", "restore", "lose_directory"],
+    ["resume", "partition", "copy_directory", "restore_directory"],
+]
+CONFIGURATIONS = [
+    Configuration(1, (0,), is_mirrored=False),
+    Configuration(2, (0,), is_mirrored=True),
+    Configuration(2, (0, 1), is_mirrored=True),
+    Configuration(2, (0,), is_mirrored=False),
+    Configuration(2, (0, 1), is_mirrored=False),
+    Configuration(3, (0,), is_mirrored=True),
+    Configuration(3, (0, 1), is_mirrored=True),
+    Configuration(3, (0,), is_mirrored=True, voter_only_names="c"),
+    Configuration(3, (0,), is_mirrored=False),
+    Configuration(3, (0, 1), is_mirrored=False),
+    Configuration(4, (0, 2), is_mirrored=True),
+]
+
+
+class Action(NamedTuple):
+    """`kind` is a method of `Simulation`. The processes then make `step_count` steps."""
+
+    kind: str
+    arguments: tuple[str, ...] = ()
+    step_count: int = SETTLING_STEP_COUNT
+    seed: int = 0  # of the order of those steps
+
+    @classmethod
+    def parse_text(cls, text: str) -> Self:
+        """`text` is like "resume run ab", "resume run ab +25" or "resume run ab +25/7"."""
+        words, _, numbers = text.partition(" +")
+        kind, *arguments = words.split()
+        return cls(kind, tuple(arguments), *map(int, filter(None, numbers.split("/"))))
+
+    def format_text(self) -> str:
+        return " ".join([self.kind, *self.arguments, f"+{self.step_count}/{self.seed}"])
+
+
+class Schedule(NamedTuple):
+    configuration: Configuration
+    actions: list[Action]  # the first one starts the run
+
+
+def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) -> list[str]:
+    if kind in HOST_ACTIONS:
+        return [random.choice(faulty_names), *random.sample(names, kind == "swap_addresses")]
+    if kind == "partition":
+        labels = [*names, *DIRECTORY_LABELS]
+        return sorted(random.sample(labels, random.randint(1, len(labels) // 2 + 1)))
+    arguments = random.choices(DIRECTORY_LABELS, [3, 2], k=kind in DIRECTORY_ACTIONS)
+    if kind in ("resume", "force"):
+        arguments.append("".join(sorted(random.sample(names, random.randint(1, len(names))))))
+    return arguments
+
+
+def draw_schedule(seed: int) -> Schedule:
+    """Each schedule leaves out some kinds of action, which makes long chains of the rest likely."""
+    random = Random(seed)
+    configuration = random.choice(CONFIGURATIONS)._replace(
+        is_directory_local=random.random() < 0.3,
+        is_detached=random.random() < 0.4,
+        is_lossy=random.random() < 0.3,
+    )
+    names = HOST_NAMES[: configuration.host_count + (random.random() < 0.3)]
+    faulty_names = random.choice([names, names[:2], names[0]])
+    weights = HOST_ACTIONS | DIRECTORY_ACTIONS | NETWORK_ACTIONS
+    kinds = [kind for kind in weights if random.random() < 0.15 * weights[kind] + 0.1]
+    kinds = random.choice([kinds, random.choice(EPOCH_ACTION_SETS)])
+    step_counts = random.choice([STEP_COUNTS, STEP_COUNTS, RACING_STEP_COUNTS])
+    actions = [Action("run", (), random.choice([*STEP_COUNTS, random.randrange(200)]), seed)]
+    isolated_labels: set[str] = set()
+    for _ in range(random.choice(ACTION_COUNTS)):
+        (kind,) = random.choices(kinds, [weights[kind] for kind in kinds])
+        arguments = tuple(_draw_arguments(random, kind, names, faulty_names))
+        if kind in ("partition", "heal"):
+            isolated_labels = set(arguments)
+        if kind in ("resume", "force"):  # it lists only hosts on its side of the partition
+            label, listed_names = arguments
+            side = [n for n in names if (n in isolated_labels) == (label in isolated_labels)]
+            arguments = label, "".join([name for name in side if name in listed_names] or side)
+            if arguments[1] in ("", configuration.voter_only_names):
+                continue
+        if kind in PREREQUISITES:
+            action = Action(PREREQUISITES[kind], arguments, random.choice(step_counts))
+            actions.insert(random.randint(1, len(actions)), action)
+        actions.append(Action(kind, arguments, random.choice(step_counts), random.randrange(100)))
+    return Schedule(configuration, actions)
