@@ -203,12 +203,15 @@ def resume_run(
     *,
     hosts: Path | str | None = None,
     run_id: str | None = None,
+    force: bool = False,
     progress: bool = False,
 ) -> Run:
     """Do what `lighttime resume` does."""
     hosts_file = read_hosts_file(Path(hosts)) if hosts else None
     return _launch_run(
-        run_directory, lambda launcher: launcher.resume_run(hosts_file, run_id), progress
+        run_directory,
+        lambda launcher: launcher.resume_run(hosts_file, run_id, force=force),
+        progress,
     )
 
 

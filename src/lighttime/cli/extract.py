@@ -15,6 +15,7 @@ from lighttime.client.conversion import Converter
 from lighttime.client.ended_mailbox import Identity
 from lighttime.client.inventory import Inventory
 from lighttime.client.output_directory import OutputDirectory
+from lighttime.cluster.launch.epoch_change import describe_missing_majority
 from lighttime.cluster.manifest import read_manifest
 from lighttime.plan.errors import InputError, group_messages
 from lighttime.scenario.run_config_files import load_run_config
@@ -48,7 +49,10 @@ def extract_command(
 ) -> None:
     """Save the client bundles that an ended or failed run holds, and print its unread reports."""
     manifest = read_manifest(run_directory)
-    if not manifest.closed_nodes and not manifest.failure:
+    failure = ""
+    if not manifest.closed_nodes:
+        failure = manifest.failure or describe_missing_majority(run_directory, manifest)
+    if not manifest.closed_nodes and not failure:
         raise InputError(
             f"{run_directory}: the run has not ended; end it with `lighttime stop`, or use "
             "`lighttime recv`"
@@ -80,7 +84,7 @@ def extract_command(
         print(f"error: {problem}", file=sys.stderr)
     if not manifest.closed_nodes:
         message = "the run has failed, so a store may be outdated and bundles may be missing"
-        print(f"error: {message}: {manifest.failure}", file=sys.stderr)
+        print(f"error: {message}: {failure}", file=sys.stderr)
     if unsaved_count or problems or not manifest.closed_nodes:
         raise typer.Exit(1)
     if not inventory.submissions and not inventory.reports:

@@ -23,12 +23,20 @@ def resume_command(
         str | None,
         typer.Option(help="The run to rebuild (default: the one whose directory had RUN's name)."),
     ] = None,
+    force: Annotated[
+        bool,
+        typer.Option(
+            "--force",
+            help="Continue a paced run without a majority of its voters, or from outdated stores. "
+            "Its audit then cannot pass.",
+        ),
+    ] = False,
     require_delivery: RequireDeliveryOption = False,
 ) -> None:
     """Continue a run after its launcher, a daemon or a host died. A stopped run cannot continue."""
     hosts_file = read_hosts_file(hosts_path) if hosts_path else None
     launch_and_report(
         Launcher(run_directory),
-        lambda launcher: launcher.resume_run(hosts_file, run_id),
+        lambda launcher: launcher.resume_run(hosts_file, run_id, force=force),
         require_delivery,
     )

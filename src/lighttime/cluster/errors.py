@@ -22,10 +22,6 @@ class DiskFullTimeoutError(RunError):
     """A disk has stayed full for the whole timeout, so the operation must not be retried."""
 
 
-class RolledBackHostError(RunError):
-    """A host without mirrors has a disk from before the clock started."""
-
-
 def retry_on_full_disk(directory: Path, operation: Callable[[], ResultT]) -> ResultT:
     """Return `operation()`, which writes below `directory`; if the disk stays full, name it.
 

@@ -13,6 +13,9 @@ from lighttime.cluster.placement.layout import Assignment
 
 class HostStatus(msgspec.Struct):
     epoch: int = -1  # -1 if the host has no record of the run
+    epoch_id: str = ""
+    known_epoch: int = -1  # the latest that its voter knows to be chosen
+    missing_voters: list[str] = []  # without which it cannot confirm `epoch` and start its nodes
     host_name: str = ""  # in its assignment
     daemon_id: str = ""  # random, for each daemon process
     nodes: list[NodeStatus] = []

@@ -38,7 +38,8 @@ class Manifest(msgspec.Struct, frozen=True):
     collector_id: str = ""  # identifies this directory to the hosts; see `ClaimMailboxes`
     is_audited: bool = False
     failure: str = ""
-    format_version: Literal[1] = 1
+    is_rebuilt: bool = False  # from the hosts
+    format_version: Literal[1, 2] = 1  # see `Layout.get_format_version`
 
 
 def get_lock_path(
@@ -59,6 +60,13 @@ def read_manifest(run_directory: Path, run_id: str | None = None) -> Manifest:
         # Release 0.1.0 does not tell the plan's end from a stop. Assuming the end loses nothing.
         has_finished = (read_record(path, dict) or {}).get("has_finished", True)
         return msgspec.structs.replace(manifest, has_finished=has_finished)
+    return manifest
+
+
+def write_manifest(run_directory: Path, manifest: Manifest) -> Manifest:
+    version = manifest.layout.get_format_version()
+    manifest = msgspec.structs.replace(manifest, format_version=version)
+    write_record(run_directory / MANIFEST_NAME, manifest)
     return manifest
 
 
@@ -98,5 +106,5 @@ def _apply_changes(
             return previous
         manifest = msgspec.structs.replace(previous, **changes)
         if manifest != previous:
-            write_record(directory / MANIFEST_NAME, manifest)
+            manifest = write_manifest(directory, manifest)
     return manifest

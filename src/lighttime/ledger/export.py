@@ -16,6 +16,7 @@ from lighttime.plan.model import IntArray
 
 FORMAT_VERSION: Final = "3"
 VERSION_KEY: Final = "lighttime.ledger.format_version"
+FORCED_KEY: Final = "lighttime.ledger.is_forced"  # present after `resume --force`
 # Each batch of this many consecutive records is sorted by kind. Version 1 has a single batch.
 BATCH_ROW_COUNT: Final = 1 << 18
 # Small row groups let a reader skip the other kinds by the statistics of the `kind` column.
@@ -37,7 +38,7 @@ def _wrap_columns(columns: IntArray) -> Any:
     return pa.Table.from_arrays(arrays, schema=_SCHEMA)
 
 
-def write_batches(chunks: Iterable[bytes], path: Path) -> Iterator[int]:
+def write_batches(chunks: Iterable[bytes], path: Path, *, is_forced: bool = False) -> Iterator[int]:
     """Write a ledger file. Before each batch, yield how many records it takes from `chunks`."""
     with (
         path.open("wb") as file,
@@ -58,10 +59,18 @@ def write_batches(chunks: Iterable[bytes], path: Path) -> Iterator[int]:
             writer.write_table(_wrap_columns(columns), _ROW_GROUP_SIZE)
             del columns  # a suspended export holds no batch
             yield BATCH_ROW_COUNT
+        if is_forced:
+            writer.add_key_value_metadata({FORCED_KEY: "true"})
         writer.add_key_value_metadata(
             {VERSION_KEY: FORMAT_VERSION, CHECKSUM_KEY: CHECKSUM_PLACEHOLDER}
         )
     write_checksum(path)
+
+
+def is_ledger_forced(path: Path) -> bool:
+    """Return whether the intact file at `path` was written with `is_forced`."""
+    with path.open("rb") as file:
+        return FORCED_KEY.encode() in (pq.read_metadata(file).metadata or {})
 
 
 def export_ledger(chunks: Iterable[bytes], ledger_directory: Path, node: int) -> None:

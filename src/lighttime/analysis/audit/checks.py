@@ -7,6 +7,7 @@ CHECKS: Final = {
     "evidence.no_end": "a node's ledger does not finish with an END record",
     "evidence.invalid_field": "a record has a field outside its valid range",
     "evidence.order": "plan time decreases, or a CRASH is not followed by a RESTART",
+    "evidence.forced": "`resume --force` continued the run, so the ledgers may omit what it served",
     "delivery.undecided": "a flow's submission was neither accepted nor refused",
     "delivery.decided_twice": "a submission was accepted or refused more than once",
     "delivery.unplanned": "a submission differs from its flow's definition or its stream",

@@ -23,7 +23,7 @@ from lighttime.analysis.audit.task_pool import MAX_WORKER_COUNT, TaskPool
 from lighttime.analysis.audit.verdict import build_summary
 from lighttime.analysis.summary import Summary, write_summary
 from lighttime.ledger.checksum import has_valid_checksum
-from lighttime.ledger.export import get_ledger_path
+from lighttime.ledger.export import get_ledger_path, is_ledger_forced
 from lighttime.plan.constants import SECOND
 from lighttime.plan.file_system import sync_path
 from lighttime.scenario.run_config_files import load_run_config
@@ -71,8 +71,11 @@ def _group_nodes(sizes: dict[int, int]) -> list[list[int]]:
 class StoreExporter:
     """Exports the ledgers of one host's stores, and runs the audit's local stage on them."""
 
-    def __init__(self, store_directories: Mapping[int, Path], run_directory: Path) -> None:
+    def __init__(
+        self, store_directories: Mapping[int, Path], run_directory: Path, *, is_forced: bool = False
+    ) -> None:
         self.store_directories = store_directories
+        self._is_forced = is_forced
         self._run_directory = run_directory
         self._followers: list[StoreFollower] = []
 
@@ -125,7 +128,10 @@ class StoreExporter:
         stores = {node: os.fsencode(self.store_directories[node]) for node in nodes}
         return [
             tasks.AuditNodes(run_directory, evidence_directory, nodes, stores),
-            *(tasks.ExportStore(run_directory, store, node) for node, store in stores.items()),
+            *(
+                tasks.ExportStore(run_directory, store, node, self._is_forced)
+                for node, store in stores.items()
+            ),
         ]
 
 
@@ -146,6 +152,10 @@ def _join_evidence(
         tables.update(shared_tables)
         for file in files:
             result.merge_result(file.result)
+    # Every ledger of a forced run has the mark, and a damaged one fails the audit anyway.
+    first_path = get_ledger_path(run_directory / "ledger", 0)
+    if not describe_ledger_damage(run_directory, [0]) and is_ledger_forced(first_path):
+        result.tally.add_violations("evidence.forced", 1, [])
     return build_summary(load_run_config(run_directory / "input"), result, tables)
 
 

@@ -49,6 +49,7 @@ class ExportStore(msgspec.Struct, tag=True):
     run_directory: bytes
     store_directory: bytes
     node: int
+    is_forced: bool = False
 
 
 class AuditNodes(msgspec.Struct, tag=True):
@@ -140,7 +141,7 @@ def _export_store(task: ExportStore, read_chunks: ChunkReader) -> Steps:
     path = get_ledger_path(run_directory / "ledger", task.node)
     chunks = _read_closed_ledger(_decode_path(task.store_directory), read_chunks)
     with replace_file(path, temporary_path=_choose_staging_path(run_directory)) as staging_path:
-        yield from write_batches(chunks, staging_path)
+        yield from write_batches(chunks, staging_path, is_forced=task.is_forced)
 
 
 class _SuspendedTask:

@@ -1,17 +1,16 @@
 """All hosts of one epoch of a run, operated in parallel."""
 
 import subprocess
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Self, TypeVar
 
-from lighttime.cluster.errors import DiskFullTimeoutError, RolledBackHostError
+from lighttime.cluster.errors import DiskFullTimeoutError
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.local.host_state import NodeStatus, compute_initial_elapsed_time
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import Manifest, RunError
-from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import Layout
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.emulator.context import PHASE_RUNNING
@@ -21,10 +20,6 @@ from lighttime.transport.retry_log import RetryLog
 ResultT = TypeVar("ResultT")
 
 _MAX_CLOCK_OFFSET_NS: Final = 5_000_000
-_OLD_DAEMON_ERROR: Final = (
-    "its daemon has the protocol version of release 0.3.0 or earlier; end it with SIGTERM, and "
-    "install the same lighttime on all hosts"
-)
 
 
 def merge_node_statuses(layout: Layout, statuses: list[HostStatus]) -> list[NodeStatus]:
@@ -37,15 +32,23 @@ def merge_node_statuses(layout: Layout, statuses: list[HostStatus]) -> list[Node
     return nodes
 
 
+def describe_outdated_directory(layout: Layout) -> str:
+    return (
+        "this run directory is out of date, because the run was resumed from another one; use "
+        f"that one, or `lighttime resume NEW_DIRECTORY --hosts FILE --run-id {layout.run_id}`"
+    )
+
+
 def describe_takeover(layout: Layout, statuses: list[HostStatus]) -> str:
     """Say how a launcher with another run directory has superseded `layout`, or return ""."""
     if any(status.is_removed for status in statuses):
         return "the run was collected into another run directory, and the hosts have deleted it"
-    if any(status.epoch > layout.epoch for status in statuses):
-        return (
-            "this run directory is out of date, because the run was resumed from another one; use "
-            f"that one, or `lighttime resume NEW_DIRECTORY --hosts FILE --run-id {layout.run_id}`"
-        )
+    if any(
+        max(status.epoch, status.known_epoch) > layout.epoch
+        or (status.epoch == layout.epoch and status.epoch_id != layout.epoch_id)
+        for status in statuses
+    ):
+        return describe_outdated_directory(layout)
     return ""
 
 
@@ -109,8 +112,6 @@ class Deployment:
             except (OSError, RunError) as error:
                 return HostStatus(connection_error=str(error) or repr(error))
             name = self.layout.get_host_name(index)
-            if status.epoch == self.layout.epoch and not status.host_name:
-                return HostStatus(connection_error=_OLD_DAEMON_ERROR)
             if status.epoch == self.layout.epoch and status.host_name != name:
                 return HostStatus(connection_error=f"host {status.host_name} has its address")
             return status
@@ -126,14 +127,15 @@ class Deployment:
 
         return "".join(self.map_hosts(collect_host_stacks))
 
-    def synchronize_pace(self, statuses: list[HostStatus], *, is_recorded: bool = False) -> None:
+    def synchronize_pace(
+        self, statuses: list[HostStatus], agree_on_start: Callable[[], bool]
+    ) -> None:
         """Give a paced run's wall clock to the hosts that lack it or are behind.
 
         A delayed message can only make a copy late, so they copy the most advanced clock. If no
-        host has one, it starts at the nodes' latest plan time once all nodes are running, and
-        every host with a replica has recorded that. It starts no earlier than the creation of a
-        stored bundle, or later submissions would be routed before that bundle.
-        `is_recorded` says whether `run.json` has this epoch as its `served_epoch`.
+        host has one, it starts at the nodes' latest plan time once all nodes are running, every
+        host with a replica has recorded that, and `agree_on_start` returns True. It starts no
+        earlier than the creation of a stored bundle, or later submissions would be routed first.
         """
         speed = self.layout.speed
         current = {
@@ -148,23 +150,12 @@ class Deployment:
         outdated = current.keys() - {index for index in origins if origins[index] <= max_origin}
         if speed is None or not outdated:
             return
-        if not all(current[i].has_served for i in outdated if self.layout.get_nodes(i)) and (
-            origins or is_recorded or any(status.has_served for status in current.values())
-        ):
-            try:
-                self.check_rollback(
-                    self.layout, current, has_clock=bool(origins), is_recorded=is_recorded
-                )
-            except RolledBackHostError:
-                raise
-            except (OSError, RunError):  # the next call repeats the check
-                return
         source = current[min(origins, key=origins.__getitem__)] if origins else HostStatus()
         nodes = merge_node_statuses(self.layout, statuses)
         if source.elapsed_time is None and (
             any(node.phase < PHASE_RUNNING for node in nodes)
-            or (self.layout.lacks_replicas and not is_recorded)
             or not self._record_service(current)
+            or not agree_on_start()
         ):
             return
         initial_time = compute_initial_elapsed_time(nodes, speed)
@@ -174,50 +165,6 @@ class Deployment:
                 host.set_elapsed_time(self.layout.epoch, source.get_elapsed_time() or initial_time)
 
         self.notify_hosts(set_elapsed_time)
-
-    def check_rollback(
-        self, layout: Layout, indexes: Container[int], *, has_clock: bool, is_recorded: bool
-    ) -> None:
-        """Raise `RolledBackHostError` if a host in `indexes` has a disk from before the clock.
-
-        The clock of `layout` starts only after every host with nodes has recorded the epoch.
-        `has_clock` says that a host had that clock; `is_recorded` is as in `synchronize_pace`.
-        """
-        if layout.speed is None or layout.mirror_hosts or not layout.hosts:
-            return
-        if not layout.has_identities:  # releases up to 0.3.0 started the clock without a record
-            return
-
-        def read_inventories() -> list[HostInventory]:
-            inventories = self.map_hosts(
-                lambda index, host: host.get_inventory() if index in indexes else HostInventory()
-            )
-            return [item for item in inventories if item.epoch == layout.epoch]
-
-        # With `has_stores`, a confirmed frame may be that of an earlier epoch's clock.
-        if not (
-            has_clock
-            or (is_recorded and not layout.lacks_replicas)
-            or (
-                not layout.has_stores
-                and any(i.confirmed_epoch == layout.epoch for i in read_inventories())
-            )
-        ):
-            return
-        # These are read after the proof, so that a concurrent start of the clock cannot be missed.
-        names = {
-            item.name
-            for item in read_inventories()
-            if max(item.served_epoch, item.confirmed_epoch) < layout.epoch
-        }
-        if errors := [
-            f"the store of {layout.describe_node(node)} is out of date and it has no mirror: the "
-            f"host's directory is from before the clock of epoch {layout.epoch} started, so the "
-            "custody records and ledger rows since then are missing"
-            for node, host in enumerate(layout.node_hosts)
-            if layout.get_host_name(host) in names
-        ]:
-            raise RolledBackHostError("\n".join(errors))
 
     def _record_service(self, statuses: dict[int, HostStatus]) -> bool:
         """Return whether every host with a replica has recorded that this epoch may serve."""

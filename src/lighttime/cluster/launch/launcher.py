@@ -8,7 +8,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
 from lighttime.cluster.launch import provisioning
 from lighttime.cluster.launch.deployment import Deployment
+from lighttime.cluster.launch.epoch_change import renew_epoch
 from lighttime.cluster.launch.interrupts import request_stop_on_signal
 from lighttime.cluster.launch.monitor import Monitor, StatusCallback
 from lighttime.cluster.launch.preflight import ResourceModel
@@ -28,7 +29,6 @@ from lighttime.cluster.launch.run_recovery import (
     describe_run,
     fetch_run,
     record_earlier_collection,
-    restore_layout,
 )
 from lighttime.cluster.launch.status import build_run_status
 from lighttime.cluster.local.host_state import HostState
@@ -94,6 +94,8 @@ class Launcher:
         if in_process and (hosts_file or run_config.speed is not None):
             raise InputError("an in-process run can neither be paced nor use a hosts file")
         provisioning.check_run_directory(self.run_directory)
+        if hosts_file and run_config.speed is None:  # it has no voters
+            hosts_file = replace(hosts_file, hosts=hosts_file.list_workers())
         with contextlib.ExitStack() as resources:
             machines = [describe_machine(self.run_directory)]
             if hosts_file:
@@ -117,10 +119,13 @@ class Launcher:
             release_free_memory()
             self._complete_run(resources, lambda _, manifest: manifest)
 
-    def resume_run(self, hosts_file: HostsFile | None = None, run_id: str | None = None) -> None:
+    def resume_run(
+        self, hosts_file: HostsFile | None = None, run_id: str | None = None, *, force: bool = False
+    ) -> None:
         """Restart what has died. Nodes of hosts that `hosts_file` omits move to the others.
 
         An absent or empty run directory is rebuilt from the hosts; `run_id` selects the run.
+        With `force`, a paced run continues without a majority, and its audit then fails.
         """
         with contextlib.ExitStack() as resources:
             if not (self.run_directory / MANIFEST_NAME).exists():
@@ -129,7 +134,7 @@ class Launcher:
             manifest = self._read_manifest()
             if notice := _describe_ended_run(manifest):
                 self.on_warning(f"{self.run_directory}: {notice}")
-            self._attach_to_run(hosts_file)
+            self._attach_to_run(hosts_file, force=force)
 
     def stop_run(self) -> None:
         """End the run at its current plan time."""
@@ -179,7 +184,7 @@ class Launcher:
         description = describe_run(manifest.layout.run_id, manifest.origin)
         self.on_warning(f"{self.run_directory}: rebuilt from the hosts for {description}")
 
-    def _attach_to_run(self, hosts_file: HostsFile | None) -> None:
+    def _attach_to_run(self, hosts_file: HostsFile | None, *, force: bool = False) -> None:
         manifest = self._read_manifest()
         if hosts_file and not manifest.layout.hosts:
             raise InputError(
@@ -198,9 +203,14 @@ class Launcher:
                     hosts = hosts_file.hosts if hosts_file else manifest.layout.hosts
                     key = read_key(hosts_file.key_file if hosts_file else Path(manifest.key_file))
                     provisioning.hold_daemons(resources, hosts, key)
-                    manifest = restore_layout(directory, manifest, hosts, key)
                     record_earlier_collection(directory, manifest, hosts, key)
-                return provisioning.renew_epoch(directory, manifest, hosts_file)
+                manifest = renew_epoch(directory, manifest, hosts_file, force=force)
+                if manifest.layout.is_forced:
+                    self.on_warning(
+                        f"{self.run_directory}: `resume --force` has continued the run, so bundles "
+                        "may be lost or repeated, and its audit cannot pass"
+                    )
+                return manifest
 
             self._announce_launcher(resources, self.run_directory)
             self._complete_run(resources, renew_manifest)

@@ -1,5 +1,6 @@
 """Watches a deployed run until its ledgers are collected. Several monitors may watch one run."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Callable
@@ -12,13 +13,10 @@ from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.cluster.host import Host, HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover, merge_node_statuses
-from lighttime.cluster.launch.provisioning import (
-    create_assignment,
-    deploy_run,
-    has_partial_service,
-    renew_epoch,
-)
+from lighttime.cluster.launch.epoch_change import has_partial_service, renew_epoch
+from lighttime.cluster.launch.provisioning import confirm_for_daemons, deploy_run
 from lighttime.cluster.launch.status import STALL_TIMEOUT_S, RunStatus, build_run_status
+from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES, HostState, NodeStatus
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.results import describe_result_damage
@@ -118,14 +116,16 @@ class Monitor:
             or describe_takeover(layout, statuses)
             or "\n".join(failures)
         ):
-            latest = read_manifest(self._run_directory, self._run_id)
+            # The hosts learn of an epoch before its launcher writes it to `run.json`.
+            with hold_file_lock(get_lock_path(directory, "deployment")):
+                latest = read_manifest(self._run_directory, self._run_id)
             if latest.layout.epoch != layout.epoch or latest.closed_nodes:
                 return False  # another launcher has just fenced or collected this epoch
             raise RunError(failure)
         nodes = merge_node_statuses(layout, statuses)
         has_clock = any(s.epoch == layout.epoch and s.elapsed_time is not None for s in statuses)
         manifest = self._record_decisions(manifest, min(node.phase for node in nodes), has_clock)
-        self._direct_hosts(manifest, statuses)
+        self._direct_hosts(directory, manifest, statuses)
         self._reopen_hosts(directory, statuses)
         self._record_progress(directory, statuses, nodes)
         if (
@@ -155,8 +155,7 @@ class Monitor:
         changes: dict[str, object] = {}
         if phase >= PHASE_RUNNING and not manifest.has_started:
             changes["has_started"] = True
-        may_serve = has_clock or (manifest.layout.lacks_replicas and phase >= PHASE_RUNNING)
-        if may_serve and manifest.served_epoch < manifest.layout.epoch:
+        if has_clock and manifest.served_epoch < manifest.layout.epoch:
             changes["served_epoch"] = manifest.layout.epoch
         if not manifest.is_stopping and (phase >= PHASE_FINISHED or self._stop_requested.is_set()):
             changes["is_stopping"] = True
@@ -165,7 +164,9 @@ class Monitor:
             return manifest
         return update_manifest(self._run_directory, None, self._run_id, **changes)
 
-    def _direct_hosts(self, manifest: Manifest, statuses: list[HostStatus]) -> None:
+    def _direct_hosts(
+        self, directory: Path, manifest: Manifest, statuses: list[HostStatus]
+    ) -> None:
         def direct_host(index: int, host: Host) -> None:
             status = statuses[index]
             if status.epoch == manifest.layout.epoch:
@@ -176,8 +177,15 @@ class Monitor:
             elif status.is_active:  # its disk has returned from an earlier epoch
                 host.kill_nodes(manifest.layout.epoch - 1)
 
-        is_recorded = manifest.served_epoch == manifest.layout.epoch
-        self.deployment.synchronize_pace(statuses, is_recorded=is_recorded)
+        def agree_on_start() -> bool:
+            if not manifest.layout.has_voters():
+                return True
+            with contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters:
+                return voters.agree_on_start()
+
+        if any(status.missing_voters for status in statuses):
+            confirm_for_daemons(directory, manifest)
+        self.deployment.synchronize_pace(statuses, agree_on_start)
         self.deployment.notify_hosts(direct_host)
 
     def _reopen_hosts(self, directory: Path, statuses: list[HostStatus]) -> None:
@@ -200,8 +208,6 @@ class Monitor:
 
         def reopen_host(index: int, host: Host) -> None:
             if index in ended:
-                if layout.is_self_mirrored():  # else its daemon deactivates a copied directory
-                    host.install_assignment(create_assignment(latest, index))
                 host.start_nodes(reopen=True)
 
         # A launcher that begins an epoch deactivates the hosts while it holds this lock.

@@ -3,24 +3,27 @@
 import contextlib
 import os
 import secrets
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME, Endpoints
+from lighttime.cluster.consensus.directory_voter import create_directory_identity
 from lighttime.cluster.durable_files import write_record
 from lighttime.cluster.errors import retry_on_full_disk
-from lighttime.cluster.host import Host, HostStatus
-from lighttime.cluster.launch.deployment import Deployment, describe_takeover
+from lighttime.cluster.host import Host
+from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.preflight import PreflightResult, ResourceModel, check_resources
+from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import CONTROL_DIRECTORY_NAME, HostState
 from lighttime.cluster.local.resources import Machine
-from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, RunError, update_manifest
-from lighttime.cluster.placement.epochs import (
-    LaunchRecord,
-    check_host_names,
-    may_have_served,
-    plan_epoch,
+from lighttime.cluster.manifest import (
+    MANIFEST_NAME,
+    Manifest,
+    RunError,
+    update_manifest,
+    write_manifest,
 )
 from lighttime.cluster.placement.groups import choose_groups
 from lighttime.cluster.placement.layout import (
@@ -29,6 +32,7 @@ from lighttime.cluster.placement.layout import (
     Layout,
     Origin,
     choose_mirror_host,
+    strip_launcher_keys,
 )
 from lighttime.cluster.placement.load import LoadForecast
 from lighttime.cluster.placement.mirrors import place_mirrored_nodes
@@ -42,7 +46,6 @@ from lighttime.plan.file_system import sync_tree
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.run_config_files import save_run_config
 from lighttime.store.file_io import create_directory
-from lighttime.transport.cluster_key import read_key
 
 
 def hold_daemons(
@@ -59,15 +62,18 @@ def create_layout(
     hosts_file: HostsFile | None,
     machines: list[Machine],
 ) -> Layout:
-    """Use the first host that the run fits or, if none does or one states a weight, all hosts."""
+    """Use the first host that the run fits or, if none does or one states a weight, all hosts.
+
+    All hosts of a paced run are its voters. `machines` are those of `hosts_file.hosts`.
+    """
     names = [node.name for node in run_config.plan.nodes]
     run_id = secrets.token_hex(8)
     layout = Layout(run_id, names, [0] * len(names), run_config.speed, has_identities=True)
     if hosts_file is None:
         return layout
-    hosts = hosts_file.hosts
-    layout = msgspec.structs.replace(layout, hosts=hosts)
-    weights = _weigh_hosts(hosts, machines)
+    hosts = hosts_file.list_workers()
+    layout = msgspec.structs.replace(layout, hosts=hosts_file.hosts)
+    weights = _weigh_hosts(hosts, machines[: len(hosts)])
     has_weights = any(host.weight for host in hosts)
     is_mirrored = hosts_file.mirror and len(hosts) > 1 and run_config.speed is not None
 
@@ -81,9 +87,10 @@ def create_layout(
     mirror_hosts: list[int] = []
     single_host_placements = ([index] * len(names) for index in range(len(hosts)))
     if node_hosts := next(filter(is_acceptable, single_host_placements), None):
-        if not is_mirrored:
+        if not layout.has_voters():
             return msgspec.structs.replace(layout, hosts=[hosts[node_hosts[0]]])
-        mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
+        if is_mirrored:
+            mirror_hosts = [choose_mirror_host(*item, len(hosts)) for item in enumerate(node_hosts)]
     else:
         forecast = LoadForecast(run_config)
         groups = choose_groups(forecast, weights, is_acceptable)
@@ -158,113 +165,43 @@ def claim_run_directory(resources: contextlib.ExitStack, run_directory: Path) ->
 def write_run_files(run_directory: Path, run_config: RunConfig, manifest: Manifest) -> None:
     save_run_config(run_config, run_directory / "input")
     sync_tree(run_directory / "input")
-    write_record(run_directory / MANIFEST_NAME, manifest)
+    if not manifest.is_rebuilt:
+        layout = identify_epoch(run_directory, manifest.layout)
+        manifest = msgspec.structs.replace(manifest, layout=layout)
+    write_manifest(run_directory, manifest)
 
 
-def renew_epoch(run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None) -> Manifest:
-    """Begin a new epoch if the run has failed, its hosts change, or one of them lost its disk."""
-    layout = manifest.layout
-    hosts = hosts_file.hosts if hosts_file else layout.hosts
-    identities = {host.get_identity() for host in layout.hosts}
-    kept_hosts = [host for host in hosts if host.get_identity() in identities]
-    if len(kept_hosts) == len(identities) and not layout.mirror_hosts:
-        hosts = kept_hosts  # the others would get neither nodes nor mirrors
-    key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
-    requested = msgspec.structs.replace(
-        manifest, layout=msgspec.structs.replace(layout, hosts=hosts), key_file=key_file
-    )
-    with contextlib.closing(Deployment.open(run_directory, requested)) as deployment:
-        statuses = deployment.map_hosts(lambda _, host: host.get_status())
-        if takeover := describe_takeover(layout, statuses):
-            raise InputError(f"{run_directory}: {takeover}")
-        check_host_names(layout, hosts, [status.host_name for status in statuses])
-        if layout.speed is not None and any(status.is_stopping for status in statuses):
-            # The directory may be a backup from before the stop, which a replaced host must learn.
-            update_manifest(run_directory, run_id=layout.run_id, is_stopping=True)
-        if (
-            {host.get_identity() for host in hosts} == identities
-            and _is_same_key(key_file, manifest.key_file)
-            and not manifest.failure
-            and _can_continue_epoch(layout, statuses)
-            and not any(deployment.map_hosts(lambda _, host: _has_damaged_input(host)))
-        ):
-            return update_manifest(run_directory, run_id=layout.run_id, key_file=key_file)
-        layout = _plan_next_epoch(run_directory, manifest, deployment)
-    return update_manifest(
-        run_directory,
-        run_id=layout.run_id,
-        layout=layout,
-        key_file=key_file,
-        failure="",
-        is_deployed=False,
-    )
+def identify_epoch(run_directory: Path, layout: Layout) -> Layout:
+    """Give a new epoch of a run on hosts its random ID, and the directory that begins it."""
+    if not layout.hosts:
+        return layout
+    identity = create_directory_identity(run_directory)
+    return msgspec.structs.replace(layout, epoch_id=secrets.token_hex(8), directory=identity)
 
 
-def _is_same_key(key_file: str, previous_key_file: str) -> bool:
-    if key_file == previous_key_file:
-        return True
-    try:
-        return read_key(Path(key_file)) == read_key(Path(previous_key_file))
-    except InputError:  # the previous key is lost
-        return False
-
-
-def _has_damaged_input(host: Host) -> bool:
+def has_damaged_input(host: Host) -> bool:
     return isinstance(host, RemoteHost) and host.has_damaged_input()
 
 
-def has_partial_service(layout: Layout, statuses: list[HostStatus]) -> bool:
-    """Each host decides by its own record whether its nodes have left a fast-forward."""
-    names = set(map(layout.get_host_name, layout.node_hosts))
-    return len({status.has_served for status in statuses if status.host_name in names}) > 1
-
-
-def _can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
-    if layout.lacks_witnesses() or any(status.failure for status in statuses):
-        return False
-    current = [status for status in statuses if status.epoch == layout.epoch]
-    if len(current) == len(statuses):
-        return not has_partial_service(layout, statuses)
-    # A host of an unpaced run can lose its disk without the others restarting, if they still run.
-    return (
-        layout.speed is None
-        and all(status.epoch in (layout.epoch, -1) for status in statuses)
-        and all(status.is_active for status in current)
-    )
-
-
-def _plan_next_epoch(run_directory: Path, manifest: Manifest, deployment: Deployment) -> Layout:
-    """Return the layout that follows the manifest's, on the hosts of `deployment`."""
-    layout, hosts = manifest.layout, deployment.layout.hosts
-    record = LaunchRecord(manifest.is_deployed, manifest.served_epoch == layout.epoch)
-    if not layout.has_identities:
-        has_served = manifest.has_started or layout.has_stores
-        is_deployed = (run_directory / ENDPOINTS_FILE_NAME).exists()
-        record = LaunchRecord(is_deployed, has_served, has_reached_all_hosts=record.has_served)
-    deployment.check_rollback(
-        layout, range(len(deployment.hosts)), has_clock=False, is_recorded=record.has_served
-    )
-    inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
-    # A refusal at this point leaves the nodes running.
-    next_layout = plan_epoch(layout, hosts, inventories, record)
-    if layout.speed is None or (
-        may_have_served(layout, inventories, record) and next_layout.has_confirmed_frames
-    ):
-        return next_layout
-
-    def deactivate_host(index: int, host: Host) -> None:
-        if inventories[index].name:
-            host.kill_nodes(layout.epoch)
-
-    deployment.map_hosts(deactivate_host)
-    inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
-    return plan_epoch(layout, hosts, inventories, record)
-
-
 def create_assignment(manifest: Manifest, host_index: int) -> Assignment:
-    hosts = [HostEntry(*host.get_identity()) for host in manifest.layout.hosts]
-    layout = msgspec.structs.replace(manifest.layout, hosts=hosts)
-    return Assignment(layout, host_index, manifest.origin)
+    layout = strip_launcher_keys(manifest.layout)
+    return Assignment(layout, host_index, manifest.origin, layout.get_format_version())
+
+
+def install_epoch(run_directory: Path, manifest: Manifest, index: int, host: Host) -> None:
+    """Make `host` the one with `index` in the manifest's epoch, without starting its nodes."""
+    if isinstance(host, RemoteHost) and (host.get_status().epoch < 0 or host.has_damaged_input()):
+        host.upload_input(run_directory / "input")
+    host.install_assignment(create_assignment(manifest, index))
+    if manifest.is_stopping:
+        host.stop_nodes(has_finished=manifest.has_finished)
+
+
+def confirm_for_daemons(run_directory: Path, manifest: Manifest) -> None:
+    """Let the restarted voters count, if a majority confirms the manifest's epoch."""
+    if manifest.layout.has_voters():
+        with contextlib.closing(Voters.open_for_launcher(run_directory, manifest)) as voters:
+            voters.confirm_epoch(voters.survey_voters())
 
 
 def deploy_run(
@@ -275,19 +212,10 @@ def deploy_run(
     `directory` is the result of `open_run(run_directory)`.
     """
     layout = manifest.layout
-
-    def install_assignment(index: int, host: Host) -> None:
-        if isinstance(host, RemoteHost) and (
-            host.get_status().epoch < 0 or _has_damaged_input(host)
-        ):
-            host.upload_input(directory / "input")
-        host.install_assignment(create_assignment(manifest, index))
-        if manifest.is_stopping:
-            host.stop_nodes(has_finished=manifest.has_finished)
-
     try:
         # Every mirror server of an earlier epoch is dead before any node of this epoch starts.
-        deployment.map_hosts(install_assignment)
+        deployment.map_hosts(partial(install_epoch, directory, manifest))
+        confirm_for_daemons(directory, manifest)
         update_manifest(run_directory, layout.epoch, layout.run_id, is_deployed=True)
         retry_on_full_disk(directory, lambda: _write_endpoints(directory, manifest))
         deployment.map_hosts(lambda _, host: host.start_nodes())

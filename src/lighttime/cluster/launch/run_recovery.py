@@ -10,7 +10,7 @@ import msgspec
 from lighttime.cluster.launch.deployment import Deployment
 from lighttime.cluster.launch.provisioning import create_manifest, create_origin
 from lighttime.cluster.manifest import MANIFEST_NAME, Manifest, read_manifest, update_manifest
-from lighttime.cluster.placement.layout import HostEntry, Layout, Origin
+from lighttime.cluster.placement.layout import HostEntry, Layout, Origin, restore_launcher_keys
 from lighttime.cluster.remote.hosts_file import HostsFile
 from lighttime.cluster.remote.messages import LATE_COLLECTOR_ID, StoredRun
 from lighttime.cluster.remote.remote_host import DaemonClient, RemoteHost
@@ -79,21 +79,6 @@ def may_be_collected(layout: Layout, runs: dict[str, StoredRun]) -> bool:
     return any(runs[name].is_exported for name in (names if are_current else runs))
 
 
-def restore_layout(
-    run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
-) -> Manifest:
-    """Restore the fields that a surviving launcher of a release up to 0.3.0 has dropped."""
-    layout = manifest.layout
-    for entry in [] if layout.has_identities else hosts:
-        with contextlib.closing(DaemonClient(entry, key)) as client:
-            stored_layouts = [run.layout for run in client.list_runs() if run.layout.has_identities]
-        for stored in stored_layouts:
-            if (stored.run_id, stored.epoch) == (layout.run_id, layout.epoch):
-                restored = msgspec.structs.replace(stored, hosts=layout.hosts)
-                return update_manifest(run_directory, layout.epoch, layout.run_id, layout=restored)
-    return manifest
-
-
 def record_earlier_collection(
     run_directory: Path, manifest: Manifest, hosts: list[HostEntry], key: bytes
 ) -> None:
@@ -143,23 +128,14 @@ def fetch_run(
     layout = selected.layout
     clients = [client for run, client in holdings if run.layout.run_id == layout.run_id]
     run_config = _download_input(resources, clients, layout.run_id)
-    # OpenSSH arguments are executed, so they come from the hosts file and never from a daemon.
-    entries = {entry.name: entry for entry in hosts_file.hosts}
-    hosts = [
-        msgspec.structs.replace(
-            entries.get(host.name, HostEntry(*host.get_identity())),
-            address=host.address,
-            port=host.port,
-        )
-        for host in layout.hosts
-    ]
-    layout = msgspec.structs.replace(layout, hosts=hosts)
+    layout = restore_launcher_keys(layout, hosts_file.hosts)
     runs = {c.entry.name: run for run, c in holdings if run.layout.run_id == layout.run_id}
     return run_config, msgspec.structs.replace(
         create_manifest(run_config, layout, selected.origin, hosts_file),
         # Only the hosts can now show that the epoch has not served.
         has_started=True,
         is_deployed=True,
+        is_rebuilt=True,
         is_stopping=any(run.is_stopping for run in runs.values()),
         collector_id=LATE_COLLECTOR_ID if may_be_collected(layout, runs) else "",
     )

@@ -96,6 +96,11 @@ def _describe_stall_causes(
             )
         elif partition := _describe_partition(layout, statuses, index):
             stall_causes.append(f"{host}, which is {partition}")
+        elif status.missing_voters:
+            stall_causes.append(
+                f"{host}, which needs `resume` because its epoch is unconfirmed without "
+                f"{'; '.join(status.missing_voters)}"
+            )
         elif status.is_coordinator_paused:
             stall_causes.append(f"the coordinator on {host}, which is paused")
         elif status.is_mirror_server_paused:
@@ -258,7 +263,9 @@ def get_run_status(run_directory: Path) -> RunStatus:
     elif not manifest.closed_nodes:
         with contextlib.closing(Deployment.open(run_directory, manifest)) as deployment:
             statuses = deployment.poll_hosts(inspect_processes=True)
-        if failure := describe_takeover(manifest.layout, statuses):
+        failure = describe_takeover(manifest.layout, statuses)
+        # The hosts learn of an epoch before its launcher writes it to `run.json`.
+        if failure and not is_file_locked(get_lock_path(run_directory, "deployment")):
             if read_manifest(run_directory) != manifest:  # by a launcher of this directory
                 return get_run_status(run_directory)
             manifest = msgspec.structs.replace(manifest, failure=failure)

@@ -99,7 +99,6 @@ class HostState:
         self.frame_directory = directory / "frames"
         self.control_directory = directory / CONTROL_DIRECTORY_NAME
         self.assignment_path = self.control_directory / "assignment.json"
-        self.assignment_ctime_path = self.control_directory / "assignment-ctime.json"
         self.active_path = self.control_directory / "active"  # exists while nodes should run
         self.stop_path = self.control_directory / "stop"  # exists once nodes should close
         self.finished_path = self.control_directory / "finished"  # they close at the plan's end
@@ -153,17 +152,6 @@ class HostState:
 
     def read_assignment(self) -> Assignment | None:
         return read_record(self.assignment_path, Assignment)
-
-    def record_assignment_ctime(self) -> None:
-        write_record(self.assignment_ctime_path, self.assignment_path.stat().st_ctime_ns)
-
-    def may_be_restored(self) -> bool:
-        """Return whether the assignment's file has been copied since a launcher installed it."""
-        try:
-            recorded_ctime = read_record(self.assignment_ctime_path, int)
-        except InputError:
-            return True
-        return recorded_ctime != self.assignment_path.stat().st_ctime_ns
 
     def read_served_epoch(self) -> int:
         try:

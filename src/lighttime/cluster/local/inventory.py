@@ -35,9 +35,7 @@ def read_inventory(state: HostState) -> HostInventory:
     name = layout.get_host_name(assignment.host)
     served_epoch = state.read_served_epoch()
     replicas = sorted(_list_replicas(state, assignment), key=lambda replica: -replica[1].epoch)
-    # Every host with a replica records the epoch before the clock starts. Without mirrors, a
-    # confirmed frame tells a deleted record from a disk that was rolled back.
-    may_be_confirmed = served_epoch > NO_EPOCH or (layout.hosts and not layout.mirror_hosts)
+    may_be_confirmed = served_epoch > NO_EPOCH  # that record precedes the clock
     confirmed_epochs = (
         identity.epoch
         for directory, identity in (replicas if may_be_confirmed else [])

@@ -76,6 +76,7 @@ class LocalHost:
         supervisor_pid = state.supervisor_lock.get_holder()
         status = HostStatus(
             epoch=assignment.layout.epoch,
+            epoch_id=assignment.layout.epoch_id,
             host_name=assignment.layout.get_host_name(assignment.host),
             is_active=state.active_path.exists(),
             nodes=state.read_statuses(assignment.get_nodes()),
@@ -123,8 +124,6 @@ class LocalHost:
     def install_assignment(self, assignment: Assignment) -> None:
         with self.lock:
             retry_on_full_disk(self.state.directory, partial(self._write_assignment, assignment))
-            if assignment.layout.is_self_mirrored() and self.state.may_be_restored():
-                retry_on_full_disk(self.state.directory, self.state.record_assignment_ctime)
 
     def _write_assignment(self, assignment: Assignment) -> None:
         state = self.state

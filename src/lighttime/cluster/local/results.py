@@ -24,7 +24,7 @@ def create_exporter(state: HostState) -> StoreExporter:
         node: state.get_store_directory(assignment.layout.node_names[node])
         for node in assignment.get_nodes()
     }
-    return StoreExporter(stores, state.directory)
+    return StoreExporter(stores, state.directory, is_forced=assignment.layout.is_forced)
 
 
 def _has_held_files(layout: Layout) -> bool:

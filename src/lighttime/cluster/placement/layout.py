@@ -53,7 +53,7 @@ class Layout(msgspec.Struct, frozen=True):
     mirror_hosts: list[int] = []  # empty if logs are not mirrored
     previous_mirror_hosts: list[list[int]] = []
     epoch: int = 0  # raised whenever nodes move; processes of an earlier epoch are fenced
-    epoch_id: str = ""  # random; empty if a release up to 0.4.0 began this epoch
+    epoch_id: str = ""  # random; empty without hosts, or if a release up to 0.4.0 began it
     directory: DirectoryIdentity = DirectoryIdentity()  # whose launcher began this epoch
     has_stores: bool = False  # the clock has started in an earlier epoch
     required_epoch: int = -1  # the last such epoch; a replica of an earlier one is out of date
@@ -61,6 +61,14 @@ class Layout(msgspec.Struct, frozen=True):
     # A node has committed under the clock in an earlier epoch, so none may be recomputed.
     has_confirmed_frames: bool = False
     is_forced: bool = False  # `resume --force` began this or an earlier epoch, so the audit fails
+
+    def has_voters(self) -> bool:
+        """Return whether its epochs need a majority. An unpaced run can be recomputed instead."""
+        return bool(self.hosts) and self.speed is not None
+
+    def get_format_version(self) -> Literal[1, 2]:
+        """Return the version of a file with this layout. Releases without voters refuse 2."""
+        return 2 if self.epoch_id else 1
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
@@ -121,7 +129,7 @@ class Assignment(msgspec.Struct, frozen=True):
     layout: Layout
     host: int
     origin: Origin = Origin()
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1  # see `Layout.get_format_version`
 
     def get_nodes(self) -> list[int]:
         return self.layout.get_nodes(self.host)

@@ -1,7 +1,7 @@
 """`lighttime host`: serves one machine to runs and tuner trials, on one TCP port.
 
-The daemon hands node and mirror connections to their processes, so it is not on the data path. It
-keeps no state in memory: a restarted daemon continues every active run in its directory.
+The daemon hands node and mirror connections to their processes, so it is not on the data path. A
+restarted daemon continues every active run in its directory, once it has confirmed the epoch.
 """
 
 import contextlib
@@ -125,6 +125,8 @@ class HostDaemon:
         if not service.startswith(CLIENT_SERVICE_PREFIX):
             forward_socket(stream, runtime_directory, service)
             return
+        if not host.is_confirmed():
+            raise ConnectionRefusedError("no majority has confirmed the epoch of this host")
         node = int(service.removeprefix(CLIENT_SERVICE_PREFIX))
         with open_connection(get_client_socket_path(runtime_directory, node)) as node_connection:
             client = BlockingConnection(stream, self._key)

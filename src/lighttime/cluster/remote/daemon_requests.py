@@ -34,6 +34,10 @@ from lighttime.transport.framing import ProtocolError
 _REQUEST_DECODER: Final = msgspec.msgpack.Decoder(messages.AnyRequest)
 
 
+def _refuse_release(release: str) -> None:
+    raise RunError(messages.describe_mixed_releases(messages.get_release(), release))
+
+
 class _Session:
     """One launcher's connection."""
 
@@ -56,7 +60,8 @@ class _Session:
         except (OSError, InputError, RunError) as error:
             error_text = str(error) or repr(error)
         is_disk_full = isinstance(future.exception(), DiskFullTimeoutError)
-        reply = messages.Reply(msgspec.Raw(msgspec.msgpack.encode(value)), error_text, is_disk_full)
+        encoded_value = msgspec.Raw(msgspec.msgpack.encode(value))
+        reply = messages.Reply(encoded_value, error_text, is_disk_full, messages.get_release())
         self.connection.send(msgspec.msgpack.encode(reply))
         return not error_text
 
@@ -106,6 +111,8 @@ class RequestServer:
 
     def _serve_request(self, session: _Session, request: messages.AnyRequest) -> None:
         match request:
+            case _ if request.release != messages.get_release():
+                session.send_result(partial(_refuse_release, request.release))
             case messages.RunTrial(arguments):
                 self._serve_trial(session, arguments)
             case messages.UploadInput(run_id):
@@ -128,18 +135,16 @@ class RequestServer:
 
     def _execute_request(self, request: messages.AnyRequest) -> object:
         match request:
-            case messages.DescribeMachine(version):
-                if version != messages.PROTOCOL_VERSION:
-                    raise RunError(
-                        f"the daemon's protocol version is {messages.PROTOCOL_VERSION} and the "
-                        f"launcher's is {version}; install the same lighttime on both"
-                    )
+            case messages.DescribeMachine():
                 machine = describe_machine(self._registry.directory)
                 return msgspec.structs.replace(machine, core_speed=measure_core_speed())
             case messages.ListRuns():
                 return self._registry.list_runs()
             case messages.GetStatus(run_id, inspect_processes):
                 return self._registry.get_status(run_id, inspect_processes=inspect_processes)
+            case messages.AskVoter(run_id, voter_request):
+                host = self._registry.find_run(run_id)
+                return None if host is None else host.ask_voter(voter_request)
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()

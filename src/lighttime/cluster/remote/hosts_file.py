@@ -23,9 +23,13 @@ class _TopLevel(msgspec.Struct):
 
 @dataclass(frozen=True)
 class HostsFile:
-    hosts: list[HostEntry]  # with names, and with numeric addresses
+    hosts: list[HostEntry]  # with names and numeric addresses; those with `voter_only` last
     key_file: Path
     mirror: bool
+
+    def list_workers(self) -> list[HostEntry]:
+        """Return the hosts that may get nodes, mirrors or trials."""
+        return [host for host in self.hosts if not host.voter_only]
 
 
 def resolve_address(address: str) -> str:
@@ -80,9 +84,12 @@ def read_hosts_file(path: Path) -> HostsFile:
     _check_hosts(document, hosts, bool(top_level.key_file))
     if not top_level.hosts:
         document.report_problem(("hosts",), "expected at least one [[hosts]] table")
+    elif hosts and all(host.voter_only for host in hosts.values()):
+        document.report_problem(("hosts",), "expected at least one host without `voter_only`")
     raise_problems(document.problems)
     key_name = top_level.key_file
     key_file = path.parent / os.path.expanduser(key_name) if key_name else ensure_user_key()
     read_key(key_file)
     key_file = key_file.parent.resolve() / key_file.name  # the working directory may be renamed
-    return HostsFile(list(hosts.values()), key_file, top_level.mirror)
+    sorted_hosts = sorted(hosts.values(), key=lambda host: host.voter_only)
+    return HostsFile(sorted_hosts, key_file, top_level.mirror)

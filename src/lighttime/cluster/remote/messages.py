@@ -6,6 +6,7 @@ operation from a silent host.
 
 import os
 from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from pathlib import Path, PurePosixPath
 from typing import Annotated, BinaryIO, Final
 
@@ -13,6 +14,7 @@ import msgspec
 import zstandard
 from xxhash import xxh3_64
 
+from lighttime.cluster.consensus.voter import VoterRequest
 from lighttime.cluster.placement.layout import Assignment, Layout, Origin, RunId
 from lighttime.plan.file_system import replace_file, shorten_name, sync_path
 from lighttime.store.file_io import create_directory
@@ -20,7 +22,7 @@ from lighttime.store.payload_ranges import read_payload_ranges
 from lighttime.transport.blocking import BlockingConnection
 from lighttime.transport.framing import ProtocolError
 
-PROTOCOL_VERSION: Final = 6
+PROTOCOL_VERSION: Final = 7
 # Of a run directory that was rebuilt after an export. Releases up to 0.3.0 recorded no collector.
 LATE_COLLECTOR_ID: Final = "late"
 HEARTBEAT_INTERVAL_S: Final = 0.5
@@ -30,14 +32,30 @@ _COMPRESSION_LEVEL: Final = 1
 _PRIVATE_DIRECTORY_NAMES: Final = ("held",)  # has clients' payloads
 
 
-class Request(msgspec.Struct, frozen=True, tag=True):
-    pass
+@cache
+def get_release() -> str:
+    """Return what a daemon and its peer must have in common."""
+    from importlib.metadata import version
+
+    return f"lighttime {version('lighttime')} with daemon protocol {PROTOCOL_VERSION}"
+
+
+def describe_mixed_releases(daemon_release: str, peer_release: str) -> str:
+    daemon, peer = (name or "lighttime 0.4.0 or earlier" for name in (daemon_release, peer_release))
+    return (
+        f"the daemon is {daemon}, and its peer is {peer}; install the same lighttime on all "
+        "machines, and restart each daemon after ending it with SIGTERM"
+    )
+
+
+class Request(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    release: str = ""  # the sender's `get_release()`
 
 
 class DescribeMachine(Request, frozen=True):
     """The reply is a `resources.Machine`."""
 
-    protocol_version: int
+    protocol_version: int = PROTOCOL_VERSION  # releases up to 0.4.0 require it to reply
 
 
 class RunTrial(Request, frozen=True):
@@ -66,6 +84,12 @@ class GetStatus(RunRequest, frozen=True):
     """The reply is a `host.HostStatus`."""
 
     inspect_processes: bool
+
+
+class AskVoter(RunRequest, frozen=True):
+    """The reply is a `voter.Vote`, or None if the host has no assignment."""
+
+    request: VoterRequest
 
 
 class ListReplicas(RunRequest, frozen=True):
@@ -148,6 +172,7 @@ AnyRequest = (
     | RunTrial
     | ListRuns
     | GetStatus
+    | AskVoter
     | GetInventory
     | ListReplicas
     | CollectStacks
@@ -171,6 +196,7 @@ class Reply(msgspec.Struct, frozen=True):
     value: msgspec.Raw
     error: str = ""
     is_disk_full: bool = False  # `error` is that of a `DiskFullTimeoutError`
+    release: str = ""  # the daemon's `get_release()`
 
 
 class _FileTrailer(msgspec.Struct, frozen=True, array_like=True):

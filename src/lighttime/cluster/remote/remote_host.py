@@ -9,6 +9,7 @@ from typing import Final
 
 import msgspec
 
+from lighttime.cluster.consensus.voter import Vote, VoterRequest
 from lighttime.cluster.errors import DiskFullTimeoutError
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
@@ -38,7 +39,7 @@ class DaemonClient:
         self._is_aborted = False
 
     def describe_machine(self) -> Machine:
-        reply = self.send_request(messages.DescribeMachine(messages.PROTOCOL_VERSION))
+        reply = self.send_request(messages.DescribeMachine())
         return msgspec.msgpack.decode(reply, type=Machine)
 
     def list_runs(self) -> list[messages.StoredRun]:
@@ -56,6 +57,7 @@ class DaemonClient:
         timeout: float = REQUEST_TIMEOUT_S,
     ) -> msgspec.Raw:
         """Send `request` and the files in `upload_directory`; return the reply's value."""
+        request = msgspec.structs.replace(request, release=messages.get_release())
         with self._use_connection() as connection:
             connection.set_timeout(timeout)
             connection.send(msgspec.msgpack.encode(request))
@@ -64,6 +66,10 @@ class DaemonClient:
             while not (message := connection.receive()):
                 pass
             reply = msgspec.msgpack.decode(message, type=messages.Reply)
+        if reply.release != request.release:
+            self.close()
+            problem = messages.describe_mixed_releases(reply.release, request.release)
+            raise RunError(f"host {self.entry.name}: {problem}")
         if reply.error:
             error_type = DiskFullTimeoutError if reply.is_disk_full else RunError
             raise error_type(f"host {self.entry.name}: {reply.error}")
@@ -136,6 +142,13 @@ class RemoteHost(DaemonClient):
         status = msgspec.msgpack.decode(reply, type=HostStatus)
         status.sample_time = sample_time
         return status
+
+    def ask_voter(self, request: VoterRequest) -> Vote | None:
+        reply = self.send_request(
+            messages.AskVoter(self._run_id, request), timeout=STATUS_TIMEOUT_S
+        )
+        vote: Vote | None = msgspec.msgpack.decode(reply, type=Vote | None)
+        return vote
 
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))

@@ -9,21 +9,23 @@ import time
 from pathlib import Path
 from typing import Final
 
-import msgspec
-
-from lighttime.cluster.errors import RolledBackHostError
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Learn
 from lighttime.cluster.host import HostStatus
 from lighttime.cluster.launch.deployment import Deployment, describe_takeover
+from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.layout import RUN_ID_PATTERN
+from lighttime.cluster.placement.layout import RUN_ID_PATTERN, Assignment
 from lighttime.cluster.remote.messages import StoredRun
 from lighttime.cluster.remote.remote_host import probe_daemons
+from lighttime.cluster.remote.voting_host import VotingHost
+from lighttime.migrations.unagreed_epochs import is_unagreed
 from lighttime.plan.errors import InputError
 from lighttime.store.file_io import create_directory
 
 _SUPERVISOR_CHECK_INTERVAL_S: Final = 0.2
+_CONFIRMATION_INTERVAL_S: Final = 0.5
 _PEER_CHECK_INTERVAL_S: Final = 5.0
 _logger: Final = logging.getLogger(__name__)
 
@@ -46,9 +48,9 @@ class RunRegistry:
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._watched_run_ids: set[str] = set()
-        self._hosts: dict[str, LocalHost] = {}
+        self._hosts: dict[str, VotingHost] = {}
 
-    def find_run(self, run_id: str) -> LocalHost | None:
+    def find_run(self, run_id: str) -> VotingHost | None:
         """An operator may restore, replace or delete a run's directory while the daemon runs."""
         path = self._runs_directory / run_id
         with self._lock:
@@ -57,18 +59,18 @@ class RunRegistry:
                 return host
             runtime_directory = HostState(path, run_id).runtime_directory
             if host is None or host.state.runtime_directory != runtime_directory:
-                host = self._hosts[run_id] = LocalHost(path, run_id, self._key)
+                host = self._hosts[run_id] = VotingHost(path, run_id, self._key)
         if previous is not None and previous is not host:
             previous.kill_processes()
         return host
 
-    def create_run(self, run_id: str) -> LocalHost:
+    def create_run(self, run_id: str) -> VotingHost:
         create_directory(self._runs_directory / run_id, 0o700)
         host = self.find_run(run_id)
         assert host is not None
         return host
 
-    def _find_runs(self) -> list[LocalHost]:
+    def _find_runs(self) -> list[VotingHost]:
         """Directories whose names are not run IDs, such as backups, are ignored."""
         hosts = (self.find_run(path.name) for path in self._runs_directory.iterdir())
         return [host for host in hosts if host is not None]
@@ -85,6 +87,7 @@ class RunRegistry:
         status = host.get_status(inspect_processes=inspect_processes)
         status.peer_errors = peer_errors
         status.daemon_id = self._daemon_id
+        status.known_epoch = host.get_known_epoch()
         return status
 
     def list_runs(self) -> list[StoredRun]:
@@ -131,14 +134,13 @@ class RunRegistry:
 
     def _maintain_run(self, run_id: str) -> None:
         peer_check_time = 0.0
-        confirmed_host = None  # `find_run` returns another object for a restored directory
         while self._is_active(run_id):
             try:
                 host = self.find_run(run_id)
                 assert host is not None
-                if host is not confirmed_host:
-                    self._confirm_assignment(host)
-                    confirmed_host = host
+                if not (host.is_confirmed() or self._confirm_assignment(host)):
+                    self._closed.wait(_CONFIRMATION_INTERVAL_S)
+                    continue
                 with host.lock:
                     if not self._closed.is_set():
                         host.restart_supervisor()
@@ -161,40 +163,64 @@ class RunRegistry:
                 return False
         return True
 
-    def _confirm_assignment(self, host: LocalHost) -> None:
-        """Deactivate a run whose directory is outdated, or a copy of another daemon's.
+    def _open_voters(self, host: VotingHost, assignment: Assignment) -> contextlib.closing[Voters]:
+        return contextlib.closing(Voters.open_for_daemon(assignment, self._key, host.ask_voter))
 
-        Hosts that do not answer are skipped, so the rules of the stores remain necessary.
-        """
-        assignment = host.state.read_assignment()
-        if assignment is None or host.state.supervisor_lock.get_holder() is not None:
-            return
+    def _leave_epoch(self, host: VotingHost, assignment: Assignment) -> None:
+        """Deactivate the run, and keep the later record as evidence against a stale `resume`."""
         layout = assignment.layout
-        with host.lock:  # a launcher may be installing the assignment
-            # Hosts that joined after the backup of a sole host are unknown to it.
-            if layout.is_self_mirrored() and host.state.may_be_restored():
-                _logger.warning(
-                    "run %s: no other host can confirm that epoch %d is current; waiting for "
-                    "`resume`",
-                    *(layout.run_id, layout.epoch),
-                )
-                host.kill_nodes(layout.epoch)
-                return
-        known = msgspec.structs.replace(layout, hosts=[*layout.hosts, *layout.former_hosts])
-        with contextlib.closing(Deployment.connect(known, self._key)) as deployment:
+        host.kill_nodes(layout.epoch)
+        if layout.has_voters():
+            with self._open_voters(host, assignment) as voters:
+                host.ask_voter(Learn(voters.survey_voters().record))
+        _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
+
+    def _confirm_assignment(self, host: VotingHost) -> bool:
+        """Return whether the host's epoch is current. Deactivate the run if it is outdated."""
+        assignment = host.state.read_assignment()
+        if assignment is None:
+            return False
+        layout = assignment.layout
+        with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
             statuses = deployment.poll_hosts()
         own_status = statuses[assignment.host]
         if describe_takeover(layout, statuses):
-            _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
-            host.kill_nodes(layout.epoch)
+            self._leave_epoch(host, assignment)
         elif own_status.epoch == layout.epoch and own_status.daemon_id != self._daemon_id:
             _logger.warning(
                 "run %s: another daemon is host %s; this copy waits for `resume --hosts`",
                 *(layout.run_id, own_status.host_name),
             )
             host.kill_nodes(layout.epoch)
+        elif is_unagreed(layout):
+            _logger.warning("run %s: it has no epoch record; waiting for `resume`", layout.run_id)
+            host.kill_nodes(layout.epoch)
+        elif layout.has_voters():
+            self._confirm_with_majority(host, assignment)
+        else:
+            host.record_confirmation(EpochRecord(layout))
+        return host.is_confirmed()
 
-    def _consult_peers(self, host: LocalHost) -> bool:
+    def _confirm_with_majority(self, host: VotingHost, assignment: Assignment) -> None:
+        layout = assignment.layout
+        with self._open_voters(host, assignment) as voters:
+            survey = voters.survey_voters()
+            if not survey.record.has_epoch_of(layout):
+                self._leave_epoch(host, assignment)
+            elif voters.confirm_epoch(survey):
+                host.record_confirmation(survey.record)
+            else:
+                missing_voters = voters.list_missing_voters(survey)
+                if survey.has_majority():
+                    missing_voters = ["the launcher that has proposed the next epoch"]
+                if missing_voters != host.missing_voters:
+                    _logger.warning(
+                        "run %s: waiting for `resume`, because epoch %d is unconfirmed without %s",
+                        *(layout.run_id, layout.epoch, "; ".join(missing_voters)),
+                    )
+                host.missing_voters = missing_voters
+
+    def _consult_peers(self, host: VotingHost) -> bool:
         """Learn from the other hosts what a launcher, which may be dead, would say.
 
         Return False while this host's nodes still lack a paced run's wall clock.
@@ -203,15 +229,17 @@ class RunRegistry:
         if assignment is None:
             return True
         layout = assignment.layout
+
+        def agree_on_start() -> bool:
+            if assignment.host != layout.node_hosts[0]:  # proposers would obstruct each other
+                return False
+            with self._open_voters(host, assignment) as voters:
+                return voters.agree_on_start()
+
         with contextlib.closing(Deployment.connect(layout, self._key)) as deployment:
             statuses = deployment.poll_hosts()
             if describe_takeover(layout, statuses):
-                _logger.info("run %s: epoch %d is superseded", layout.run_id, layout.epoch)
-                host.kill_nodes(layout.epoch)
+                self._leave_epoch(host, assignment)
                 return True
-            try:
-                deployment.synchronize_pace(statuses)
-            except RolledBackHostError as error:
-                host.state.record_failure(str(error))
-                return True
+            deployment.synchronize_pace(statuses, agree_on_start)
         return layout.speed is None or statuses[assignment.host].elapsed_time is not None

@@ -72,13 +72,12 @@ class TrialHost:
 def open_trial_hosts(hosts_path: Path) -> Iterator[list[TrialHost]]:
     """Reach or start the daemons in `hosts_path`; those started here exit after the block."""
     hosts_file = read_hosts_file(hosts_path)
-    key = read_key(hosts_file.key_file)
+    hosts, key = hosts_file.list_workers(), read_key(hosts_file.key_file)
     with contextlib.ExitStack() as resources:
         clients = [
-            resources.enter_context(contextlib.closing(DaemonClient(entry, key)))
-            for entry in hosts_file.hosts
+            resources.enter_context(contextlib.closing(DaemonClient(entry, key))) for entry in hosts
         ]
         yield [
             resources.enter_context(contextlib.closing(TrialHost(entry, machine, key)))
-            for entry, machine in zip(hosts_file.hosts, reach_daemons(clients, key), strict=True)
+            for entry, machine in zip(hosts, reach_daemons(clients, key), strict=True)
         ]

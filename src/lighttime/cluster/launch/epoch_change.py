@@ -1,0 +1,258 @@
+"""Decides whether a resumed run continues its epoch, and agrees on the next one otherwise."""
+
+import contextlib
+import random
+import time
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
+from lighttime.cluster.consensus.directory_voter import has_begun_epoch
+from lighttime.cluster.consensus.proposer import Survey, announce_record
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.errors import RunError
+from lighttime.cluster.host import Host, HostStatus
+from lighttime.cluster.launch.deployment import (
+    Deployment,
+    describe_outdated_directory,
+    describe_takeover,
+)
+from lighttime.cluster.launch.provisioning import has_damaged_input, identify_epoch, install_epoch
+from lighttime.cluster.launch.voters import Voters
+from lighttime.cluster.manifest import Manifest, update_manifest
+from lighttime.cluster.placement.epochs import (
+    HostInventory,
+    check_host_names,
+    find_required_epoch,
+    lacks_current_replica,
+    plan_epoch,
+)
+from lighttime.cluster.placement.layout import (
+    HostEntry,
+    Layout,
+    restore_launcher_keys,
+    strip_launcher_keys,
+)
+from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.migrations.unagreed_epochs import derive_required_epoch, is_unagreed
+from lighttime.plan.errors import InputError
+from lighttime.transport.cluster_key import read_key
+
+_MAX_ATTEMPT_COUNT: Final = 10
+_MAX_BACKOFF_S: Final = 0.5
+
+
+def renew_epoch(
+    run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None, *, force: bool = False
+) -> Manifest:
+    """Begin a new epoch if the run has failed, its hosts change, or one of them lost its disk.
+
+    Raise InputError if a paced run has no majority, unless `force` is set.
+    """
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        with contextlib.closing(_Attempt(run_directory, manifest, hosts_file, force)) as attempt:
+            if renewed := attempt.renew_manifest():
+                return renewed
+            manifest = attempt.manifest
+        time.sleep(random.uniform(0, _MAX_BACKOFF_S))
+    raise RunError(
+        f"the voters did not agree on an epoch in {_MAX_ATTEMPT_COUNT} attempts; end any other "
+        "`resume` of this run, check the hosts' disks, and repeat this one"
+    )
+
+
+def describe_missing_majority(run_directory: Path, manifest: Manifest) -> str:
+    """Say why `resume` would refuse the run for lack of voters, or return ""."""
+    if not manifest.layout.has_voters():
+        return ""
+    voters = Voters.open_for_launcher(run_directory, manifest, manifest.layout.hosts)
+    with contextlib.closing(voters):
+        survey = voters.survey_voters()
+        return "" if survey.has_majority() else voters.describe_missing_majority(survey)
+
+
+def has_partial_service(layout: Layout, statuses: list[HostStatus]) -> bool:
+    """Each host decides by its own record whether its nodes have left a fast-forward."""
+    names = set(map(layout.get_host_name, layout.node_hosts))
+    return len({status.has_served for status in statuses if status.host_name in names}) > 1
+
+
+def can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
+    if is_unagreed(layout) or any(status.failure for status in statuses):
+        return False
+    current = [status for status in statuses if status.epoch == layout.epoch]
+    if len(current) == len(statuses):
+        return not has_partial_service(layout, statuses)
+    # A host of an unpaced run can lose its disk without the others restarting, if they still run.
+    return (
+        layout.speed is None
+        and all(status.epoch in (layout.epoch, -1) for status in statuses)
+        and all(status.is_active for status in current)
+    )
+
+
+def _select_hosts(layout: Layout, hosts_file: HostsFile | None) -> list[HostEntry]:
+    if hosts_file is None:
+        return layout.hosts
+    if layout.has_voters():
+        return hosts_file.hosts
+    identities = {host.get_identity() for host in layout.hosts}
+    kept_hosts = [host for host in hosts_file.hosts if host.get_identity() in identities]
+    # If all are kept, the others would get no nodes.
+    return kept_hosts if len(kept_hosts) == len(identities) else hosts_file.list_workers()
+
+
+def _is_same_key(key_file: str, previous_key_file: str) -> bool:
+    if key_file == previous_key_file:
+        return True
+    try:
+        return read_key(Path(key_file)) == read_key(Path(previous_key_file))
+    except InputError:  # the previous key is lost
+        return False
+
+
+class _Attempt:
+    """One reading of the voters and hosts, and at most one proposal."""
+
+    def __init__(
+        self, run_directory: Path, manifest: Manifest, hosts_file: HostsFile | None, force: bool
+    ) -> None:
+        self.manifest = manifest
+        self._run_directory = run_directory
+        self._force = force
+        self._hosts = _select_hosts(manifest.layout, hosts_file)
+        self._key_file = str(hosts_file.key_file) if hosts_file else manifest.key_file
+        manifest = replace(manifest, key_file=self._key_file)
+        requested = replace(manifest, layout=replace(manifest.layout, hosts=self._hosts))
+        self._deployment = Deployment.open(run_directory, requested)
+        self._voters = None
+        if manifest.layout.has_voters():
+            self._voters = Voters.open_for_launcher(run_directory, manifest, self._hosts)
+
+    def close(self) -> None:
+        self._deployment.close()
+        if self._voters:
+            self._voters.close()
+
+    def renew_manifest(self) -> Manifest | None:
+        """Return None if the record has changed, so that another attempt must read it."""
+        layout = self.manifest.layout
+        statuses = self._deployment.map_hosts(lambda _, host: host.get_status())
+        survey = self._voters.survey_voters() if self._voters else None
+        if survey and not survey.record.has_epoch_of(layout):
+            self._adopt_epoch(survey.record)
+            return None
+        if takeover := describe_takeover(layout, statuses):
+            raise InputError(f"{self._run_directory}: {takeover}")
+        check_host_names(layout, self._hosts, [status.host_name for status in statuses])
+        if self._voters and survey:
+            if self._complete_installation(survey, statuses):
+                return None
+            self._require_majority(self._voters, survey)
+            if survey.has_pending_epoch() and survey.has_majority() and survey.state.accepted:
+                self._voters.propose_record(survey, survey.state.accepted.record)
+                return None
+        if layout.speed is not None and any(status.is_stopping for status in statuses):
+            # The directory may be a backup from before the stop, which a replaced host must learn.
+            self._update_manifest(is_stopping=True)
+        if self._is_epoch_intact(statuses) and (survey is None or survey.has_majority()):
+            return self._update_manifest(layout=layout)
+        has_failed = bool(self.manifest.failure) or any(status.failure for status in statuses)
+        next_layout = self._plan_next_epoch(survey, has_failed)
+        if self._voters and survey:
+            record = EpochRecord(strip_launcher_keys(next_layout))
+            if not survey.has_majority():
+                self._voters.run_procedure(announce_record(survey.votes, record))
+            elif self._voters.propose_record(survey, record) != record:
+                return None
+        return self._update_manifest(layout=next_layout, failure="", is_deployed=False)
+
+    def _update_manifest(self, **changes: object) -> Manifest:
+        changes["key_file"] = self._key_file
+        return update_manifest(self._run_directory, None, self.manifest.layout.run_id, **changes)
+
+    def _adopt_epoch(self, record: EpochRecord) -> None:
+        """Continue from `record`, unless another directory has superseded this one with it.
+
+        Only an attempt that succeeds writes `run.json`, so that a refusal changes nothing.
+        """
+        manifest, layout = self.manifest, record.layout
+        is_own = has_begun_epoch(self._run_directory, manifest, layout)
+        is_unused = manifest.is_rebuilt and not (self._run_directory / ENDPOINTS_FILE_NAME).exists()
+        if not (is_own or is_unused):
+            raise InputError(f"{self._run_directory}: {describe_outdated_directory(layout)}")
+        layout = restore_launcher_keys(layout, [*manifest.layout.hosts, *self._hosts])
+        self.manifest = replace(manifest, layout=layout, is_deployed=not is_own)
+
+    def _complete_installation(self, survey: Survey, statuses: list[HostStatus]) -> bool:
+        """Return True after making voters of the hosts that a dead launcher's epoch had added."""
+        manifest = self.manifest
+        is_own = has_begun_epoch(self._run_directory, manifest, manifest.layout)
+        if survey.has_majority() or manifest.is_deployed or not is_own:
+            return False
+        names = [host.name for host in manifest.layout.hosts]
+
+        def add_voter(index: int, host: Host) -> bool:
+            name = self._hosts[index].name
+            if is_added := name in names and statuses[index].host_name != name:
+                install_epoch(self._run_directory, manifest, names.index(name), host)
+            return is_added
+
+        return any(self._deployment.map_hosts(add_voter))
+
+    def _require_majority(self, voters: Voters, survey: Survey) -> None:
+        if not (survey.has_majority() or self._force):
+            raise InputError(
+                f"{self._run_directory}: {voters.describe_missing_majority(survey)}. Resume with "
+                "those voters, or save the hosts' bundles with `lighttime extract`. `resume "
+                "--force` continues, but may lose or repeat bundles, and its audit cannot pass"
+            )
+
+    def _is_epoch_intact(self, statuses: list[HostStatus]) -> bool:
+        manifest = self.manifest
+        identities = {host.get_identity() for host in manifest.layout.hosts}
+        return (
+            {host.get_identity() for host in self._hosts} == identities
+            and _is_same_key(self._key_file, manifest.key_file)
+            and not manifest.failure
+            and can_continue_epoch(manifest.layout, statuses)
+            and not any(self._deployment.map_hosts(lambda _, host: has_damaged_input(host)))
+        )
+
+    def _find_required_epoch(self, survey: Survey | None, inventories: list[HostInventory]) -> int:
+        manifest, layout = self.manifest, self.manifest.layout
+        if layout.speed is not None and (is_unagreed(layout) or not layout.has_identities):
+            return derive_required_epoch(self._run_directory, manifest, inventories)
+        if survey:
+            return find_required_epoch(layout, survey.record.has_started, inventories)
+        # Without voters, only the directory's own files can show that the clock has not started.
+        is_lost = manifest.is_deployed and inventories[0].epoch != layout.epoch
+        has_started = is_lost or manifest.served_epoch == layout.epoch
+        return find_required_epoch(layout, has_started, inventories)
+
+    def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
+        layout, deployment = self.manifest.layout, self._deployment
+        needs_force = has_failed or (survey is not None and not survey.has_majority())
+
+        def plan_layout(inventories: list[HostInventory]) -> Layout:
+            epoch = self._find_required_epoch(survey, inventories)
+            is_forced = (self._force and layout.speed is not None) and (
+                needs_force or lacks_current_replica(layout, inventories, epoch)
+            )
+            return plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
+
+        def deactivate_host(index: int, host: Host) -> None:
+            if inventories[index].name:
+                host.kill_nodes(layout.epoch)
+
+        inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
+        next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
+        is_final = next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames
+        if layout.speed is not None and not is_final:
+            deployment.map_hosts(deactivate_host)
+            next_layout = plan_layout(deployment.map_hosts(lambda _, host: host.get_inventory()))
+        if survey and survey.has_forced_record():
+            next_layout = replace(next_layout, is_forced=True)
+        return identify_epoch(self._run_directory, next_layout)

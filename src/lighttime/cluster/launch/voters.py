@@ -1,0 +1,151 @@
+"""Runs the procedures of `consensus.proposer` against a run's daemons and directories."""
+
+import secrets
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Final, Self, TypeVar
+
+from lighttime.cluster.consensus import proposer
+from lighttime.cluster.consensus.directory_voter import (
+    ask_directory,
+    find_original_directory,
+    get_implied_record,
+    has_begun_epoch,
+)
+from lighttime.cluster.consensus.proposer import Answers, Procedure, Requests, Role, Survey
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest
+from lighttime.cluster.errors import DiskFullTimeoutError, RunError
+from lighttime.cluster.manifest import Manifest
+from lighttime.cluster.placement.layout import Assignment, HostEntry
+from lighttime.cluster.remote.remote_host import RemoteHost
+from lighttime.plan.errors import InputError
+from lighttime.transport.cluster_key import read_key
+
+ResultT = TypeVar("ResultT")
+Voter = Callable[[VoterRequest], Vote | None]
+
+# The targets that are not hosts. A host's name is never empty.
+_OWN_DIRECTORY: Final = ""
+_ORIGINAL_DIRECTORY: Final = "\0"
+
+
+def _read_directory(run_directory: Path, run_id: str, request: VoterRequest) -> Vote:
+    if not isinstance(request, Read):
+        raise RunError("a daemon does not write into a run directory")
+    return ask_directory(run_directory, run_id, request)
+
+
+class Voters:
+    """Connections to the voters of the `known` record, and to the hosts of a next epoch."""
+
+    def __init__(self, known: EpochRecord, role: Role, hosts: list[HostEntry], key: bytes) -> None:
+        self.known = known
+        self._role = role
+        self._hosts = [RemoteHost(entry, key, known.layout.run_id) for entry in hosts]
+        self._voters: dict[str, Voter] = {host.entry.name: host.ask_voter for host in self._hosts}
+        self._errors: dict[str, str] = {}
+
+    @classmethod
+    def open_for_launcher(
+        cls, run_directory: Path, manifest: Manifest, resume_hosts: list[HostEntry] | None = None
+    ) -> Self:
+        """Only an operator's command, which gives `resume_hosts`, can vouch for restarted voters.
+
+        The voters that `resume_hosts` omits are asked at their recorded addresses.
+        """
+        layout = manifest.layout
+        hosts = {host.name: host for host in (*layout.hosts, *(resume_hosts or []))}
+        # A rebuild takes the run over from a directory that may still exist, and may vote.
+        original = find_original_directory(layout) if manifest.is_rebuilt else None
+        is_owner = has_begun_epoch(run_directory, manifest, layout)
+        role = Role.OWNER if resume_hosts and (is_owner or original) else Role.LAUNCHER
+        key = read_key(Path(manifest.key_file))
+        voters = cls(get_implied_record(manifest), role, list(hosts.values()), key)
+        voters._voters[_OWN_DIRECTORY] = partial(ask_directory, run_directory, layout.run_id)
+        if original and not is_owner:
+            voters._voters[_ORIGINAL_DIRECTORY] = partial(ask_directory, original, layout.run_id)
+        return voters
+
+    @classmethod
+    def open_for_daemon(cls, assignment: Assignment, key: bytes, own_voter: Voter) -> Self:
+        layout = assignment.layout
+        voters = cls(EpochRecord(layout), Role.DAEMON, layout.hosts, key)
+        voters._voters[layout.get_host_name(assignment.host)] = own_voter
+        is_voter = layout.directory.get_voter_name() in voters.known.list_voters()
+        if is_voter and (original := find_original_directory(layout)):
+            voters._voters[_ORIGINAL_DIRECTORY] = partial(_read_directory, original, layout.run_id)
+        return voters
+
+    def run_procedure(self, procedure: Procedure[ResultT]) -> ResultT:
+        try:
+            requests = next(procedure)
+            while True:
+                requests = procedure.send(self._send_requests(requests))
+        except StopIteration as end:
+            result: ResultT = end.value
+            return result
+
+    def _send_requests(self, requests: Requests) -> Answers:
+        with ThreadPoolExecutor(max(1, len(requests))) as executor:
+            futures = {t: executor.submit(self._voters[t], r) for t, r in requests.items()}
+        answers: Answers = {}
+        for target, future in futures.items():
+            try:
+                answers[target] = future.result()
+            except DiskFullTimeoutError:
+                raise
+            except (OSError, RunError, InputError) as error:
+                self._errors[target] = str(error) or repr(error)
+                if self._role is Role.OWNER and target in (_OWN_DIRECTORY, _ORIGINAL_DIRECTORY):
+                    raise  # nothing vouches without that directory's record
+        return answers
+
+    def survey_voters(self) -> Survey:
+        return self.run_procedure(proposer.survey_voters(self._voters, self.known, self._role))
+
+    def confirm_epoch(self, survey: Survey) -> bool:
+        return self.run_procedure(proposer.confirm_epoch(survey, self.known))
+
+    def agree_on_start(self) -> bool:
+        procedure = proposer.agree_on_start(self.survey_voters(), self.known, secrets.randbits(63))
+        return self.run_procedure(procedure)
+
+    def propose_record(self, survey: Survey, record: EpochRecord) -> EpochRecord | None:
+        return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
+
+    def list_missing_voters(self, survey: Survey) -> list[str]:
+        """Describe each voter that does not count, with the reason."""
+        layout = survey.record.layout
+        names = {vote.name for vote in survey.votes.values()}
+        descriptions = []
+        for name in survey.record.list_voters():
+            if name in survey.counted_names:
+                continue
+            if name == layout.directory.get_voter_name():
+                identity = layout.directory
+                location = f" {identity.path} on {identity.machine}" if identity.path else ""
+                descriptions.append(f"the original run directory{location}")
+            elif name in names:
+                descriptions.append(f"host {name} (it has restarted, so its disk may be old)")
+            elif name in self._errors:
+                descriptions.append(f"host {name} (no answer: {self._errors[name]})")
+            elif name in self._voters:
+                descriptions.append(f"host {name} (its disk lacks the run)")
+            else:
+                descriptions.append(f"host {name} (the hosts file omits it)")
+        return descriptions
+
+    def describe_missing_majority(self, survey: Survey) -> str:
+        voter_count = len(survey.record.list_voters())
+        return (
+            f"epoch {survey.record.layout.epoch} has no majority, so another epoch may have served "
+            f"clients: it needs {voter_count // 2 + 1} of {voter_count} voters, and lacks "
+            f"{'; '.join(self.list_missing_voters(survey))}"
+        )
+
+    def close(self) -> None:
+        for host in self._hosts:
+            host.close()

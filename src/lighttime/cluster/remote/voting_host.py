@@ -1,0 +1,77 @@
+"""A host daemon's part of one run: its processes, and its vote on the run's epochs."""
+
+import secrets
+import threading
+from pathlib import Path
+
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest, VoterState, merge_states
+from lighttime.cluster.consensus.voter_file import apply_durably, read_voter_state
+from lighttime.cluster.durable_files import write_record
+from lighttime.cluster.host import HostStatus
+from lighttime.cluster.local.local_host import LocalHost
+from lighttime.cluster.local.process_lock import hold_file_lock
+
+
+class VotingHost(LocalHost):
+    """Starts no process in an epoch that it has not confirmed since it was constructed."""
+
+    def __init__(self, directory: Path, run_id: str, key: bytes) -> None:
+        super().__init__(directory, run_id, key)
+        self.missing_voters: list[str] = []  # of the last attempt to confirm the epoch
+        self._voter_lock = threading.Lock()
+        self._incarnation = secrets.token_hex(8)
+        # A live supervisor shows that only the daemon has restarted, on the same disk.
+        self._is_trusted = self.state.supervisor_lock.get_holder() is not None
+        self._voter_state: VoterState | None = None  # outlasts a restore of the files in place
+        self._confirmed_record: EpochRecord | None = None
+
+    def ask_voter(self, request: VoterRequest) -> Vote | None:
+        with self._voter_lock:
+            assignment = self.state.read_assignment()
+            if assignment is None:
+                return None
+            directory, layout = self.state.control_directory, assignment.layout
+            state = read_voter_state(directory, VoterState(EpochRecord(layout)))
+            state = merge_states([state, self._voter_state or state])
+            name = layout.get_host_name(assignment.host)
+            vote = Vote(name, state, self._is_trusted, self._incarnation)
+            vote = apply_durably(directory, vote, request)
+            self._voter_state, self._is_trusted = vote.state, vote.is_trusted
+            return vote
+
+    def get_known_epoch(self) -> int:
+        """Return the latest epoch that this voter knows to be chosen, or -1."""
+        if self._voter_state is None:
+            self.ask_voter(Read())
+        return self._voter_state.record.layout.epoch if self._voter_state else -1
+
+    def get_status(self, *, inspect_processes: bool = False) -> HostStatus:
+        status = super().get_status(inspect_processes=inspect_processes)
+        status.missing_voters = self.missing_voters if status.is_active else []
+        return status
+
+    def record_confirmation(self, record: EpochRecord) -> None:
+        """Let the nodes of the epoch of `record` start, which is the current one."""
+        state, epoch = self.state, record.layout.epoch
+        with self.lock:
+            if record.has_started and state.read_served_epoch() < epoch:  # the disk is old
+                with hold_file_lock(state.startup_lock_path):
+                    write_record(state.served_path, epoch)
+            self._confirmed_record, self.missing_voters = record, []
+
+    def is_confirmed(self) -> bool:
+        record, assignment = self._confirmed_record, self.state.read_assignment()
+        return bool(record and assignment and record.has_epoch_of(assignment.layout))
+
+    def start_nodes(self, *, reopen: bool = False) -> None:
+        with self.lock:
+            assignment = self.state.read_assignment()
+            if assignment and not assignment.layout.has_voters():
+                self.record_confirmation(EpochRecord(assignment.layout))
+            super().start_nodes(reopen=reopen)
+
+    def restart_supervisor(self) -> None:
+        with self.lock:
+            if self.is_confirmed():
+                super().restart_supervisor()
