@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import ANY
 
 import msgspec
 import pytest
@@ -98,7 +99,7 @@ def test_late_greeting_does_not_end_a_later_connection(live_run, endpoint):
         with connect_to_node(live_run.directory, EARTH) as late, pytest.raises(ConnectionError):
             exchange_messages(late, create_hello(live_run, 1, endpoint.encode()))
         request = Receive("bundles", get_service(endpoint), 0, 1, 0)
-        assert exchange_messages(current, request) == Entries(0)
+        assert exchange_messages(current, request) == Entries(0, frame=ANY)
 
 
 @pytest.mark.parametrize("change", [{"run_id": "other"}, {"epoch": 1}, {"node": 0}, {"version": 2}])

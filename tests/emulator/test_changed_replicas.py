@@ -81,6 +81,21 @@ def test_identity_is_rewritten_before_the_next_commit(host, tmp_path, name, is_d
         assert path.read_bytes() == expected
 
 
+def test_store_that_is_deleted_during_the_repair_of_its_identity_is_rewritten(
+    tmp_path, monkeypatch
+):
+    def delete_store(directory):
+        monkeypatch.undo()
+        shutil.rmtree(directory)
+
+    store = create_unmirrored_store(tmp_path)
+    workload = fill_store(store, tmp_path)
+    monkeypatch.setattr("lighttime.store.identity.read_identity", delete_store)
+    wait_for_failure(store)
+    with closing(create_unmirrored_store(tmp_path)) as store:
+        assert list(filter(None, store.recover().records)) == workload.records
+
+
 @pytest.mark.parametrize("method", RESTORE_METHODS)
 def test_changed_mirror_of_an_idle_node_catches_up(host, tmp_path, method):
     def has_all_rows():

@@ -2,6 +2,7 @@
 
 import select
 import shutil
+import time
 from contextlib import closing, suppress
 
 import pytest
@@ -10,13 +11,13 @@ from xxhash import xxh3_64_digest
 
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.placement.witnesses import list_witness_hosts
-from lighttime.emulator.mirror.witness import get_witness_path
+from lighttime.emulator.mirror.witness import WitnessClient, get_witness_path
 from lighttime.migrations.store_watermark import migrate_store_watermark
 from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
 from lighttime.store.interface import NO_FRAME, FrameId
 from lighttime.store.watermark import raise_watermark, read_watermark
 from tests.support.cluster import wait_until
-from tests.support.mirror_host import MirrorHost
+from tests.support.mirror_host import KEY, MirrorHost
 from tests.support.restores import RESTORE_METHODS, restore_files
 from tests.support.stores import wait_until_durable
 
@@ -125,6 +126,34 @@ def test_only_one_copy_of_a_running_store_confirms_commits(host, tmp_path):
         host.create_witnessed_store(tmp_path / "store").recover()
 
 
+def test_forced_epoch_ignores_only_the_frames_of_earlier_ones(host, tmp_path):
+    with closing(host.create_witnessed_store(tmp_path / "lost")) as store:
+        store.recover()
+        commit_record(store)
+    with closing(host.create_witnessed_store(tmp_path / "store", 1, first_epoch=1)) as store:
+        store.recover()
+        commit_record(store)
+    with pytest.raises(RolledBackStoreError):
+        host.create_witnessed_store(tmp_path / "empty", 1, first_epoch=1).recover()
+
+
+def test_store_whose_host_mirrors_itself_also_waits_for_its_witness(host, tmp_path):
+    witness = WitnessClient([host.address], KEY, "run", 0, 0)
+    with (
+        closing(MirrorHost(tmp_path / "mirrors")) as own_host,
+        closing(own_host.create_store(tmp_path / "store", witness=witness)) as store,
+    ):
+        store.recover()
+        for stopped_host in (host, own_host):
+            stopped_host.kill_server()
+            ticket = commit_record(store, wait=False)
+            time.sleep(0.3)
+            assert store.get_durable_ticket() < ticket
+            stopped_host.start_server()
+            wait_until_durable(store, ticket)
+        assert read_witness(host) == store.get_servable_frame() != NO_FRAME
+
+
 def test_witness_refuses_an_earlier_epoch(host, tmp_path):
     host.kill_server()
     host.start_server(epoch=1)
@@ -141,6 +170,8 @@ def test_witnesses_do_not_depend_on_the_order_of_the_hosts():
     assert list_witness_hosts(replace(layout, node_hosts=[1] * 4)) == [[], [0, 2, 3], [], []]
     assert not any(list_witness_hosts(replace(layout, speed=None)))
     assert not any(list_witness_hosts(replace(layout, mirror_hosts=[3] * 4)))
+    self_mirrored = replace(layout, hosts=hosts[:2], node_hosts=[0] * 4, mirror_hosts=[0] * 4)
+    assert list_witness_hosts(self_mirrored) == [[1], []]
 
 
 @pytest.mark.parametrize(("outer", "expected"), [(3, FrameId(7)), (9, FrameId(9, 1))])

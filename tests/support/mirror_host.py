@@ -82,8 +82,8 @@ class MirrorHost:
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, replicator=client, identity=identity, **options)
 
-    def create_witnessed_store(self, directory, epoch=0, **options):
-        witness = WitnessClient([self.address], KEY, "run", 0, epoch)
+    def create_witnessed_store(self, directory, epoch=0, first_epoch=0, **options):
+        witness = WitnessClient([self.address], KEY, "run", 0, epoch, first_epoch)
         identity = ReplicaIdentity("run", 0, "node-host", epoch)
         return DiskStore(directory, witness=witness, identity=identity, **options)
 

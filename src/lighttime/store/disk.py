@@ -69,16 +69,17 @@ class DiskStore:
         witness: Witness | None = None,
         identity: ReplicaIdentity | None = None,
         required_epoch: int = NO_EPOCH,
+        checks_client_frames: bool = True,
         is_clock_running: Callable[[], bool] = _is_always_running,
         report_progress: Callable[[], None] = ignore_progress,
     ) -> None:
-        assert replicator is None or witness is None
         assert (replicator is None and witness is None) or identity is not None
         self._directory = directory
         self._watermark_path = watermark_path
         self._expect_existing = expect_existing
         self._replicator = replicator
         self._witness = witness
+        self._checks_client_frames = checks_client_frames
         self._identity = identity
         self._stored_identity: ReplicaIdentity | None = None
         self._identity_lock = threading.Lock()  # the writer's thread repairs the file
@@ -221,6 +222,8 @@ class DiskStore:
         return self._writer.get_servable_frame()
 
     def check_client_frame(self, frame: FrameId) -> None:
+        if not self._checks_client_frames:
+            return
         writer = self._writer
         name = f"the store in {self._directory}"
         try:

@@ -7,7 +7,7 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from lighttime.plan.file_system import replace_file, sync_path
-from lighttime.store.errors import StoreError
+from lighttime.store.errors import CorruptStoreError, StoreError
 from lighttime.store.file_io import create_entry
 
 NO_EPOCH: Final = -1
@@ -49,7 +49,10 @@ def verify_identity(directory: Path, expected: ReplicaIdentity) -> ReplicaIdenti
 def repair_identity(directory: Path, identity: ReplicaIdentity) -> None:
     """Write `identity`, which `directory` had, again if its file is absent or damaged."""
     if read_identity(directory) is None:
-        write_identity(directory, identity)
+        try:
+            write_identity(directory, identity)
+        except FileNotFoundError as error:
+            raise CorruptStoreError(f"{directory} was deleted while it was open") from error
 
 
 def write_identity(directory: Path, identity: ReplicaIdentity) -> None:

@@ -91,7 +91,8 @@ class LogWriter:
         self._condition = threading.Condition(self._lock)
         self._pending: CommitGroup | None = None
         self._in_flight: deque[tuple[int, int]] = deque()  # (sequence, ticket), locally durable
-        self._acknowledged_sequence = 0
+        self._mirrored_sequence = 0
+        self._witnessed_sequence = 0
         self._error: Exception | None = None
         self._is_observed = False  # by a caller of `get_notification_descriptor`
         self._is_notified = False
@@ -114,15 +115,20 @@ class LogWriter:
     def attach_witness(self, send_history: Callable[[History], None]) -> None:
         """Call `send_history` after each frame is synced locally.
 
-        From now on a frame is durable only after `acknowledge_sequence`.
+        From now on a frame is durable only after `record_witnessed_sequence`.
         """
         self._send_history = send_history
         self._awaits_acknowledgements = True
 
     def acknowledge_sequence(self, sequence: int) -> None:
-        """Record that the mirror or the witness has synced the frames up to `sequence`."""
+        """Record that the mirror has synced the frames up to `sequence`."""
         with self._lock:
-            self._acknowledged_sequence = sequence
+            self._mirrored_sequence = sequence
+            self._advance_durable_ticket()
+
+    def record_witnessed_sequence(self, sequence: int) -> None:
+        with self._lock:
+            self._witnessed_sequence = sequence
             self._advance_durable_ticket()
 
     def get_servable_frame(self) -> FrameId:
@@ -219,14 +225,14 @@ class LogWriter:
             raise CorruptStoreError(f"the files in {self.replica.files_directory} have changed")
         try:
             self.replica.verify_files()
+            if self._repair_identity is not None:
+                self._repair_identity()
         except CorruptStoreError:
             self._has_changed_files = True
             sequence = self._durable_sequence if self.is_confirming else 0
             if sequence := max(sequence, self.replica.confirmed_sequence):
                 self._preserve_commits(self.replica, sequence)
             raise
-        if self._repair_identity is not None:
-            self._repair_identity()
 
     def _take_group(self) -> CommitGroup | None:
         """Return None if the writer has ended, or its files are due for verification."""
@@ -283,11 +289,13 @@ class LogWriter:
             self.replica.append_frame(frame, send_frame)
             self._verify_files()
 
+    def _is_acknowledged(self, sequence: int) -> bool:
+        return (self._send_frame is None or sequence <= self._mirrored_sequence) and (
+            self._send_history is None or sequence <= self._witnessed_sequence
+        )
+
     def _advance_durable_ticket(self) -> None:
-        while self._in_flight and (
-            not self._awaits_acknowledgements
-            or self._in_flight[0][0] <= self._acknowledged_sequence
-        ):
+        while self._in_flight and self._is_acknowledged(self._in_flight[0][0]):
             sequence, ticket = self._in_flight.popleft()
             if self._awaits_acknowledgements:
                 self._confirm_frame(sequence)

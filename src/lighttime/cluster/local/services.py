@@ -163,7 +163,10 @@ class HostServices:
             for host in (hosts[:1] if has_served else hosts)
         ]
         report_error = partial(self._state.record_mirror_error, node)
-        return WitnessClient(addresses, self._key, layout.run_id, node, layout.epoch, report_error)
+        first_epoch = layout.epoch if layout.is_forced else 0
+        return WitnessClient(
+            addresses, self._key, layout.run_id, node, layout.epoch, first_epoch, report_error
+        )
 
     def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
@@ -198,6 +201,8 @@ class HostServices:
         is_epoch_required = has_served and layout.has_identities
         watermark_path = get_watermark_path(self._state.directory, node)
         migrate_store_watermark(directory, watermark_path)
+        if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
+            watermark_path.unlink(missing_ok=True)
         return DiskStore(
             directory,
             watermark_path=watermark_path,
@@ -206,6 +211,7 @@ class HostServices:
             witness=self._create_witness(node, has_served),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
             required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
+            checks_client_frames=not layout.is_forced,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
             report_progress=report_progress,
         )

@@ -53,6 +53,7 @@ class Layout(msgspec.Struct, frozen=True):
     # A node has committed under the clock in an earlier epoch, so none may be recomputed.
     has_confirmed_frames: bool = False
     former_hosts: list[HostEntry] = []  # omitted in this or an earlier epoch
+    is_forced: bool = False  # `resume --force` began this or an earlier epoch, so the audit fails
 
     def get_nodes(self, host: int) -> list[int]:
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]

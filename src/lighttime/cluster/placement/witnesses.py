@@ -1,4 +1,4 @@
-"""Which host witnesses the commits of each host's unmirrored stores, without I/O."""
+"""Which host witnesses the commits of stores that have no mirror on another host, without I/O."""
 
 from lighttime.cluster.placement.layout import Layout
 
@@ -15,7 +15,8 @@ def list_witness_hosts(layout: Layout) -> list[list[int]]:
     hosts' names and order. Every proper subset of the ring has a witness outside the subset.
     """
     witnesses: list[list[int]] = [[] for _ in layout.hosts]
-    if layout.mirror_hosts or not has_mirror_server(layout):
+    is_mirrored_elsewhere = layout.mirror_hosts not in ([], layout.node_hosts)
+    if layout.speed is None or is_mirrored_elsewhere or not layout.hosts:
         return witnesses
     ring = list(dict.fromkeys(layout.node_hosts))
     for host, successor in zip(ring, [*ring[1:], ring[0]], strict=True):

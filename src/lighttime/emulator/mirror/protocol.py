@@ -102,11 +102,12 @@ class EndCopy(_Message):
 
 
 class OpenWitness(_Message):
-    """Replaces `Open` for a node without a mirror. The reply is `Witnessed` or `Refused`."""
+    """Replaces `Open` at a node's witness. The reply is `Witnessed` or `Refused`."""
 
     node: Offset
     host: str  # as in `Open`
     epoch: Offset
+    first_epoch: Offset  # each has a record of its own
 
 
 class Witnessed(_Message):

@@ -1,4 +1,4 @@
-"""Both ends of a witness: another host's record of an unmirrored store's last confirmed frame."""
+"""Both ends of a witness: another host's record of a store's last confirmed frame."""
 
 import contextlib
 import fcntl
@@ -23,8 +23,8 @@ from lighttime.store.watermark import Watermark, read_watermark
 from lighttime.transport.blocking import BlockingConnection
 
 
-def get_witness_path(mirror_directory: Path, node: int) -> Path:
-    return mirror_directory / f"{node}.witness"
+def get_witness_path(mirror_directory: Path, node: int, first_epoch: int = 0) -> Path:
+    return mirror_directory / f"{node}-{first_epoch}.witness"
 
 
 class _WitnessFile:
@@ -57,7 +57,7 @@ def serve_witness(
 ) -> NoReturn:
     """Handle the requests of one session, in a process of the mirror server, until one fails."""
     check_epoch(request.epoch, min_epoch)
-    path = get_witness_path(directory, request.node)
+    path = get_witness_path(directory, request.node, request.first_epoch)
     file = _WitnessFile(path, request.host)
     send_message(connection, protocol.Witnessed(read_watermark(path)))
     while True:
@@ -74,7 +74,8 @@ def serve_witness(
 class WitnessClient(SessionClient):
     """The `Witness` of `node`. Recovery asks all `addresses`, and the first one records.
 
-    While one of them is needed and unreachable, recovery or durability waits.
+    While one of them is needed and unreachable, recovery or durability waits. Frames that were
+    witnessed before `first_epoch` are ignored.
     """
 
     def __init__(
@@ -84,12 +85,13 @@ class WitnessClient(SessionClient):
         run_id: str,
         node: int,
         epoch: int,
+        first_epoch: int = 0,
         report_error: Callable[[str], None] = lambda _: None,
     ) -> None:
         super().__init__(f"the witness session of node {node}", key, run_id, report_error)
         self._addresses = addresses
         self._node = node
-        self._epoch = epoch
+        self._epochs = epoch, first_epoch
         self._send_lock = threading.Lock()  # guards both attributes below
         self._request: protocol.RecordHistory | None = None  # the latest; a new session repeats it
         self._open_session: BlockingConnection | None = None
@@ -116,12 +118,12 @@ class WitnessClient(SessionClient):
         self._thread.start()
 
     def _open_witness(self, connection: BlockingConnection, host: str) -> FrameId:
-        send_message(connection, protocol.OpenWitness(self._node, host, self._epoch))
+        send_message(connection, protocol.OpenWitness(self._node, host, *self._epochs))
         return check_reply(receive_message(connection), protocol.Witnessed).frame
 
     def _send_history(self, writer: LogWriter, history: History) -> None:
         if not history.confirmed_sequence:  # the clock has not started, so nothing relies on it
-            writer.acknowledge_sequence(history.sequence)
+            writer.record_witnessed_sequence(history.sequence)
             return
         with self._send_lock:
             self._request = protocol.RecordHistory(history)
@@ -151,7 +153,7 @@ class WitnessClient(SessionClient):
             is_first_reply = True
             while True:
                 reply = check_reply(receive_message(connection), protocol.Witnessed)
-                writer.acknowledge_sequence(reply.frame.sequence)
+                writer.record_witnessed_sequence(reply.frame.sequence)
                 if is_first_reply:  # only now has the witness shown that it can write
                     is_first_reply = False
                     self._record_success()
