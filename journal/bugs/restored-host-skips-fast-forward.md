@@ -9,6 +9,7 @@
   `served_epoch` in `run.json`, or a confirmed frame if no earlier epoch may have served. The hosts are read after the proof, so a concurrent start
   raises no alarm. A launcher or daemon then fails the run and names the store, and `resume` refuses until the disk returns.
   Epochs that a release up to 0.3.0 began have no such record, and are not checked.
+  [Witnesses](../confirmed-sequence.md) have since replaced this check, and cover the cases below that it did not.
 - **Rejected:** Failing only in `set_elapsed_time`. After a power loss of all hosts, `record_service` writes the record
   first, and `resume` would continue from the old store in a new epoch.
 - **Not covered:** A backup from after the record, which is the limit in `docs/storage.md`, and
