@@ -144,7 +144,7 @@ def test_paced_clock_that_arrived_late_is_advanced_and_never_set_back(hosts, lat
     hosts[late_index].set_elapsed_time(0, 0)
     hosts[1 - late_index].set_elapsed_time(0, HOUR)
     with closing(Deployment(replace(LAYOUT, speed=100), hosts)) as deployment:
-        deployment.synchronize_pace(deployment.poll_hosts())
+        deployment.synchronize_pace(deployment.poll_hosts(), lambda: True)
     for host in hosts:
         host.set_elapsed_time(0, 0)
         assert host.get_status().elapsed_time >= HOUR // 2
@@ -157,28 +157,21 @@ def test_clock_waits_for_a_node_that_restarted_after_the_poll(hosts):
     with closing(Deployment(replace(LAYOUT, speed=100), hosts)) as deployment:
         statuses = deployment.poll_hosts()
         get_row(hosts[1])[context.STATUS_PHASE] = context.PHASE_STARTING
-        deployment.synchronize_pace(statuses)
+        deployment.synchronize_pace(statuses, lambda: True)
         assert [host.get_status().elapsed_time for host in hosts] == [None, None]
         get_row(hosts[1])[context.STATUS_PHASE] = context.PHASE_RUNNING
-        deployment.synchronize_pace(deployment.poll_hosts())
+        deployment.synchronize_pace(deployment.poll_hosts(), lambda: True)
     assert all(host.get_status().elapsed_time is not None for host in hosts)
 
 
-@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("is_agreed", [False, True])
 @pytest.mark.usefixtures("node_locks")
-def test_clock_of_an_epoch_that_lacked_replicas_needs_a_record(hosts, is_recorded):
+def test_clock_starts_only_once_the_voters_have_agreed(hosts, is_agreed):
     for host in hosts:
         host.state.active_path.touch()
-    with closing(Deployment(replace(LAYOUT, speed=100, lacks_replicas=True), hosts)) as deployment:
-        deployment.synchronize_pace(deployment.poll_hosts(), is_recorded=is_recorded)
-    assert (hosts[0].get_status().elapsed_time is not None) == is_recorded
-
-
-def test_daemon_of_an_earlier_release_is_named_as_such(hosts):
-    hosts[0].get_status = Mock(return_value=HostStatus(epoch=LAYOUT.epoch))  # without `host_name`
-    with closing(Deployment(LAYOUT, hosts)) as deployment:
-        errors = [status.connection_error for status in deployment.poll_hosts()]
-    assert "protocol version of release 0.3.0" in errors[0] and not errors[1]
+    with closing(Deployment(replace(LAYOUT, speed=100), hosts)) as deployment:
+        deployment.synchronize_pace(deployment.poll_hosts(), lambda: is_agreed)
+    assert (hosts[0].get_status().elapsed_time is not None) == is_agreed
 
 
 def test_damaged_service_record_stands_for_the_epoch_of_its_assignment(hosts):

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from lighttime.client.endpoints import ENDPOINTS_FILE_NAME
-from lighttime.cluster.consensus.directory_voter import has_begun_epoch
+from lighttime.cluster.consensus.directory_voter import find_original_directory, has_begun_epoch
 from lighttime.cluster.consensus.proposer import Survey, announce_record
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.errors import RunError
@@ -21,7 +21,7 @@ from lighttime.cluster.launch.deployment import (
 )
 from lighttime.cluster.launch.provisioning import has_damaged_input, identify_epoch, install_epoch
 from lighttime.cluster.launch.voters import Voters
-from lighttime.cluster.manifest import Manifest, update_manifest
+from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
 from lighttime.cluster.placement.epochs import (
     HostInventory,
     check_host_names,
@@ -225,12 +225,17 @@ class _Attempt:
         manifest, layout = self.manifest, self.manifest.layout
         if layout.speed is not None and (is_unagreed(layout) or not layout.has_identities):
             return derive_required_epoch(self._run_directory, manifest, inventories)
-        if survey:
-            return find_required_epoch(layout, survey.record.has_started, inventories)
-        # Without voters, only the directory's own files can show that the clock has not started.
-        is_lost = manifest.is_deployed and inventories[0].epoch != layout.epoch
-        has_started = is_lost or manifest.served_epoch == layout.epoch
-        return find_required_epoch(layout, has_started, inventories)
+        has_started = survey.record.has_started if survey else manifest.served_epoch == layout.epoch
+        return find_required_epoch(layout, has_started, inventories, self._is_deployed())
+
+    def _is_deployed(self) -> bool:
+        """Return whether the directory that began the epoch has seen all hosts install it."""
+        manifest, layout = self.manifest, self.manifest.layout
+        if not layout.hosts or has_begun_epoch(self._run_directory, manifest, layout):
+            return manifest.is_deployed
+        directory = find_original_directory(layout)
+        original = read_manifest(directory) if directory else None
+        return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
 
     def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment

@@ -25,8 +25,9 @@ class _LostHostError(RunError):
 
 
 def _select_reachable_hosts(hosts_file: HostsFile) -> HostsFile | None:
-    errors = probe_daemons(hosts_file.hosts, read_key(hosts_file.key_file))
-    hosts = [host for index, host in enumerate(hosts_file.hosts) if index not in errors]
+    workers = hosts_file.list_workers()
+    errors = probe_daemons(workers, read_key(hosts_file.key_file))
+    hosts = [host for index, host in enumerate(workers) if index not in errors]
     return replace(hosts_file, hosts=hosts) if hosts else None
 
 
