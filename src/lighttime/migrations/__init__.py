@@ -1,1 +1,1 @@
-"""Conversions of the files of earlier releases."""
+"""Reads the state that earlier releases have left on disk."""
