@@ -8,6 +8,7 @@ from typing import NamedTuple, Self
 
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
+from lighttime.cluster.host import HostStatus
 from lighttime.cluster.placement.epochs import HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
@@ -47,7 +48,7 @@ class WitnessedFrame:
 
 @dataclass
 class Disk:
-    """The dictionaries are by node, and all their values are immutable."""
+    """The dictionaries are by node, `witnesses` also by first epoch. Their values are immutable."""
 
     layout: Layout | None = None
     host: int = 0
@@ -59,7 +60,7 @@ class Disk:
     watermarks: dict[int, FrameId] = field(default_factory=dict)
     mirrors: dict[int, Replica] = field(default_factory=dict)
     owners: dict[int, Owner] = field(default_factory=dict)
-    witnesses: dict[int, WitnessedFrame] = field(default_factory=dict)
+    witnesses: dict[tuple[int, int], WitnessedFrame] = field(default_factory=dict)
 
     def copy_files(self) -> Self:
         return replace(self, **{k: dict(v) for k, v in vars(self).items() if isinstance(v, dict)})
@@ -123,9 +124,25 @@ class Machine(Voter):
         self.processes, self.running_nodes = {}, set()
         self.has_supervisor = self.has_clock = False
 
-    def deactivate_run(self) -> None:
-        self.disk.is_active = False
-        self.kill_processes()
+    def kill_nodes(self, epoch: int) -> None:
+        """Deactivate the run, unless the assignment is later than `epoch`."""
+        if self.disk.layout and self.disk.layout.epoch <= epoch:
+            self.disk.is_active = False
+            self.kill_processes()
+
+    def get_status(self) -> HostStatus:
+        disk = self.disk
+        if disk.layout is None:
+            return HostStatus()
+        return HostStatus(
+            epoch=disk.layout.epoch,
+            epoch_id=disk.layout.epoch_id,
+            known_epoch=disk.voter.record.layout.epoch if disk.voter else disk.layout.epoch,
+            host_name=self.get_name(),
+            is_active=disk.is_active,
+            has_served=disk.served_epoch == disk.layout.epoch,
+            failure=disk.failure,
+        )
 
     def has_epoch_of(self, layout: Layout) -> bool:
         return self.disk.layout is not None and self.get_record().has_epoch_of(layout)
@@ -133,14 +150,20 @@ class Machine(Voter):
 
 @dataclass(eq=False)
 class RunDirectory(Voter):
-    """`disk` has the `layout` and `served_epoch` of `run.json`, and the directory's vote."""
+    """`disk` has the `layout`, `served_epoch` and `failure` of `run.json`, and its vote."""
 
     is_trusted: bool = True
     identity: DirectoryIdentity = field(default_factory=DirectoryIdentity)
     is_deployed: bool = False
+    is_rebuilt: bool = False
+    has_endpoints: bool = False
 
     def get_name(self) -> str:
         return self.identity.get_voter_name()
+
+    def copy_manifest(self, source: Self) -> None:
+        self.disk, self.is_deployed = source.disk.copy_files(), source.is_deployed
+        self.is_rebuilt, self.has_endpoints = source.is_rebuilt, source.has_endpoints
 
     def get_record(self) -> EpochRecord:
         return EpochRecord(self.disk.layout, self.disk.served_epoch == self.disk.layout.epoch)
@@ -151,7 +174,7 @@ class Configuration(NamedTuple):
     node_hosts: tuple[int, ...]
     is_mirrored: bool
     voter_only_names: str = ""
-    is_directory_local: bool = False  # the daemons can read the original run directory
+    is_directory_local: bool = False  # daemons and other launchers can open a run directory
     is_detached: bool = False  # each launcher is killed once it has started the nodes
     is_lossy: bool = False  # voters' messages are also lost and delayed without a partition
 
@@ -186,9 +209,9 @@ class Cluster:
         hosts = [HostEntry("", self.ports[name], name, name in voter_only_names) for name in names]
         return sorted(hosts, key=lambda host: host.voter_only)
 
-    def create_directory(self, label: str, disk: Disk) -> RunDirectory:
+    def create_directory(self, label: str) -> RunDirectory:
         identity = DirectoryIdentity(f"{label}{next(self.numbers)}", path=label)
-        self.directories[label] = RunDirectory(label, disk, identity=identity)
+        self.directories[label] = RunDirectory(label, identity=identity)
         return self.directories[label]
 
     def can_reach(self, source: Voter, target: Voter) -> bool:
@@ -198,6 +221,18 @@ class Cluster:
     def find_machine(self, source: Voter, host: HostEntry) -> Machine | None:
         machine = self.machines[host.port]
         return machine if self.can_reach(source, machine) else None
+
+    def poll_hosts(self, source: Voter, layout: Layout) -> list[Machine]:
+        """Return the machines that answer at the addresses of `layout`."""
+        return list(filter(None, (self.find_machine(source, host) for host in layout.hosts)))
+
+    def find_original_directory(self, source: Voter, layout: Layout) -> RunDirectory | None:
+        """Return the run directory that began the epoch, if `source` can open it."""
+        for directory in self.directories.values():
+            is_local = self.configuration.is_directory_local and self.can_reach(source, directory)
+            if directory.identity == layout.directory and is_local:
+                return directory
+        return None
 
     def restart_daemon(self, machine: Machine) -> None:
         machine.kill_processes()

@@ -1,55 +1,95 @@
 """A host's daemon: it confirms its epoch, supervises its nodes and starts the clock."""
 
+from collections.abc import Generator
+
 from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.proposer import Role
+from lighttime.cluster.launch import deployment
 from lighttime.cluster.placement.layout import Layout
 from verification.replica_model.cluster import NODE_NAMES, Cluster, Machine, Process, Voter
 from verification.replica_model.nodes import Clients, Node
 from verification.replica_model.oracle import Oracle, describe_epoch
 from verification.replica_model.voting import Electorate
 
-PEER_CHECK_INTERVAL = 10  # steps, once the host has the clock
+PEER_CHECK_INTERVAL = 6  # steps
 
 
-def run_daemon(cluster: Cluster, oracle: Oracle, clients: Clients, machine: Machine) -> Process:
-    disk, layout, known = machine.disk, machine.disk.layout, machine.get_record()
-    electorate = Electorate(cluster, oracle, machine)
-    electorate.add_hosts(layout.hosts)
-    if cluster.configuration.is_directory_local:
-        for directory in cluster.directories.values():
-            if directory.identity == layout.directory:
-                electorate.voters[directory.get_name()] = directory
-    if electorate.voters[machine.get_name()] is not machine:
-        cluster.log_event(f"{machine.label} is not at its recorded address")
-        return machine.deactivate_run()
-    while True:
-        survey = yield from electorate.run_procedure(
-            proposer.survey_voters(electorate.voters, known, Role.DAEMON)
-        )
-        if not survey.record.has_epoch_of(layout):
-            yield from electorate.run_procedure(
-                proposer.announce_record([machine.get_name()], survey.record)
-            )
-            cluster.log_event(f"{machine.label} leaves {describe_epoch(layout)}")
-            return machine.deactivate_run()
-        if (yield from electorate.run_procedure(proposer.confirm_epoch(survey, known))):
-            if survey.record.has_started:
-                disk.served_epoch = layout.epoch
-            machine.has_supervisor = True
-        if machine.has_supervisor:
-            for node in layout.get_nodes(disk.host):
-                if NODE_NAMES[node] not in machine.processes:
-                    process = Node(cluster, oracle, clients, machine, node).run_process()
-                    machine.processes[NODE_NAMES[node]] = process
-            yield from synchronize_pace(cluster, machine, electorate, layout, Role.DAEMON)
-        for _ in range(PEER_CHECK_INTERVAL if machine.has_clock else 1):
+class Daemon:
+    """The steps of `RunRegistry._maintain_run`."""
+
+    def __init__(
+        self, cluster: Cluster, oracle: Oracle, clients: Clients, machine: Machine
+    ) -> None:
+        self._cluster, self._oracle, self._clients = cluster, oracle, clients
+        self._machine, self._layout = machine, machine.disk.layout
+
+    def run_process(self) -> Process:
+        cluster, machine, layout = self._cluster, self._machine, self._layout
+        while machine.disk.is_active:
             yield
+            statuses = [peer.get_status() for peer in cluster.poll_hosts(machine, layout)]
+            if deployment.describe_takeover(layout, statuses):
+                yield from self._leave_epoch()
+            elif machine.has_supervisor or (yield from self._confirm_assignment()):
+                machine.has_supervisor = True
+                for node in layout.get_nodes(machine.disk.host):
+                    if NODE_NAMES[node] not in machine.processes:
+                        process = Node(cluster, self._oracle, self._clients, machine, node)
+                        machine.processes[NODE_NAMES[node]] = process.run_process()
+                voters = self._open_voters() if machine.disk.host == layout.node_hosts[0] else None
+                yield from synchronize_pace(cluster, machine, layout, voters)
+                for _ in range(PEER_CHECK_INTERVAL * machine.has_clock):
+                    yield
+
+    def _open_voters(self) -> Electorate:
+        """The steps of `Voters.open_for_daemon`."""
+        cluster, machine, layout = self._cluster, self._machine, self._layout
+        electorate = Electorate(cluster, self._oracle, machine, machine.get_record(), Role.DAEMON)
+        electorate.add_hosts(layout.hosts)
+        electorate.voters[machine.get_name()] = machine
+        if len(layout.hosts) % 2 == 0 and (
+            original := cluster.find_original_directory(machine, layout)
+        ):
+            electorate.voters["original directory"] = original
+        return electorate
+
+    def _leave_epoch(self) -> Process:
+        machine, voters = self._machine, self._open_voters()
+        self._cluster.log_event(f"{machine.label} leaves {describe_epoch(self._layout)}")
+
+        def learn_record() -> Process:
+            survey = yield from voters.survey_voters()
+            yield from voters.run_procedure(proposer.announce_record([name], survey.record))
+
+        name = machine.get_name()
+        machine.kill_nodes(self._layout.epoch)
+        machine.processes["learner"] = learn_record()
+        yield
+
+    def _confirm_assignment(self) -> Generator[None, None, bool]:
+        machine, layout = self._machine, self._layout
+        addressee = self._cluster.find_machine(machine, layout.hosts[machine.disk.host])
+        is_copy = addressee not in (None, machine) and addressee.get_name() == machine.get_name()
+        if is_copy and addressee.has_epoch_of(layout):
+            self._cluster.log_event(f"{machine.label} is a copy of {addressee.label}")
+            machine.kill_nodes(layout.epoch)
+            return False
+        voters = self._open_voters()
+        survey = yield from voters.survey_voters()
+        if not survey.record.has_epoch_of(layout):
+            yield from self._leave_epoch()
+            return False
+        if not (yield from voters.confirm_epoch(survey)):
+            return False
+        if survey.record.has_started:
+            machine.disk.served_epoch = layout.epoch
+        return True
 
 
 def synchronize_pace(
-    cluster: Cluster, source: Voter, electorate: Electorate, layout: Layout, role: Role
+    cluster: Cluster, source: Voter, layout: Layout, voters: Electorate | None
 ) -> Process:
-    """The steps of `Deployment.synchronize_pace`, which daemons and launchers repeat."""
+    """The steps of `Deployment.synchronize_pace`. Without `voters`, it cannot start the clock."""
 
     def find_host(host: int) -> Machine | None:
         machine = cluster.find_machine(source, layout.hosts[host])
@@ -66,12 +106,7 @@ def synchronize_pace(
             if not (machine := find_host(host)):
                 return
             machine.disk.served_epoch = layout.epoch
-        known = proposer.EpochRecord(layout)
-        survey = yield from electorate.run_procedure(
-            proposer.survey_voters(electorate.voters, known, role)
-        )
-        procedure = proposer.agree_on_start(survey, known, next(cluster.numbers))
-        if not (yield from electorate.run_procedure(procedure)):
+        if not (voters and (yield from voters.agree_on_start())):
             return
     for host in range(len(layout.hosts)):
         if (machine := find_host(host)) and not machine.has_clock:

@@ -26,12 +26,19 @@ def _has_majority(
     return has_all_hosts and 2 * vote_count > voter_count
 
 
-def _has_sufficient_disks(simulation: Simulation, machines: list[Machine]) -> bool:
+def _has_sufficient_disks(
+    simulation: Simulation, machines: list[Machine], is_deployed: bool
+) -> bool:
     """Each node has a replica of the last epoch that may have served, with all its operations."""
     oracle = simulation.oracle
     layout = oracle.chain[-1].layout
     epochs = [record.layout.epoch for record in oracle.chain if record.has_started]
     epochs += [layout.required_epoch, *(machine.disk.served_epoch for machine in machines)]
+    replica_hosts = layout.list_replica_hosts()
+    if is_deployed and not any(
+        m.disk.layout == layout and m.disk.host in replica_hosts for m in machines
+    ):
+        epochs.append(layout.epoch)  # no disk is left to show that it has not served
     if max(epochs) < 0:
         return True
     for node in range(len(layout.node_names)):
@@ -39,7 +46,9 @@ def _has_sufficient_disks(simulation: Simulation, machines: list[Machine]) -> bo
         replicas = [m.disk.stores[node] for m in machines if node in m.disk.stores]
         replicas += [m.disk.mirrors[node] for m in machines if node in m.disk.mirrors]
         # A frame that a witness has recorded may have been confirmed to a neighbor.
-        frames = [m.disk.witnesses[node].frame for m in machines if node in m.disk.witnesses]
+        frames = [
+            m.disk.witnesses[node, 0].frame for m in machines if (node, 0) in m.disk.witnesses
+        ]
         frames += [m.disk.watermarks[node] for m in machines if node in m.disk.watermarks]
         sequence = max((frame.sequence for frame in frames), default=0)
         # A later epoch may have recovered from an older replica, and so diverged.
@@ -95,9 +104,10 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     directory = next((d for d in cluster.directories.values() if d.identity == identity), None)
     if not _has_majority(simulation, machines, directory):
         return "no majority"
-    if any(vote.state.accepted for v in filter(None, [*machines, directory]) if (vote := v.get_vote())):
+    votes = filter(None, (voter.get_vote() for voter in filter(None, [*machines, directory])))
+    if any(vote.state.accepted for vote in votes):
         return "pending proposal"  # `resume` must complete it, which may change the voters
-    if not _has_sufficient_disks(simulation, machines):
+    if not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
         return "insufficient disks"
     label = directory.label if directory else "rebuilt"
     simulation.apply_action(Action("resume", (label, names), 0, seed))

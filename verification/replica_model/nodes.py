@@ -39,6 +39,8 @@ class Node:
         self._disk, self._layout = machine.disk, machine.disk.layout
         self._mirror_hosts = self._layout.get_replica_hosts(node)[1:]
         self._witness_hosts = witnesses.list_witness_hosts(self._layout)[self._disk.host]
+        # A forced epoch ignores the frames that were witnessed before it.
+        self._witness_key = node, self._layout.epoch if self._layout.is_forced else 0
         self._claim = Owner()
 
     def run_process(self) -> Process:
@@ -78,6 +80,8 @@ class Node:
     def _recover_store(self) -> Process:
         disk, layout, node = self._disk, self._layout, self._node
         has_served = disk.served_epoch == layout.epoch
+        if layout.is_forced and not has_served:
+            disk.watermarks.pop(node, None)
         store, watermark = self._get_store(), disk.watermarks.get(node, NO_FRAME)
         selection = ReplicaSelection(
             *("the store", store.history, store.identity_epoch),
@@ -96,10 +100,10 @@ class Node:
                 self._write_replica(self._machine, disk.stores, mirror)
                 selection.record_replacement(mirror.history)
         frames = [watermark]
-        for host in self._witness_hosts:
+        for host in self._witness_hosts[:1] if has_served else self._witness_hosts:
             machine = yield from self._connect_host(host)
             ownership.check_epoch(layout.epoch, machine.disk.layout.epoch)
-            frames.append(machine.disk.witnesses.get(node, WitnessedFrame()).frame)
+            frames.append(machine.disk.witnesses.get(self._witness_key, WitnessedFrame()).frame)
         if not selection.can_continue():
             raise StoreError("no replica is current")
         history = selection.history
@@ -114,7 +118,7 @@ class Node:
     def _serve_client(self) -> Process:
         """Accept a bundle, or deliver the oldest one and commit its acknowledgement."""
         random, node, store = self._cluster.random, self._node, self._get_store()
-        keeps_receipts = random.random() < 0.2
+        keeps_receipts = random.random() < 0.2 and not self._layout.is_forced
         receipt = WitnessedFrame()
         if keeps_receipts:
             receipt = self._clients.receipts.get(node, receipt)
@@ -150,10 +154,10 @@ class Node:
         for host in self._witness_hosts[:1] if store.history.confirmed_sequence else []:
             machine = yield from self._connect_host(host)
             ownership.check_epoch(self._layout.epoch, machine.disk.layout.epoch)
-            stored = machine.disk.witnesses.get(self._node, WitnessedFrame()).frame
+            stored = machine.disk.witnesses.get(self._witness_key, WitnessedFrame()).frame
             frame = histories.advance_witness(stored, store.history, "the store", "its witness")
             if frame.sequence == store.history.sequence:
-                machine.disk.witnesses[self._node] = WitnessedFrame(frame, store.operations)
+                machine.disk.witnesses[self._witness_key] = WitnessedFrame(frame, store.operations)
                 self._oracle.record_operations(machine, store.operations)
         yield
         self._write_replica(self._machine, self._disk.stores, store)

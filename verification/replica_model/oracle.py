@@ -58,6 +58,7 @@ class Oracle:
         self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
         self._rolled_back: set[Fact] = set()
+        self._replaced_machines: set[Voter] = set()
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
@@ -74,22 +75,26 @@ class Oracle:
         for operation in operations:
             self._witnesses[operation].add(machine)
             self._recipients[operation].add(machine)
+            if machine in self._replaced_machines:
+                self._rolled_back.add(operation)
 
     def record_vote(self, voter: Voter) -> None:
         for fact in self._list_facts(voter):
             if not isinstance(fact, Operation):
                 self._witnesses[fact].add(voter)
                 self._recipients[fact].add(voter)
+                if voter in self._replaced_machines:
+                    self._rolled_back.add(fact)
 
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
         """Call this after a fault has changed the disk of `voter`."""
+        self._replaced_machines.discard(voter)
         self._remove_facts(voter, self._list_facts(voter), is_old_copy)
 
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
         self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
-        for witnesses in self._witnesses.values():
-            witnesses.discard(original)
+        self._replaced_machines.add(original)  # the copy also lacks whatever it records later
 
     def _remove_facts(self, voter: Voter, kept_facts: set[Fact], is_old_copy: bool) -> None:
         for fact, recipients in self._recipients.items():
@@ -98,10 +103,11 @@ class Oracle:
                 if is_old_copy:
                     self._rolled_back.add(fact)
 
-    def record_resume(self, directory: RunDirectory, answering: set[Voter]) -> None:
-        """The launcher of `directory` has found a majority among `answering`."""
-        layout = directory.disk.layout
-        is_owner = layout.directory == directory.identity
+    def record_resume(self, layout: Layout, answering: set[Voter]) -> None:
+        """A `resume` has found a majority for `layout` among `answering`."""
+        directories = (v for v in answering if isinstance(v, RunDirectory))
+        directory = next((d for d in directories if d.identity == layout.directory), None)
+        is_owner = directory is not None
         for fact, witnesses in self._witnesses.items():
             if not isinstance(fact, Operation):
                 silent = witnesses - answering
@@ -111,7 +117,7 @@ class Oracle:
         names = {host.name for host in layout.hosts}
         if (
             is_owner
-            and directory.is_deployed
+            and (directory.disk.layout, directory.is_deployed) == (layout, True)
             and any(disk.get_name() in names and disk.layout.epoch < layout.epoch for disk in disks)
             and not any(d.layout == layout and d.host in layout.list_replica_hosts() for d in disks)
         ):
@@ -171,7 +177,7 @@ class Oracle:
     def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
         if fact not in self._rolled_back:
             raise ViolationError(f"{text}, although no old disk lacks it")
-        if witnesses := self._witnesses[fact] & known:
+        if witnesses := self._witnesses[fact] & known - self._replaced_machines:
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
@@ -227,7 +233,7 @@ class Oracle:
                 limit = limit or error
         if limit:
             raise limit
-        has_other_host = sum(not host.voter_only for host in layout.hosts) > 1
+        has_other_host = len(layout.hosts) > 1
         if has_other_host and not self._recipients[operation] - {machine}:
             raise ViolationError(f"witness: {server} confirms what no other host has recorded")
         self.confirmed[operation] = self.chain[index]

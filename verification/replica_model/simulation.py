@@ -13,7 +13,8 @@ from verification.replica_model.cluster import (
     RunDirectory,
     Voter,
 )
-from verification.replica_model.daemons import run_daemon
+from verification.replica_model.daemons import Daemon
+from verification.replica_model.epoch_changes import EpochChange
 from verification.replica_model.launchers import Launcher
 from verification.replica_model.nodes import Clients
 from verification.replica_model.oracle import Oracle
@@ -46,7 +47,7 @@ class Simulation:
             for machine in cluster.machines:
                 is_ready = machine.is_up and machine.disk.is_active and not machine.disk.failure
                 if is_ready and "daemon" not in machine.processes:
-                    process = run_daemon(cluster, self.oracle, self.clients, machine)
+                    process = Daemon(cluster, self.oracle, self.clients, machine).run_process()
                     machine.processes["daemon"] = process
             owners = [*cluster.machines, *cluster.directories.values(), cluster.network]
             processes = [(owner, name) for owner in owners for name in owner.processes]
@@ -60,7 +61,8 @@ class Simulation:
         process = owner.processes[name]
         try:
             for _ in range(step_count):
-                next(process)
+                if owner.processes.get(name) is process:  # it may have ended itself
+                    next(process)
         except StopIteration:
             owner.processes.pop(name, None)
         except InputError as error:
@@ -77,16 +79,16 @@ class Simulation:
         return self.cluster.machines[self.cluster.ports[name]]
 
     def run(self) -> None:
-        directory = self.cluster.create_directory("run", Disk())
+        directory = self.cluster.create_directory("run")
         directory.processes["launcher"] = Launcher(self.cluster, self.oracle, directory).start_run()
 
     def resume(self, label: str, names: str, *, is_forced: bool = False) -> None:
         """The launchers of one directory exclude each other, so this replaces the last one."""
         cluster = self.cluster
-        directory = cluster.directories.get(label) or cluster.create_directory(label, Disk())
+        directory = cluster.directories.get(label) or cluster.create_directory(label)
         launcher = Launcher(cluster, self.oracle, directory)
-        process = launcher.resume_run(cluster.list_hosts(names), is_forced=is_forced)
-        directory.processes["launcher"] = process
+        change = EpochChange(launcher, cluster.list_hosts(names), is_forced)
+        directory.processes["launcher"] = change.resume_run()
 
     def force(self, label: str, names: str) -> None:
         self.resume(label, names, is_forced=True)
@@ -105,8 +107,7 @@ class Simulation:
         if (source := self.cluster.directories.get(label)) and source.disk.layout:
             other_label = "second" if label == "run" else "run"
             self.lose_directory(other_label)
-            directory = self.cluster.create_directory(other_label, source.disk.copy_files())
-            directory.is_deployed = source.is_deployed
+            self.cluster.create_directory(other_label).copy_manifest(source)
 
     def back_up_directory(self, label: str) -> None:
         if (directory := self.cluster.directories.get(label)) and directory.disk.layout:
@@ -117,7 +118,7 @@ class Simulation:
         directory, backup = self.cluster.directories.get(label), self._directory_backups.get(label)
         if directory and backup and backup.identity == directory.identity:
             directory.processes.clear()
-            directory.disk, directory.is_deployed = backup.disk.copy_files(), backup.is_deployed
+            directory.copy_manifest(backup)
             self.oracle.record_disk_fault(directory, is_old_copy=True)
 
     def partition(self, *labels: str) -> None:

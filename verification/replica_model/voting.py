@@ -3,11 +3,14 @@
 from collections.abc import Generator
 from typing import TypeVar
 
+from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus import voter as voter_rules
-from lighttime.cluster.consensus.proposer import Answers, Procedure
-from lighttime.cluster.consensus.voter import Accept, Vote, VoterRequest
+from lighttime.cluster.consensus.proposer import Answers, Procedure, Role, Survey
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Accept, Read, Vote, VoterRequest
 from lighttime.cluster.placement.layout import HostEntry
-from verification.replica_model.cluster import Cluster, Process, Voter
+from lighttime.plan.errors import InputError
+from verification.replica_model.cluster import Cluster, Machine, Process, RunDirectory, Voter
 from verification.replica_model.oracle import Oracle
 
 ResultT = TypeVar("ResultT")
@@ -15,16 +18,39 @@ FAILURE_PROBABILITY = 0.03  # of each kind, for a message of a lossy cluster
 
 
 class Electorate:
-    """The voters that `source` addresses, by target."""
+    """The model of `launch.voters.Voters`: the voters that `source` addresses, by target."""
 
-    def __init__(self, cluster: Cluster, oracle: Oracle, source: Voter) -> None:
+    def __init__(
+        self, cluster: Cluster, oracle: Oracle, source: Voter, known: EpochRecord, role: Role
+    ) -> None:
         self._cluster, self._oracle, self._source = cluster, oracle, source
+        self._known, self._role = known, role
         self.voters: dict[str, Voter] = {}
         self.has_changed_disk = False
 
     def add_hosts(self, hosts: list[HostEntry]) -> None:
         for host in hosts:
-            self.voters.setdefault(host.name, self._cluster.machines[host.port])
+            self.voters[host.name] = self._cluster.machines[host.port]
+
+    def list_answering_voters(self, survey: Survey) -> set[Voter]:
+        return {self.voters[target] for target in survey.votes}
+
+    def survey_voters(self) -> Generator[None, None, Survey]:
+        return self.run_procedure(proposer.survey_voters(self.voters, self._known, self._role))
+
+    def confirm_epoch(self, survey: Survey) -> Generator[None, None, bool]:
+        return self.run_procedure(proposer.confirm_epoch(survey, self._known))
+
+    def agree_on_start(self) -> Generator[None, None, bool]:
+        survey = yield from self.survey_voters()
+        procedure = proposer.agree_on_start(survey, self._known, next(self._cluster.numbers))
+        return (yield from self.run_procedure(procedure))
+
+    def propose_record(
+        self, survey: Survey, record: EpochRecord
+    ) -> Generator[None, None, EpochRecord | None]:
+        nonce = next(self._cluster.numbers)
+        return self.run_procedure(proposer.propose_record(survey, record, nonce))
 
     def run_procedure(self, procedure: Procedure[ResultT]) -> Generator[None, None, ResultT]:
         answers: Answers | None = None
@@ -41,10 +67,15 @@ class Electorate:
 
     def _send_request(self, target: str, request: VoterRequest, answers: Answers) -> None:
         cluster, voter = self._cluster, self.voters[target]
-        if not cluster.can_reach(self._source, voter):
+        if isinstance(voter, RunDirectory) and self._role is Role.DAEMON:
+            if not (isinstance(request, Read) and cluster.can_reach(self._source, voter)):
+                return
+        elif not cluster.can_reach(self._source, voter):
+            if isinstance(voter, RunDirectory) and self._role is Role.OWNER:
+                raise InputError("the vouching run directory is unreadable")
             return
         outcome = "answered"
-        if cluster.is_lossy and voter is not self._source:
+        if cluster.is_lossy and isinstance(voter, Machine) and voter is not self._source:
             outcomes = ["lost", "delayed", "unanswered", "answered"]
             index = int(cluster.random.random() / FAILURE_PROBABILITY)
             outcome = outcomes[min(index, len(outcomes) - 1)]

@@ -1,0 +1,148 @@
+"""The steps of `epoch_change.renew_epoch`, with which `resume` agrees on its epoch."""
+
+from collections.abc import Generator
+
+from msgspec.structs import replace
+
+from lighttime.cluster.consensus import proposer
+from lighttime.cluster.consensus.proposer import Survey
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.launch import deployment, epoch_change
+from lighttime.cluster.placement import epochs
+from lighttime.cluster.placement.layout import HostEntry, Layout
+from lighttime.plan.errors import InputError
+from verification.replica_model.cluster import Machine, Process
+from verification.replica_model.launchers import Launcher
+from verification.replica_model.oracle import ViolationError
+
+MAX_ATTEMPT_COUNT = 10
+
+
+class EpochChange:
+    def __init__(self, launcher: Launcher, hosts: list[HostEntry], is_forced: bool) -> None:
+        self._launcher, self._hosts, self._is_forced = launcher, hosts, is_forced
+        self._cluster, self._oracle = launcher.cluster, launcher.oracle
+        self._directory = launcher.directory
+        # Of the manifest in memory, which `run.json` follows only if an attempt succeeds.
+        self._layout, self._is_deployed = self._directory.disk.layout, self._directory.is_deployed
+        self._has_changed_disk = False
+
+    def resume_run(self) -> Process:
+        directory = self._directory
+        if self._layout is None:
+            layouts = [
+                machine.disk.layout for machine in self._reach_hosts() if machine.disk.layout
+            ]
+            if not layouts:
+                raise InputError("the hosts have no run")
+            self._layout, self._is_deployed = max(layouts, key=lambda item: item.epoch), True
+            self._launcher.write_manifest(self._layout, is_deployed=True)
+            directory.is_rebuilt = True
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if (yield from self._renew_manifest()):
+                yield from self._launcher.deploy_run()
+                return
+        raise InputError("the voters did not agree")
+
+    def _reach_hosts(self) -> list[Machine]:
+        return self._launcher.reach_machines(self._hosts)
+
+    def _is_owner(self, layout: Layout) -> bool:
+        return layout.directory == self._directory.identity
+
+    def _renew_manifest(self) -> Generator[None, None, bool]:
+        directory, layout = self._directory, self._layout
+        statuses = [machine.get_status() for machine in self._reach_hosts()]
+        voters = self._launcher.open_voters(layout, self._hosts)
+        survey = yield from voters.survey_voters()
+        if not survey.record.has_epoch_of(layout):
+            is_own = self._is_owner(survey.record.layout)
+            if not (is_own or (directory.is_rebuilt and not directory.has_endpoints)):
+                raise InputError("the run directory is out of date")
+            self._layout, self._is_deployed = survey.record.layout, not is_own
+            return False
+        if deployment.describe_takeover(layout, statuses):
+            raise InputError("the run directory is out of date")
+        epochs.check_host_names(layout, self._hosts, [status.host_name for status in statuses])
+        if survey.has_majority():
+            self._oracle.record_resume(layout, voters.list_answering_voters(survey))
+        elif (yield from self._complete_installation(survey, [s.host_name for s in statuses])):
+            return False
+        elif not self._is_forced:
+            if self._has_changed_disk or voters.has_changed_disk:
+                raise ViolationError("refusal: `resume` has changed a disk without a majority")
+            raise InputError("no majority")
+        if survey.has_majority() and survey.has_pending_epoch():
+            yield from voters.propose_record(survey, survey.state.accepted.record)
+            return False
+        has_failed = bool(directory.disk.failure) or any(status.failure for status in statuses)
+        if (
+            {host.get_identity() for host in self._hosts}
+            == {host.get_identity() for host in layout.hosts}
+            and not has_failed
+            and epoch_change.can_continue_epoch(layout, statuses)
+            and survey.has_majority()
+        ):
+            self._launcher.write_manifest(layout, is_deployed=directory.is_deployed)
+            return True
+        record = EpochRecord((yield from self._plan_next_epoch(survey, has_failed)))
+        if not survey.has_majority():
+            self._oracle.record_choice(survey.record, record)
+            yield from voters.run_procedure(proposer.announce_record(survey.votes, record))
+        elif (yield from voters.propose_record(survey, record)) != record:
+            return False
+        yield
+        directory.disk.failure = ""
+        self._launcher.write_manifest(record.layout, is_deployed=False)
+        return True
+
+    def _complete_installation(
+        self, survey: Survey, disk_names: list[str]
+    ) -> Generator[None, None, bool]:
+        layout = self._layout
+        if self._is_deployed or not self._is_owner(layout):
+            return False
+        names = [host.name for host in layout.hosts]
+        added_hosts = [
+            host
+            for host, disk_name in zip(self._hosts, disk_names, strict=True)
+            if host.name in names and host.name != disk_name
+        ]
+        for host in added_hosts:
+            yield
+            self._launcher.install_assignment(host, layout, names.index(host.name))
+            self._has_changed_disk = True
+        return bool(added_hosts)
+
+    def _plan_next_epoch(self, survey: Survey, has_failed: bool) -> Generator[None, None, Layout]:
+        layout = self._layout
+        is_deployed = self._is_deployed
+        if not self._is_owner(layout):
+            original = self._cluster.find_original_directory(self._directory, layout)
+            is_deployed = bool(original and original.is_deployed and original.disk.layout == layout)
+
+        def plan_layout() -> Layout:
+            inventories = [machine.disk.get_inventory() for machine in self._reach_hosts()]
+            epoch = epochs.find_required_epoch(
+                layout, survey.record.has_started, inventories, is_deployed
+            )
+            is_forced = self._is_forced and (
+                has_failed
+                or not survey.has_majority()
+                or epochs.lacks_current_replica(layout, inventories, epoch)
+            )
+            return epochs.plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
+
+        yield
+        next_layout = plan_layout()
+        if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
+            for host in self._hosts:
+                yield
+                self._launcher.reach_machines([host])[0].kill_nodes(layout.epoch)
+            next_layout = plan_layout()
+        return replace(
+            next_layout,
+            is_forced=next_layout.is_forced or survey.has_forced_record(),
+            epoch_id=str(next(self._cluster.numbers)),
+            directory=self._directory.identity,
+        )
