@@ -193,10 +193,12 @@ class Cluster:
         self.numbers = itertools.count(1)
         self.random = Random()
         self.trace: list[str] = []
+        self.action_count = 0
         self._events: set[str] = set()
 
     def log_action(self, text: str) -> None:
         self.trace.append(text)
+        self.action_count += 1
         self._events.clear()
 
     def log_event(self, text: str) -> None:

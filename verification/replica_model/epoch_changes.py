@@ -26,6 +26,7 @@ class EpochChange:
         # Of the manifest in memory, which `run.json` follows only if an attempt succeeds.
         self._layout, self._is_deployed = self._directory.disk.layout, self._directory.is_deployed
         self._has_changed_disk = False
+        self._action_count = self._cluster.action_count
 
     def resume_run(self) -> Process:
         directory = self._directory
@@ -69,7 +70,9 @@ class EpochChange:
         elif (yield from self._complete_installation(survey, [s.host_name for s in statuses])):
             return False
         elif not self._is_forced:
-            if self._has_changed_disk or voters.has_changed_disk:
+            cluster = self._cluster
+            is_undisturbed = not cluster.is_lossy and cluster.action_count == self._action_count
+            if is_undisturbed and (self._has_changed_disk or voters.has_changed_disk):
                 raise ViolationError("refusal: `resume` has changed a disk without a majority")
             raise InputError("no majority")
         if survey.has_majority() and survey.has_pending_epoch():

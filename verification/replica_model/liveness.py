@@ -50,7 +50,6 @@ def _has_sufficient_disks(
             m.disk.witnesses[node, 0].frame for m in machines if (node, 0) in m.disk.witnesses
         ]
         frames += [m.disk.watermarks[node] for m in machines if node in m.disk.watermarks]
-        sequence = max((frame.sequence for frame in frames), default=0)
         # A later epoch may have recovered from an older replica, and so diverged.
         newest_epoch = max((replica.history.get_epoch() for replica in replicas), default=0)
         if not any(
@@ -59,7 +58,7 @@ def _has_sufficient_disks(
             return False
         if not any(
             replica.identity_epoch >= max(epochs)
-            and replica.history.sequence >= sequence
+            and all(map(replica.history.has_frame, frames))
             and operations <= replica.operations
             for replica in replicas
         ):

@@ -59,6 +59,8 @@ class Oracle:
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
         self._rolled_back: set[Fact] = set()
         self._replaced_machines: set[Voter] = set()
+        self._duplicates: set[Voter] = set()  # two disks that vote under one name
+        self._declared_lost: dict[Fact, set[Voter]] = defaultdict(set)
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
@@ -83,7 +85,7 @@ class Oracle:
             if not isinstance(fact, Operation):
                 self._witnesses[fact].add(voter)
                 self._recipients[fact].add(voter)
-                if voter in self._replaced_machines:
+                if voter in self._duplicates:
                     self._rolled_back.add(fact)
 
     def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
@@ -95,6 +97,7 @@ class Oracle:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
         self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
         self._replaced_machines.add(original)  # the copy also lacks whatever it records later
+        self._duplicates |= {original, copy}
 
     def _remove_facts(self, voter: Voter, kept_facts: set[Fact], is_old_copy: bool) -> None:
         for fact, recipients in self._recipients.items():
@@ -110,8 +113,9 @@ class Oracle:
         is_owner = directory is not None
         for fact, witnesses in self._witnesses.items():
             if not isinstance(fact, Operation):
-                silent = witnesses - answering
-                witnesses -= {v for v in silent if is_owner or isinstance(v, RunDirectory)}
+                lost = self._declared_lost[fact]
+                lost |= {v for v in witnesses if is_owner or isinstance(v, RunDirectory)}
+                lost -= answering
         # The directory knows that every host had this assignment, so it sees that one lost it.
         disks = [v.disk for v in answering if isinstance(v, Machine)]
         names = {host.name for host in layout.hosts}
@@ -172,7 +176,8 @@ class Oracle:
         if len(base.hosts) % 2 == 0 or len(base.hosts) == 1:  # a sole voter waits for `resume`
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
-        self._report_contradiction(get_key(self.chain[index + 1]), known, text)
+        fact = get_key(self.chain[index + 1])
+        self._report_contradiction(fact, known - self._declared_lost[fact] - self._duplicates, text)
 
     def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
         if fact not in self._rolled_back:

@@ -101,6 +101,6 @@ class Electorate:
         if vote.state != old_vote.state:
             voter.disk.voter, self.has_changed_disk = vote.state, True
             self._oracle.record_vote(voter)
-            if isinstance(request, Accept):
-                self._oracle.record_acceptance(voter, request.base, request.proposal)
+        if isinstance(request, Accept) and vote.state.accepted == request.proposal:
+            self._oracle.record_acceptance(voter, request.base, request.proposal)
         return vote
