@@ -1,0 +1,178 @@
+"""`resume` and restarted daemons of paced runs, with and without a majority of voters."""
+
+import shutil
+from unittest.mock import patch
+
+import pytest
+
+import lighttime
+from lighttime.cluster.launch import epoch_change, provisioning
+from lighttime.cluster.launch.launcher import Launcher
+from lighttime.cluster.manifest import read_manifest
+from lighttime.cluster.remote import messages
+from lighttime.cluster.remote.hosts_file import read_hosts_file
+from lighttime.plan.errors import InputError
+from tests.support.cluster import read_summary, wait_for_status, wait_until
+from tests.support.commands import capture_command
+from tests.support.paced_cluster import Cluster, is_rejoined
+
+
+@pytest.fixture
+def cluster(testbed):
+    testbed.expected_exception = "^FencedError"
+    return Cluster(testbed)
+
+
+def read_disk(directory):
+    """Omit the logs and progress snapshots, which live processes write."""
+    paths = [*directory.glob("runs/*/control/*.json"), *directory.glob("runs/*/mirrors/*/*/*")]
+    return {path: path.read_bytes() for path in paths if path.name != "status.json"}
+
+
+def lose_run_directory(cluster):
+    cluster.launcher.kill()
+    shutil.rmtree(cluster.run_directory)
+
+
+@pytest.mark.parametrize("has_learned", [False, True])
+def test_rebuild_refuses_a_host_that_the_run_has_left(cluster, tmp_path, has_learned):
+    cluster.start_run("ab")
+    cluster.daemons["b"].cut_power()
+    cluster.move_run("a")
+    cluster.submit_bundle("late")
+    if has_learned:
+        cluster.start_daemons("b")
+        wait_until(lambda: "superseded" in cluster.daemons["b"].command.read_output(), "b knows")
+    lose_run_directory(cluster)
+    cluster.daemons["a"].cut_power()
+    if has_learned:
+        cluster.daemons["b"].cut_power()
+    cluster.start_daemons("b")
+    assert not is_rejoined(cluster.daemons["b"])
+    disk = read_disk(tmp_path / "b")
+    output = cluster.start_resume("b").wait_for_exit(2)
+    assert f"epoch {int(has_learned)} has no majority" in output and "lacks host a" in output
+    assert read_disk(tmp_path / "b") == disk
+
+    output = cluster.testbed.run_command("extract", "run", "--out", "partial", expected_status=1)
+    assert "bundles may be missing" in output
+    assert (tmp_path / "partial/early").read_text() == "early"
+
+    cluster.start_daemons("a")
+    cluster.move_run("ab")
+    cluster.check_bundles()
+
+
+def test_copy_of_the_run_directory_has_no_vote_and_a_renamed_one_keeps_it(cluster, tmp_path):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    cluster.daemons["b"].cut_power()
+    cluster.run_directory.rename(tmp_path / "renamed")
+    shutil.copytree(tmp_path / "renamed", cluster.run_directory)
+    assert "the original run directory" in cluster.start_resume("a").wait_for_exit(2)
+    hosts_path = cluster.write_hosts_file("a")
+    cluster.testbed.start_command("resume", "renamed", "--hosts", hosts_path)
+    wait_for_status(tmp_path / "renamed", "running")
+    assert "out of date" in cluster.start_resume("a").wait_for_exit(2)
+
+
+def test_two_directories_cannot_each_begin_an_epoch(cluster, tmp_path):
+    cluster.start_run("ab")
+    cluster.daemons["b"].cut_power()
+    cluster.move_run("a")
+    cluster.launcher.kill()
+    cluster.daemons["a"].cut_power()
+    cluster.start_daemons("b")
+    run_id = read_manifest(cluster.run_directory).layout.run_id
+    options = "--hosts", cluster.write_hosts_file("b"), "--run-id", run_id
+    output = cluster.testbed.run_command("resume", "second", *options, expected_status=2)
+    assert "epoch 1 has no majority" in output
+    cluster.start_daemons("a")
+    cluster.check_bundles()
+
+
+def test_forced_run_fails_every_audit(cluster, tmp_path, capsys):
+    cluster.start_run("ab")
+    lose_run_directory(cluster)
+    cluster.daemons["a"].cut_power()
+    cluster.start_resume("b").wait_for_exit(2)
+    cluster.move_run("b", "--force")
+    cluster.submit_bundle("late")
+    cluster.start_daemons("c")
+    cluster.move_run("bc")  # this epoch has a majority
+    assert "evidence.forced" in cluster.testbed.run_command("stop", "run", expected_status=1)
+    cluster.testbed.run_command("extract", "run", "--out", "out")
+    assert {path.name for path in tmp_path.glob("out/[!.]*")} == {"early", "late"}
+
+    for name in ("input", "ledger"):
+        shutil.copytree(cluster.run_directory / name, tmp_path / "results" / name)
+    exit_status, output = capture_command(capsys, "audit", tmp_path / "results")
+    assert exit_status == 1 and "evidence.forced" in output
+
+    lose_run_directory(cluster)
+    run = lighttime.resume_run(cluster.run_directory, hosts=cluster.write_hosts_file("bc"))
+    assert [violation.check for violation in run.summary.violations] == ["evidence.forced"]
+
+
+def test_force_has_no_effect_on_a_run_with_a_majority(cluster):
+    cluster.start_run("ab")
+    cluster.daemons["a"].cut_power()
+    cluster.move_run("b", "--force")
+    cluster.check_bundles()
+    assert not read_summary(cluster.run_directory)["violations"]
+
+
+def test_host_with_voter_only_replaces_the_vote_of_the_run_directory(cluster):
+    cluster.start_run("vab")
+    layout = read_manifest(cluster.run_directory).layout
+    assert set(map(layout.get_host_name, layout.list_replica_hosts())) == {"a", "b"}
+    lose_run_directory(cluster)
+    cluster.daemons["a"].cut_power()
+    cluster.start_resume("vb")
+    wait_for_status(cluster.run_directory, "running")
+    assert {node.host for node in wait_for_status(cluster.run_directory, "running").nodes} == {"b"}
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+def test_hosts_file_needs_a_host_without_voter_only(cluster):
+    cluster.start_daemons("v")
+    with pytest.raises(InputError, match="at least one host without `voter_only`"):
+        read_hosts_file(cluster.write_hosts_file("v"))
+
+
+def test_restarted_daemon_starts_no_node_until_all_voters_answer(cluster):
+    cluster.start_run("abc")
+    cluster.launcher.kill()
+    for name in "ac":
+        cluster.daemons[name].cut_power()
+    cluster.start_daemons("a")
+    assert not is_rejoined(cluster.daemons["a"])
+    wait_for_status(
+        cluster.run_directory, "stalled", lambda s: "epoch is unconfirmed" in s.waiting_for[0]
+    )
+    cluster.start_daemons("c")
+    cluster.submit_bundle("late")
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("step", ["_update_manifest", "deploy_run"])
+def test_epoch_whose_launcher_died_before_any_host_had_it_is_completed(cluster, step):
+    cluster.start_run("ab")
+    cluster.launcher.kill()
+    cluster.start_daemons("c", "d")
+    hosts_file = read_hosts_file(cluster.write_hosts_file("acd"))
+    owner = epoch_change._Attempt if step == "_update_manifest" else provisioning
+    with patch.object(owner, step, side_effect=SystemExit), pytest.raises(SystemExit):
+        Launcher(cluster.run_directory).resume_run(hosts_file)
+    cluster.move_run("acd")
+    cluster.check_bundles()
+
+
+def test_daemon_of_another_release_is_refused(cluster, tmp_path, monkeypatch):
+    cluster.start_run("a")
+    monkeypatch.setattr(messages, "get_release", lambda: "lighttime 9.9")
+    with pytest.raises(InputError, match=r"host a: the daemon is .* its peer is lighttime 9\.9"):
+        lighttime.resume_run(cluster.run_directory)
+    status = wait_for_status(cluster.run_directory, "stalled")
+    assert "install the same lighttime" in status.waiting_for[0]
