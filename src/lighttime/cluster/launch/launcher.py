@@ -101,7 +101,8 @@ class Launcher:
             if hosts_file:
                 key = read_key(hosts_file.key_file)
                 machines = provisioning.hold_daemons(resources, hosts_file.hosts, key)
-            model = ResourceModel(run_config.plan, run_config.payload_mode, run_config.settings)
+            plan = replace(run_config.plan, contacts=run_config.actual)  # outages fill the stores
+            model = ResourceModel(plan, run_config.payload_mode, run_config.settings)
             layout = provisioning.create_layout(run_config, model, hosts_file, machines)
             if hosts_file:
                 machines = [machines[hosts_file.hosts.index(host)] for host in layout.hosts]
@@ -115,7 +116,7 @@ class Launcher:
             manifest = provisioning.create_manifest(run_config, layout, origin, hosts_file)
             manifest = msgspec.structs.replace(manifest, in_process=in_process)
             self._create_run_directory(resources, run_config, manifest)
-            del run_config, model  # hundreds of megabytes, which the run reads from its directory
+            del run_config, plan, model  # hundreds of megabytes, which the run reads from disk
             release_free_memory()
             self._complete_run(resources, lambda _, manifest: manifest)
 

@@ -61,8 +61,11 @@ class VotingHost(LocalHost):
             self._confirmed_record, self.missing_voters = record, []
 
     def is_confirmed(self) -> bool:
+        """Return whether the assignment's epoch was confirmed, and no later one is known."""
         record, assignment = self._confirmed_record, self.state.read_assignment()
-        return bool(record and assignment and record.has_epoch_of(assignment.layout))
+        if record is None or assignment is None or self.get_known_epoch() > record.layout.epoch:
+            return False
+        return record.has_epoch_of(assignment.layout)
 
     def start_nodes(self, *, reopen: bool = False) -> None:
         with self.lock:
