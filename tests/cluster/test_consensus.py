@@ -96,6 +96,14 @@ def test_empty_disk_never_counts(role):
     assert not network.survey_voters("ab", role).has_majority()
 
 
+def test_interrupted_deployment_is_completed_only_if_all_hosts_answer():
+    network = Network("abc")
+    network.votes.update(a=None, b=None)
+    assert not network.survey_voters("ab", Role.OWNER).can_add_voters({"a", "b"})
+    assert not network.survey_voters("abc", Role.OWNER).can_add_voters(set())
+    assert network.survey_voters("abc", Role.OWNER).can_add_voters({"a"})
+
+
 def test_only_one_of_two_concurrent_epochs_is_chosen():
     network = Network("abc")
     first, second = make_record("a", 1, "x"), make_record("c", 1, "y")

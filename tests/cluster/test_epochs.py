@@ -54,6 +54,7 @@ def test_disks_are_current_after_an_epoch_that_began_without_them():
         (True, True, HostInventory("a", 1, 0), 1),  # a backup from before the clock
         (False, True, HostInventory("a", 1, 1), 1),
         (False, True, HostInventory("a", 0, 0), 1),  # a backup from before epoch 1
+        (False, True, HostInventory("c", 1), 1),  # the hosts of the replicas are omitted
         (False, False, HostInventory("a", 0, 0), 0),  # epoch 1 has not reached the host
     ],
 )

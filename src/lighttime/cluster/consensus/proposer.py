@@ -44,6 +44,7 @@ class Survey:
     votes: dict[str, Vote]  # by target
     state: VoterState  # all of them merged with the record that the caller knew
     counted_names: set[str]
+    reached_targets: set[str]  # those that answered, with a vote or from an empty disk
 
     @property
     def record(self) -> EpochRecord:
@@ -56,6 +57,14 @@ class Survey:
         """Return whether a proposal of another epoch may have been chosen."""
         proposal = self.state.accepted
         return proposal is not None and not proposal.record.has_epoch_of(self.record.layout)
+
+    def can_add_voters(self, names: set[str]) -> bool:
+        """Return whether the hosts `names` may get an epoch whose deployment was interrupted.
+
+        Their empty disks may also have lost a later epoch, so every other host must have answered.
+        """
+        is_complete = all(host.name in self.reached_targets for host in self.record.layout.hosts)
+        return is_complete and self.record.has_majority(self.counted_names | names)
 
     def has_forced_record(self) -> bool:
         return any(vote.state.record.layout.is_forced for vote in self.votes.values())
@@ -100,7 +109,7 @@ def survey_voters(targets: Iterable[str], known: EpochRecord, role: Role) -> Pro
     state = merge_states([VoterState(known), *states])
     if role is Role.OWNER and not state.record.has_epoch_of(known.layout):
         role = Role.LAUNCHER
-    return Survey(votes, state, count_voters(state.record, answers, role))
+    return Survey(votes, state, count_voters(state.record, answers, role), set(answers))
 
 
 def restore_voters(survey: Survey) -> Procedure[None]:

@@ -193,14 +193,20 @@ class _Attempt:
         if survey.has_majority() or manifest.is_deployed or not is_own:
             return False
         names = [host.name for host in manifest.layout.hosts]
+        added_names = {
+            host.name
+            for host, status in zip(self._hosts, statuses, strict=True)
+            if host.name in names and status.host_name != host.name
+        }
+        if not survey.can_add_voters(added_names):
+            return False
 
-        def add_voter(index: int, host: Host) -> bool:
-            name = self._hosts[index].name
-            if is_added := name in names and statuses[index].host_name != name:
+        def add_voter(index: int, host: Host) -> None:
+            if (name := self._hosts[index].name) in added_names:
                 install_epoch(self._run_directory, manifest, names.index(name), host)
-            return is_added
 
-        return any(self._deployment.map_hosts(add_voter))
+        self._deployment.map_hosts(add_voter)
+        return True
 
     def _require_majority(self, voters: Voters, survey: Survey) -> None:
         if not (survey.has_majority() or self._force):

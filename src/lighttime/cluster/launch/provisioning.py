@@ -190,8 +190,12 @@ def create_assignment(manifest: Manifest, host_index: int) -> Assignment:
 
 def install_epoch(run_directory: Path, manifest: Manifest, index: int, host: Host) -> None:
     """Make `host` the one with `index` in the manifest's epoch, without starting its nodes."""
-    if isinstance(host, RemoteHost) and (host.get_status().epoch < 0 or host.has_damaged_input()):
-        host.upload_input(run_directory / "input")
+    if isinstance(host, RemoteHost):
+        is_empty = host.get_status().epoch < 0
+        if is_empty and manifest.layout.has_voters() and manifest.is_deployed:
+            raise RunError(f"host {host.entry.name} has just lost the run; repeat `resume`")
+        if is_empty or host.has_damaged_input():
+            host.upload_input(run_directory / "input")
     host.install_assignment(create_assignment(manifest, index))
     if manifest.is_stopping:
         host.stop_nodes(has_finished=manifest.has_finished)

@@ -40,15 +40,6 @@ def _is_newest_epoch_confirmed(inventories: list[HostInventory]) -> bool:
     return any(item.confirmed_epoch >= max(epochs, default=0) for item in inventories)
 
 
-def _is_deployment_lost(layout: Layout, inventories: list[HostInventory]) -> bool:
-    """Return whether a rollback has left no host of a replica with the deployed `layout`."""
-    names = set(map(layout.get_host_name, layout.list_replica_hosts()))
-    if any(item.name in names and item.epoch == layout.epoch for item in inventories):
-        return False
-    names = {host.name for host in layout.hosts}
-    return not names or any(i.name in names and i.epoch < layout.epoch for i in inventories)
-
-
 def find_required_epoch(
     layout: Layout, has_started: bool, inventories: list[HostInventory], is_deployed: bool = False
 ) -> int:
@@ -56,11 +47,14 @@ def find_required_epoch(
 
     A host's own record precedes the agreement, and is the only one on a single machine. The run
     directory that began the epoch can miss the agreement, but knows whether it `is_deployed`.
+    The start is then ruled out only if a host with a replica still has the epoch's assignment.
     """
+    names = set(map(layout.get_host_name, layout.list_replica_hosts()))
+    is_installed = any(item.name in names and item.epoch == layout.epoch for item in inventories)
     has_started = (
         has_started
         or any(item.served_epoch >= layout.epoch for item in inventories)
-        or (is_deployed and _is_deployment_lost(layout, inventories))
+        or (is_deployed and not is_installed)
     )
     return layout.epoch if has_started and layout.speed is not None else layout.required_epoch
 
