@@ -133,11 +133,27 @@ def test_host_restored_from_a_backup_under_the_clock_fails_the_run(testbed, run,
         run.swap_relay_directory()
         run.start_daemons([name])
         assert ROLLBACK_ERROR in run.launcher.wait_for_exit(1)
-        assert ROLLBACK_ERROR in testbed.run_command("stop", "run", expected_status=1)
+        assert ROLLBACK_ERROR in testbed.run_command("resume", "run", expected_status=1)
         run.cut_power([name])
         run.swap_relay_directory()
     run.start_daemons([name])
     assert run.count_held_bundles() == 53
+
+
+def test_forced_resume_continues_from_a_restored_host_and_fails_the_audit(testbed, run):
+    name = run.relay.directory.name
+    with Client(run.directory) as client:
+        client.submit("b:9", "c:9", b"lost")
+        run.cut_power([name])
+        run.swap_relay_directory()
+        run.start_daemons([name])
+        assert ROLLBACK_ERROR in run.launcher.wait_for_exit(1)
+        launcher = testbed.start_command("resume", "run", "--force")
+        wait_until(lambda: read_manifest(run.directory).layout.epoch, "epoch 1 has begun")
+        client.submit("b:9", "c:9", b"accepted")
+    testbed.run_command("stop", "run", expected_status=1)
+    assert "Audit passed" not in launcher.wait_for_exit(1)
+    assert (run.directory / "summary.json").exists()
 
 
 def test_deleted_service_record_is_no_rollback(run):
