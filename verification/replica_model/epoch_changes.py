@@ -111,11 +111,13 @@ class EpochChange:
             for host, disk_name in zip(self._hosts, disk_names, strict=True)
             if host.name in names and host.name != disk_name
         ]
+        if not survey.can_add_voters({host.name for host in added_hosts}):
+            return False
         for host in added_hosts:
             yield
             self._launcher.install_assignment(host, layout, names.index(host.name))
             self._has_changed_disk = True
-        return bool(added_hosts)
+        return True
 
     def _plan_next_epoch(self, survey: Survey, has_failed: bool) -> Generator[None, None, Layout]:
         layout = self._layout

@@ -63,11 +63,15 @@ class Launcher:
             electorate.voters["original directory"] = original
         return electorate
 
-    def install_assignment(self, entry: HostEntry, layout: Layout, host: int) -> None:
+    def install_assignment(
+        self, entry: HostEntry, layout: Layout, host: int, *, is_deployed: bool = False
+    ) -> None:
         (machine,) = self.reach_machines([entry])
         disk = machine.disk
         if (disk.layout, disk.host) == (layout, host):
             return
+        if is_deployed and disk.layout is None:
+            raise InputError(f"{machine.label} has just lost the run")
         if disk.layout and disk.layout.epoch >= layout.epoch:
             raise InputError(f"{machine.label} belongs to epoch {disk.layout.epoch} already")
         machine.kill_nodes(layout.epoch)
@@ -78,7 +82,9 @@ class Launcher:
         directory, layout = self.directory, self.directory.disk.layout
         for host in self.cluster.random.sample(range(len(layout.hosts)), len(layout.hosts)):
             yield
-            self.install_assignment(layout.hosts[host], layout, host)
+            self.install_assignment(
+                layout.hosts[host], layout, host, is_deployed=directory.is_deployed
+            )
         yield from self._confirm_for_daemons(layout)
         directory.is_deployed = directory.has_endpoints = True
         for host in layout.hosts:
