@@ -27,6 +27,7 @@ class Operation(NamedTuple):
 
     number: int
     node: int
+    sequence: int  # of its frame
     bundle: int  # `number` for a submission; otherwise the submission that is acknowledged
 
     def is_delivery(self) -> bool:
@@ -189,6 +190,8 @@ class Cluster:
         self.ports = {name: port for port, name in enumerate(HOST_NAMES)}  # in the operator's file
         self.directories: dict[str, RunDirectory] = {}
         self.isolated_labels: set[str] = set()
+        # By label: the type of the request, and perhaps its target, before which a proposer waits.
+        self.breakpoints: dict[str, tuple[str, ...]] = {}
         self.network = Voter("network")  # its processes are delayed messages
         self.numbers = itertools.count(1)
         self.random = Random()

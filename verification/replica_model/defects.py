@@ -3,10 +3,11 @@
 from msgspec.structs import replace
 
 from lighttime.cluster.consensus import proposer, voter
-from lighttime.cluster.consensus.proposer import Role, Survey, count_voters
+from lighttime.cluster.consensus.proposer import Role, Survey, count_voters, survey_voters
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Accept, Restore, apply_request, merge_states
 from lighttime.cluster.placement import epochs, witnesses
+from lighttime.cluster.placement.epochs import find_required_epoch
 from lighttime.cluster.placement.layout import DirectoryIdentity
 from lighttime.emulator.mirror import ownership
 from lighttime.store import history
@@ -33,10 +34,6 @@ def count_sole_voter(record, answers, role):
     return count_voters(record, answers, Role.OWNER if len(record.list_voters()) == 1 else role)
 
 
-def count_empty_voters(record, answers, role):
-    return count_voters(record, answers, role) | {name for name in answers if not answers[name]}
-
-
 def restore_any_incarnation(vote, request):
     if isinstance(request, Restore):
         request = Restore(request.state, vote.incarnation)
@@ -51,7 +48,7 @@ def accept_any_ballot(vote, request):
 
 def survey_once(targets, known, role):
     """Like `survey_voters`, but its second round repeats the answers of the first."""
-    procedure = SURVEY_VOTERS(targets, known, role)
+    procedure = survey_voters(targets, known, role)
     answers = yield next(procedure)
     try:
         while True:
@@ -60,7 +57,6 @@ def survey_once(targets, known, role):
         return end.value
 
 
-SURVEY_VOTERS = proposer.survey_voters
 # By the disabled rule: an object, its attribute and the replacement.
 DEFECTS = {
     "majority": (EpochRecord, "has_majority", lambda self, names: bool(names)),
@@ -68,7 +64,7 @@ DEFECTS = {
     "restarted voter, daemon": (proposer, "count_voters", count_as_owner({Role.DAEMON})),
     "restarted voter, launcher": (proposer, "count_voters", count_as_owner({Role.LAUNCHER})),
     "sole voter": (proposer, "count_voters", count_sole_voter),
-    "empty voter": (proposer, "count_voters", count_empty_voters),
+    "added voters": (Survey, "can_add_voters", lambda _, names: bool(names)),
     "second read": (proposer, "survey_voters", survey_once),
     "restore": (proposer, "restore_voters", return_result(None)),
     "incarnation": (voter, "apply_request", restore_any_incarnation),
@@ -81,6 +77,11 @@ DEFECTS = {
     "confirmation": (Survey, "has_majority", lambda _: True),
     "agreed start": (proposer, "agree_on_start", return_result(True)),
     "required epoch": (epochs, "find_required_epoch", lambda layout, *_: layout.required_epoch),
+    "deployed epoch": (
+        epochs,
+        "find_required_epoch",
+        lambda *items: find_required_epoch(*items[:3]),
+    ),
     "current replica": (ReplicaSelection, "_check_currency", lambda _, h, __: h.sequence > 0),
     "newest replica": (History, "is_newer_than", lambda *_: False),
     "replacement": (history, "check_replacement", lambda *_: None),

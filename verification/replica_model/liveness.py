@@ -84,6 +84,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     for label in cluster.directories:
         simulation.detach(label)
     simulation.heal()
+    simulation.unpause()
     for machine in cluster.machines:
         machine.is_up = False
     cluster.random.seed(seed)

@@ -73,7 +73,7 @@ class Node:
 
     def _write_replica(self, machine: Machine, replicas: dict[int, Replica], new: Replica) -> None:
         old = replicas.get(self._node, Replica())
-        self._oracle.check_replacement(machine, old.operations - new.operations)
+        self._oracle.check_replacement(machine, old, new)
         replicas[self._node] = replace(new, identity_epoch=old.identity_epoch)
         self._oracle.record_operations(machine, new.operations)
 
@@ -131,8 +131,9 @@ class Node:
         delivered = {item.bundle for item in store.operations if item.is_delivery()}
         held = {item.bundle for item in store.operations} - delivered
         number = next(self._cluster.numbers)
-        operation = Operation(number, node, min(held) if held and random.random() < 0.4 else number)
+        bundle = min(held) if held and random.random() < 0.4 else number
         sequence = store.history.sequence
+        operation = Operation(number, node, sequence + 1, bundle)
         history = History(store.history.incarnations, self._claim.term, sequence + 1, sequence)
         store = replace(store, history=history, operations=store.operations | {operation})
         yield from self._commit_frame(store)

@@ -24,6 +24,7 @@ from verification.replica_model.cluster import (
     Cluster,
     Machine,
     Operation,
+    Replica,
     RunDirectory,
     Voter,
 )
@@ -92,6 +93,14 @@ class Oracle:
         """Call this after a fault has changed the disk of `voter`."""
         self._replaced_machines.discard(voter)
         self._remove_facts(voter, self._list_facts(voter), is_old_copy)
+        if isinstance(voter, RunDirectory) and is_old_copy and not voter.is_deployed:
+            # It has forgotten that its epoch may have served, so it takes an empty disk for new.
+            self._rolled_back.add((voter.disk.layout.epoch_id, True))
+            self._rolled_back.update(
+                item
+                for item, record in self.confirmed.items()
+                if record.layout == voter.disk.layout
+            )
 
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
@@ -139,18 +148,11 @@ class Oracle:
 
     def record_choice(self, base: EpochRecord | None, record: EpochRecord) -> None:
         """`record` succeeds `base`, which is None for a run's first record."""
-        keys = list(map(get_key, self.chain))
         self.is_forced |= record.layout.is_forced
-        if get_key(record) in keys or record.layout.is_forced:
+        if get_key(record) in map(get_key, self.chain) or record.layout.is_forced:
             return
-        if base is not None and get_key(base) != keys[-1]:
-            if get_key(base) not in keys:
-                raise ViolationError(f"fork: {describe_epoch(base.layout)} was never chosen")
-            # A launcher that has missed only the start may assume it.
-            is_start_assumed = record.layout.required_epoch == base.layout.epoch
-            if not (is_start_assumed and keys[-1] == (base.layout.epoch_id, True)):
-                text = f"fork: {describe_epoch(record.layout)} is a second successor"
-                self._report_outdated_record(keys.index(get_key(base)), record.layout, text)
+        if base is not None:
+            self._check_successor(get_key(base), record)
         self.chain.append(record)
         self._cluster.log_event(
             f"{describe_epoch(record.layout)} is chosen to start"
@@ -162,6 +164,17 @@ class Oracle:
         for fact, witnesses in self._witnesses.items():
             if isinstance(fact, Operation):
                 witnesses &= machines
+
+    def _check_successor(self, base_key: RecordKey, record: EpochRecord) -> None:
+        keys = list(map(get_key, self.chain))
+        if base_key not in keys:
+            raise ViolationError(f"fork: the epoch #{base_key[0]} was never chosen")
+        index, start_key = keys.index(base_key), (base_key[0], True)
+        if start_key in keys and record.layout.required_epoch == self.chain[index].layout.epoch:
+            index = keys.index(start_key)  # a launcher that has missed the start may assume it
+        if index < len(keys) - 1:
+            text = f"fork: {describe_epoch(record.layout)} is a second successor"
+            self._report_outdated_record(index, record.layout, text)
 
     def _find_machines(self, layout: Layout) -> set[Voter]:
         """Return the machines that had the addresses of `layout` when it was chosen."""
@@ -187,12 +200,14 @@ class Oracle:
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
 
-    def check_replacement(self, machine: Machine, lost: Iterable[Operation]) -> None:
-        """A node overwrites a replica on `machine`, which thereby loses the operations `lost`."""
+    def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
+        """Beyond the limit too, no replica loses a frame that it knows to be confirmed."""
         if machine.disk.layout.is_forced:
             return
-        for operation in self.confirmed.keys() & lost:
+        for operation in sorted(self.confirmed.keys() & old.operations - new.operations):
             text = f"loss: operation {operation.number} is overwritten on {machine.label}"
+            if operation.sequence <= old.history.confirmed_sequence:
+                raise ViolationError(text)
             self._report_contradiction(operation, {machine}, text)
 
     def confirm_operation(
@@ -226,6 +241,8 @@ class Oracle:
         contradicted += [
             (item, f"rollback: {server} lacks operation {item.number}") for item in sorted(missing)
         ]
+        incarnations = machine.disk.stores[operation.node].history.incarnations
+        store_epochs = {incarnation.epoch for incarnation in incarnations}
         limit = None
         for item, text in contradicted:
             if item in receipts:
@@ -233,6 +250,8 @@ class Oracle:
             try:
                 if keys.index(get_key(self.confirmed[item])) > index:
                     self._report_outdated_record(index, layout, text)
+                if self.confirmed[item].layout.epoch not in store_epochs:
+                    raise ViolationError(f"{text}, although the record shows that epoch's start")
                 self._report_contradiction(item, self._find_machines(layout), text)
             except LimitReachedError as error:
                 limit = limit or error

@@ -29,7 +29,8 @@ DIRECTORY_ACTIONS = {
     "copy_directory": 1,
     "restore_directory": 1,
 }
-NETWORK_ACTIONS = {"partition": 4, "heal": 1}
+NETWORK_ACTIONS = {"partition": 4, "heal": 1, "pause": 3, "unpause": 2}
+REQUEST_TYPES = ["Read", "Restore", "Prepare", "Accept", "Learn"]
 # An action of the second kind is inserted somewhere before each one of the first.
 PREREQUISITES = {
     "restore": "back_up",
@@ -40,6 +41,8 @@ PREREQUISITES = {
 EPOCH_ACTION_SETS = [
     ["resume", "partition", "restore"],
     ["resume", "partition", "erase"],
+    ["resume", "partition", "pause", "unpause"],
+    ["resume", "partition", "pause", "unpause", "restore", "erase"],
     ["resume", "partition", "restore", "lose_directory"],
     ["resume", "partition", "copy_directory", "restore_directory"],
 ]
@@ -85,6 +88,9 @@ class Schedule(NamedTuple):
 def _draw_arguments(random: Random, kind: str, names: str, faulty_names: str) -> list[str]:
     if kind in HOST_ACTIONS:
         return [random.choice(faulty_names), *random.sample(names, kind == "swap_addresses")]
+    if kind == "pause":
+        label = random.choice([*DIRECTORY_LABELS, *DIRECTORY_LABELS, *names])
+        return [label, random.choice(REQUEST_TYPES), *random.sample(names, random.randrange(2))]
     if kind == "partition":
         labels = [*names, *DIRECTORY_LABELS]
         return sorted(random.sample(labels, random.randint(1, len(labels) // 2 + 1)))

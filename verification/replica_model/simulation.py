@@ -97,6 +97,14 @@ class Simulation:
         if directory := self.cluster.directories.get(label):
             directory.processes.clear()
 
+    def pause(self, label: str, *request: str) -> None:
+        """Hold the launcher or daemon before a type of request, or before that to one target."""
+        self.cluster.breakpoints[label] = request
+
+    def unpause(self, *labels: str) -> None:
+        for label in labels or list(self.cluster.breakpoints):
+            self.cluster.breakpoints.pop(label, None)
+
     def lose_directory(self, label: str) -> None:
         if directory := self.cluster.directories.pop(label, None):
             directory.disk, directory.is_up = Disk(), False

@@ -61,8 +61,13 @@ class Electorate:
                 return end.value
             answers = {}
             self._cluster.random.shuffle(requests)
+            breakpoints = self._cluster.breakpoints
+            requests.sort(key=lambda item: item[0] in breakpoints.get(self._source.label, ()))
             for target, request in requests:
                 yield
+                kind = type(request).__name__
+                while breakpoints.get(self._source.label) in ((kind,), (kind, target)):
+                    yield
                 self._send_request(target, request, answers)
 
     def _send_request(self, target: str, request: VoterRequest, answers: Answers) -> None:
