@@ -53,7 +53,7 @@ CLUSTER_FAULTS = ["lose_host", "replace_disk"]
 CLOSING_FAULTS = ["kill_neighbors", *SERVICE_FAULTS, "cut_power"]
 # When the last fault occurs: as the nodes close, once some hosts have closed, or during a stop.
 STAGES = ["closing", "closed", "stop", "fast-forward"]
-MISSING_REPLICA_ERROR = "is empty and its mirror has no complete copy"
+MISSING_MAJORITY_ERROR = r"has no majority.*\(its disk lacks the run\)"
 DETACHED_STORE_ERROR = (
     r"^CorruptStoreError: {directory}/current/\S+ was deleted or replaced while it was open$"
 )
@@ -96,7 +96,7 @@ class FaultyRun:
         options = ("--out", "run", *options, *self.list_host_options())
         self.launcher = testbed.start_command("run", scenario_directory, *options)
         self.plan_time = 0
-        self.has_lost_all_replicas = False  # of an uncollected fast-forward, which must fail
+        self.has_lost_all_replicas = False  # of an uncollected fast-forward; `resume` must refuse
         self._damaged_log_names = set()  # of the nodes whose frame logs a fault has shortened
 
     def expect_exception(self, pattern):
@@ -416,7 +416,6 @@ class FaultyRun:
         is_collected = bool(read_manifest(self.directory).closed_nodes)
         if self._has_fast_forward and len(self.daemons) == 1 and not is_collected:
             self.has_lost_all_replicas = True
-            self.expect_exception(MISSING_REPLICA_ERROR)
         shutil.rmtree(self.daemons[index].directory)
         return index
 
@@ -456,11 +455,11 @@ def check_stopped_result(run, expected):
     wait_until(lambda: run.launcher.process.poll() is not None, "the stopped run ends")
     manifest = read_manifest(run.directory)
     is_incomplete = manifest.layout.speed is None and manifest.plan_time < manifest.plan_end
-    output = run.launcher.wait_for_exit(int(run.has_lost_all_replicas or is_incomplete))
+    output = run.launcher.wait_for_exit(2 if run.has_lost_all_replicas else int(is_incomplete))
     assert manifest.is_audited != run.has_lost_all_replicas, output
     if run.has_lost_all_replicas:
         # No disk shows that the clock has not started, so an empty store might hide lost bundles.
-        assert MISSING_REPLICA_ERROR in manifest.failure, output
+        assert re.search(MISSING_MAJORITY_ERROR, output), output
         return
     assert not read_summary(run.directory)["violations"], output
     if manifest.plan_time >= manifest.plan_end and manifest.layout.speed is None:
