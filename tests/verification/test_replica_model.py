@@ -1,33 +1,143 @@
 from collections import Counter
+from random import Random
 
 import pytest
 
-from lighttime.cluster.placement import epochs
-from lighttime.emulator.mirror import ownership
-from lighttime.store import history
-from verification.replica_model import ViolationError, check_seed
+from verification.replica_model.cluster import Configuration
+from verification.replica_model.defects import DEFECTS
+from verification.replica_model.schedules import Action, Schedule, draw_schedule
+from verification.replica_model.search import check_schedule, shrink_schedule
+
+ORDER_COUNT = 20
+ONE_HOST = Configuration(1, (0,), is_mirrored=False)
+TWO_HOSTS = Configuration(2, (0,), is_mirrored=True)
+THREE_HOSTS = Configuration(3, (0,), is_mirrored=True)
+UNMIRRORED = Configuration(2, (0, 1), is_mirrored=False)
+WITH_VOTER = THREE_HOSTS._replace(voter_only_names="c")
+TWO_DETACHED = TWO_HOSTS._replace(is_detached=True)
+THREE_DETACHED = THREE_HOSTS._replace(is_detached=True)
+
+SPLIT_RUN = "run; partition b second; resume second b; resume run a"
+OLD_VOTER = "run; back_up a; partition b; resume run ac; crash c; restore a; heal"
+OLD_EPOCH = "run; back_up a; resume run a; restore a"
+SECOND_EPOCH = "partition c; resume run ab; restore a +0; partition b run; unpause second"
+# For each key of `DEFECTS`, a schedule that is safe only because of that rule.
+SCHEDULES = {
+    "majority": (TWO_HOSTS, SPLIT_RUN),
+    "directory identity": (TWO_HOSTS, SPLIT_RUN),
+    "restarted voter, daemon": (THREE_DETACHED, OLD_VOTER),
+    "restarted voter, launcher": (THREE_DETACHED, f"{OLD_VOTER}; resume second ab"),
+    "sole voter": (TWO_DETACHED, "run; resume run a; back_up a; resume run ac; restore a"),
+    "added voters": (
+        THREE_HOSTS,
+        "run +0; partition b; heal; resume second abc; erase a; erase b; partition c second; "
+        "resume run ab",
+    ),
+    "second read": (
+        THREE_DETACHED,
+        "run; lose_directory run; back_up a; pause second Read a; resume second ac; "
+        f"{SECOND_EPOCH}",
+    ),
+    "restore": (THREE_HOSTS, "run"),
+    "incarnation": (
+        THREE_DETACHED,
+        "run; back_up a; pause a Restore; boot a; pause second Restore; resume second ac; "
+        f"{SECOND_EPOCH}",
+    ),
+    "promise": (
+        THREE_DETACHED,
+        "run; pause run Accept; resume run ab; pause second Accept; resume second bc; "
+        "pause run Learn; unpause second",
+    ),
+    "earlier proposal": (THREE_DETACHED, "run; pause run Learn; resume run ab; resume second bc"),
+    "pending epoch": (
+        THREE_DETACHED,
+        "run; back_up a; pause run Learn; resume run ad; partition b c; unpause; restore a +0; "
+        "heal",
+    ),
+    "confirmation": (THREE_DETACHED, OLD_VOTER),
+    "agreed start": (THREE_HOSTS, "run"),
+    "required epoch": (TWO_HOSTS, f"{OLD_EPOCH}; resume run ab"),
+    "deployed epoch": (TWO_DETACHED, f"{OLD_EPOCH}; resume run b"),
+    "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
+    "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
+    "replacement": (
+        TWO_DETACHED,
+        "run; back_up a; partition b; restore a; pause a Accept; resume run a; heal; resume run ab",
+    ),
+    "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal"),
+    "fencing": (THREE_DETACHED, "run; partition a; resume run bc; kill_nodes a; heal"),
+    "witness hosts": (UNMIRRORED, "run"),
+    "witnessed frame": (UNMIRRORED, "run; back_up a; restore a"),
+    "frame's writer": (ONE_HOST, "run; back_up a; restore a; resume run a; resume run a"),
+}
 
 
-def test_no_sequence_of_host_faults_loses_a_bundle():
-    counts = sum(map(check_seed, range(150)), Counter())
-    outcomes = ("bundles", "recoveries", "refusals", "reported losses", "FencedError")
-    assert all(counts[outcome] for outcome in outcomes), counts
+def list_schedules(configuration, text):
+    """Return the actions of `text` with `ORDER_COUNT` orders of their steps."""
+    random, actions = Random(0), [*map(Action.parse_text, text.split("; "))]
+    return [
+        Schedule(configuration, [item._replace(seed=random.randrange(1000)) for item in actions])
+        for _ in range(ORDER_COUNT)
+    ]
+
+
+def count_outcomes(schedules):
+    results = list(map(check_schedule, schedules))
+    for result in results:
+        assert not result.is_violation, result.trace
+    return Counter(result.outcome for result in results)
+
+
+def test_no_drawn_schedule_loses_or_repeats_a_bundle():
+    outcomes = count_outcomes(map(draw_schedule, range(500)))
+    assert outcomes["recovered"] > 250, outcomes
+    assert all(outcomes[key] for key in ("no majority", "insufficient disks", "limit")), outcomes
+
+
+@pytest.mark.parametrize("rule", DEFECTS)
+def test_disabled_rule_causes_a_violation(monkeypatch, rule):
+    schedules = list_schedules(*SCHEDULES[rule])
+    monkeypatch.setattr(*DEFECTS[rule])
+    failing = next((item for item in schedules if check_schedule(item).is_violation), None)
+    assert failing
+    monkeypatch.undo()
+    count_outcomes([failing, *schedules[:5]])
 
 
 @pytest.mark.parametrize(
-    ("owner", "name", "defect"),
+    ("configuration", "text"),
     [
-        (epochs, "may_have_served", lambda layout, inventories, record: record.has_served),
-        (epochs, "may_have_served", lambda *_: True),
-        (history.ReplicaSelection, "_check_currency", lambda _, history, __: history.sequence > 0),
-        (ownership, "find_blocking_term", lambda *_: None),
+        (TWO_HOSTS, SPLIT_RUN),
+        (
+            TWO_HOSTS,
+            "run; crash b; resume run a; boot b; crash a; lose_directory run; resume run b",
+        ),
+        (UNMIRRORED._replace(host_count=3), "run; back_up a; restore a"),
+        SCHEDULES["sole voter"],
+        (UNMIRRORED, "run +50; back_up b; erase b; resume run ab; restore b; resume run ab"),
+        (TWO_DETACHED, f"{OLD_EPOCH}; resume run a"),
+        (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
     ],
 )
-def test_search_finds_a_removed_rule(monkeypatch, owner, name, defect):
-    monkeypatch.setattr(owner, name, defect)
-    with pytest.raises(ViolationError):
-        list(map(check_seed, range(1000)))
+def test_witnessed_rollback_is_not_excused(configuration, text):
+    assert "limit" not in count_outcomes(list_schedules(configuration, text))
 
 
-def test_run_continues_once_the_only_witness_of_an_unserved_epoch_returns():
-    check_seed(502_127)
+@pytest.mark.parametrize(
+    ("configuration", "text"),
+    [
+        (TWO_HOSTS, "run; back_up a; restore_stores a +0; erase b +0; resume run ab"),
+        (TWO_HOSTS, "run; back_up a; back_up b; restore a +0; restore b"),
+        (ONE_HOST, "run; back_up a; restore a; resume run a"),
+    ],
+)
+def test_rollback_without_a_surviving_witness_is_the_limit(configuration, text):
+    assert count_outcomes(list_schedules(configuration, text))["limit"]
+
+
+def test_shrinking_removes_the_actions_that_do_not_matter(monkeypatch):
+    monkeypatch.setattr(*DEFECTS["witnessed frame"])
+    schedule = list_schedules(UNMIRRORED, "run; boot b; back_up a; heal; restore a; crash b")[0]
+    kinds = [action.kind for action in shrink_schedule(schedule).actions]
+    assert kinds == ["run", "back_up", "restore"]

@@ -75,7 +75,10 @@ class Launcher:
         if disk.layout and disk.layout.epoch >= layout.epoch:
             raise InputError(f"{machine.label} belongs to epoch {disk.layout.epoch} already")
         machine.kill_nodes(layout.epoch)
+        is_empty = disk.layout is None
         disk.layout, disk.host, disk.failure = layout, host, ""
+        if is_empty:
+            self.oracle.record_first_installation(machine, self.directory)
         self.oracle.record_vote(machine)
 
     def deploy_run(self) -> Process:

@@ -1,11 +1,13 @@
 """Checks that a run continues if it has a majority and its disks suffice."""
 
+from random import Random
+
 from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
 from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
 from verification.replica_model.simulation import Simulation
 
-MAX_STEP_COUNT = 20_000
+MAX_STEP_COUNT = 10_000
 POLL_STEP_COUNT = 100
 
 
@@ -74,11 +76,9 @@ def _wait_until_served(simulation: Simulation) -> bool:
     return False
 
 
-def check_recovery(simulation: Simulation, seed: int) -> str:
-    """End the faults, perhaps with one host down for good, and resume. Return the outcome."""
-    cluster, oracle = simulation.cluster, simulation.oracle
-    if oracle.is_forced:
-        return "forced"
+def _end_faults(simulation: Simulation, names: str) -> None:
+    """Leave only the hosts `names` up, on a reliable network and without a launcher."""
+    cluster = simulation.cluster
     cluster.is_lossy = False
     cluster.network.processes.clear()
     for label in cluster.directories:
@@ -86,31 +86,61 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     simulation.heal()
     simulation.unpause()
     for machine in cluster.machines:
-        machine.is_up = False
-    cluster.random.seed(seed)
-    names = HOST_NAMES
-    if cluster.random.random() < 0.5:
-        names = names.replace(cluster.random.choice(oracle.chain[-1].layout.hosts).name, "")
-    machines = list(map(simulation.get_machine, names))
-    for machine in cluster.machines:
-        if machine in machines:
-            machine.is_up = True
-        else:
+        machine.is_up = machine in map(simulation.get_machine, names)
+        if not machine.is_up:
             cluster.restart_daemon(machine)
     simulation.run_steps(SETTLING_STEP_COUNT)
+
+
+def _find_owner(simulation: Simulation) -> RunDirectory | None:
+    identity = simulation.oracle.chain[-1].layout.directory
+    directories = simulation.cluster.directories.values()
+    return next((directory for directory in directories if directory.identity == identity), None)
+
+
+def _resume_run(simulation: Simulation, kind: str, names: str, step_count: int = 0) -> None:
+    """Use the run directory that began the last epoch, or else rebuild one."""
+    if not (directory := _find_owner(simulation)):
+        simulation.lose_directory("rebuilt")
+    label = directory.label if directory else "rebuilt"
+    simulation.apply_action(Action(kind, (label, names), step_count))
+
+
+def check_recovery(simulation: Simulation, seed: int) -> str:
+    """End the faults, perhaps with one host down for good, and resume. Return the outcome."""
+    oracle, random = simulation.oracle, Random(seed)
+    if oracle.is_forced:
+        return "forced"
+    names = HOST_NAMES
+    if random.random() < 0.5:
+        names = names.replace(random.choice(oracle.chain[-1].layout.hosts).name, "")
+    _end_faults(simulation, names)
     if any(simulation.get_machine(name).get_name() not in ("", name) for name in HOST_NAMES):
         return "misnamed disk"  # an empty disk at a recorded address has received its name
-    identity = oracle.chain[-1].layout.directory
-    directory = next((d for d in cluster.directories.values() if d.identity == identity), None)
+    machines = list(map(simulation.get_machine, names))
+    votes = (voter.get_vote() for voter in (*machines, *simulation.cluster.directories.values()))
+    if any(vote and vote.state.accepted for vote in votes):
+        # Completing the proposal may change the voters, and the directory that can vouch.
+        _resume_run(simulation, "resume", names, SETTLING_STEP_COUNT)
+        _end_faults(simulation, names)
+    directory = _find_owner(simulation)
+    outcome = "recovered"
     if not _has_majority(simulation, machines, directory):
-        return "no majority"
-    votes = filter(None, (voter.get_vote() for voter in filter(None, [*machines, directory])))
-    if any(vote.state.accepted for vote in votes):
-        return "pending proposal"  # `resume` must complete it, which may change the voters
-    if not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
-        return "insufficient disks"
-    label = directory.label if directory else "rebuilt"
-    simulation.apply_action(Action("resume", (label, names), 0, seed))
-    if not _wait_until_served(simulation):
-        raise ViolationError("stall: the run has a majority and sufficient disks")
-    return "recovered"
+        outcome = "no majority"
+    elif not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
+        outcome = "insufficient disks"
+    if outcome == "recovered":
+        _resume_run(simulation, "resume", names)
+        if not _wait_until_served(simulation):
+            raise ViolationError("stall: the run has a majority and sufficient disks")
+    elif directory or any(machine.disk.layout for machine in machines):
+        # It has no effect on a rollback until a node has reported that.
+        _resume_run(simulation, "force", names, 2 * SETTLING_STEP_COUNT)
+        if any(machine.disk.failure for machine in machines) or not _wait_until_served(simulation):
+            _resume_run(simulation, "force", names)
+        # The operator must choose between diverged replicas, by omitting a host.
+        if not (
+            _wait_until_served(simulation) or any("diverged" in m.disk.failure for m in machines)
+        ):
+            raise ViolationError(f"forced stall: `resume --force` does not continue ({outcome})")
+    return outcome

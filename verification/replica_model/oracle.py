@@ -62,6 +62,7 @@ class Oracle:
         self._replaced_machines: set[Voter] = set()
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, set[Voter]] = defaultdict(set)
+        self._installations: set[tuple[Voter, str]] = set()  # with an epoch ID
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
@@ -82,6 +83,7 @@ class Oracle:
                 self._rolled_back.add(operation)
 
     def record_vote(self, voter: Voter) -> None:
+        self._installations.add((voter, voter.disk.layout.epoch_id))
         for fact in self._list_facts(voter):
             if not isinstance(fact, Operation):
                 self._witnesses[fact].add(voter)
@@ -93,14 +95,17 @@ class Oracle:
         """Call this after a fault has changed the disk of `voter`."""
         self._replaced_machines.discard(voter)
         self._remove_facts(voter, self._list_facts(voter), is_old_copy)
-        if isinstance(voter, RunDirectory) and is_old_copy and not voter.is_deployed:
-            # It has forgotten that its epoch may have served, so it takes an empty disk for new.
-            self._rolled_back.add((voter.disk.layout.epoch_id, True))
-            self._rolled_back.update(
-                item
-                for item, record in self.confirmed.items()
-                if record.layout == voter.disk.layout
-            )
+
+    def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
+        """An empty disk has received its assignment from the launcher of `directory`.
+
+        If the host had that assignment before, this equals an old copy. It is unwitnessed only if
+        the directory does not know that it has deployed the epoch, and all hosts answer.
+        """
+        layout = machine.disk.layout
+        is_complete = len(self._cluster.poll_hosts(directory, layout)) == len(layout.hosts)
+        if (machine, layout.epoch_id) in self._installations:
+            self.record_disk_fault(machine, is_old_copy=is_complete and not directory.is_deployed)
 
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
@@ -186,7 +191,9 @@ class Oracle:
         base = self.chain[index].layout
         known = self._find_machines(base) | self._find_machines(layout)
         identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
-        if len(base.hosts) % 2 == 0 or len(base.hosts) == 1:  # a sole voter waits for `resume`
+        # An old disk of a sole voter waits for `resume`, but an original that runs on does not.
+        is_sole = len(base.hosts) == 1 and not self._find_machines(base) & self._duplicates
+        if is_sole or len(base.hosts) % 2 == 0:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
         fact = get_key(self.chain[index + 1])
