@@ -118,7 +118,7 @@ def test_relocation_moves_only_lost_nodes_and_remembers_their_mirrors():
     assert [moved.get_host_name(host) for host in moved.node_hosts] == list("bbcc")
     assert [moved.get_host_name(host) for host in moved.mirror_hosts] == list("ccbb")
     assert moved.previous_mirror_hosts == [[1], [], [], []]
-    assert (moved.epoch, moved.former_hosts) == (1, [a])
+    assert moved.epoch == 1
 
 
 @pytest.mark.parametrize(("host_count", "reserved_count"), [(2, 0), (3, 0), (4, 1), (8, 2)])

@@ -76,7 +76,7 @@ def test_launcher_writes_nothing_into_a_replaced_directory(
         assert not read_summary(previous_directory)["violations"]
 
 
-@pytest.mark.parametrize("name", ["save_run_config", "write_record"])
+@pytest.mark.parametrize("name", ["save_run_config", "write_manifest"])
 def test_creation_of_a_run_writes_nothing_into_a_replaced_directory(tmp_path, monkeypatch, name):
     directory, operation, expected = tmp_path / "run", getattr(provisioning, name), {}
     run_config = build_run_config(SCENARIO, payload_mode="virtual")

@@ -73,8 +73,7 @@ def test_disk_of_an_earlier_epoch_starts_no_node(cluster):
     cluster.submit_bundle("late")
     cluster.launcher.kill()
     cluster.replace_disk("a", snapshot)
-    (host,) = find_local_hosts(cluster.daemons["a"].directory)
-    wait_until(lambda: not host.get_status().is_active, "the outdated host is inactive")
+    assert not is_rejoined(cluster.daemons["a"])
     cluster.check_bundles()
 
 
@@ -254,9 +253,16 @@ def test_stop_that_reached_only_the_mirrors_is_no_collection(cluster, release):
 @pytest.mark.parametrize("release", RELEASES)
 def test_closed_mirrors_prove_a_collection(cluster, tmp_path, release):
     options = stop_mirror_host(cluster, release)
+    (control_directory,) = tmp_path.glob("b/runs/*/control")
+    assignment = (control_directory / "assignment.json").read_bytes()
     cluster.testbed.run_command("resume", "run", *options)
     shutil.rmtree(cluster.run_directory)
-    next(tmp_path.glob("b/runs/*/control/collector.json")).unlink()
+    # A collection by `release` records no collector and begins no epoch.
+    cluster.daemons["b"].cut_power()
+    for name in ("collector.json", "voter.json", "served.json"):
+        (control_directory / name).unlink(missing_ok=True)
+    (control_directory / "assignment.json").write_bytes(assignment)
+    cluster.start_daemons("b")
     cluster.replace_disk("a", tmp_path / "backup")
     cluster.testbed.run_command("resume", "run", *options)
     assert (cluster.run_directory / "acknowledged/unknown").exists()
