@@ -12,10 +12,9 @@ from xxhash import xxh3_64_digest
 from lighttime.cluster.placement.layout import HostEntry, Layout
 from lighttime.cluster.placement.witnesses import list_witness_hosts
 from lighttime.emulator.mirror.witness import WitnessClient, get_witness_path
-from lighttime.migrations.store_watermark import migrate_store_watermark
 from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
-from lighttime.store.interface import NO_FRAME, FrameId
-from lighttime.store.watermark import raise_watermark, read_watermark
+from lighttime.store.interface import NO_FRAME
+from lighttime.store.watermark import read_watermark
 from tests.support.cluster import wait_until
 from tests.support.mirror_host import KEY, MirrorHost
 from tests.support.restores import RESTORE_METHODS, restore_files
@@ -174,11 +173,17 @@ def test_witnesses_do_not_depend_on_the_order_of_the_hosts():
     assert list_witness_hosts(self_mirrored) == [[1], []]
 
 
-@pytest.mark.parametrize(("outer", "expected"), [(3, FrameId(7)), (9, FrameId(9, 1))])
-def test_watermark_in_the_store_of_an_earlier_release_is_kept(tmp_path, outer, expected):
+def test_watermark_in_the_store_of_an_earlier_release_counts_beside_an_empty_witness(
+    host, tmp_path
+):
+    def create_store():
+        return host.create_witnessed_store(tmp_path / "store", watermark_path=tmp_path / "0")
+
+    with closing(create_store()) as store:
+        store.recover()
+        commit_record(store)
+    assert not (tmp_path / "store/watermark").exists()
     data = b"LTWITN1\n" + (7).to_bytes(8, "little")
-    (tmp_path / "watermark").write_bytes(data + xxh3_64_digest(data))
-    raise_watermark(tmp_path / "control/0", FrameId(outer, 1))
-    migrate_store_watermark(tmp_path, tmp_path / "control/0")
-    assert read_watermark(tmp_path / "control/0") == expected
-    assert not (tmp_path / "watermark").exists()
+    (tmp_path / "store/watermark").write_bytes(data + xxh3_64_digest(data))
+    with pytest.raises(StoreError, match="log frames 4 to 7 or later are missing"):
+        create_store().recover()

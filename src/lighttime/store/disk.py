@@ -28,7 +28,7 @@ from lighttime.store.identity import (
     write_identity,
 )
 from lighttime.store.interface import NO_FRAME, BarrierFactory, Buffer, FrameId, Recovery
-from lighttime.store.layout import FileRange
+from lighttime.store.layout import WATERMARK_NAME, FileRange
 from lighttime.store.log_format import Piece
 from lighttime.store.log_writer import LogWriter
 from lighttime.store.payload_file import PayloadFile
@@ -118,15 +118,13 @@ class DiskStore:
             is_restored = state.restored_marker.exists()
             self._restored_marker = state.restored_marker if is_restored else None
             self._snapshot_ticket = 0
-            watermark = None
-            if self._watermark_path is not None:
-                # Without another host, nothing else tells a damaged last frame from a torn one.
-                is_synced = self._replicator is None and self._witness is None
-                watermark = Watermark(self._watermark_path, is_synced=is_synced)
-                resources.callback(watermark.close)
+            watermarks = [
+                resources.enter_context(closing(Watermark(path, is_synced=is_synced)))
+                for path, is_synced in self._list_watermarks()
+            ]
             preserve = None if identity is None else self._preserve_commits
             self._writer = LogWriter(
-                replica, state.term, watermark, preserve, self._repair_identity
+                replica, state.term, watermarks, preserve, self._repair_identity
             )
             self._payloads = PayloadFile(self._writer, self._replicator is not None)
             resources.callback(self._payloads.release_free_extents)
@@ -150,20 +148,34 @@ class DiskStore:
         self._is_open = True
         return Recovery(records, is_restored, has_served)
 
+    def _list_watermarks(self) -> list[tuple[Path, bool]]:
+        """Return the path of each watermark that commits write, and whether it is synced."""
+        if self._watermark_path is None:
+            return []
+        watermarks = [(self._watermark_path, False)]
+        # Without another copy of the number, nothing tells a damaged last frame from a torn one.
+        if self._replicator is None and self._witness is None:
+            watermarks.append((self._directory / WATERMARK_NAME, True))
+        return watermarks
+
     def _preserve_commits(self, replica: Replica, sequence: int) -> None:
         assert self._identity is not None
         # No frame records that the last one of the previous incarnation was confirmed.
         frame = max(replica.get_history().identify_frame(sequence), self._watermark_frame)
         identity = self._stored_identity or self._identity  # its epoch may not be complete yet
-        preserve_commits(replica, frame, identity, self._watermark_path, self._report_progress)
+        paths = [path for path, _ in self._list_watermarks()]
+        preserve_commits(replica, frame, identity, paths, self._report_progress)
 
     def _create_recovery_state(self) -> RecoveryState:
         stored = None
         if self._identity is not None:
             stored = self._stored_identity = verify_identity(self._directory, self._identity)
         is_expected = self._expect_existing or (stored is not None and not stored.is_disposable)
-        if self._watermark_path is not None:
-            self._watermark_frame = read_watermark(self._watermark_path)
+        paths: list[Path] = []
+        if self._watermark_path is not None:  # the store may have had no witness before
+            paths = [self._watermark_path, self._directory / WATERMARK_NAME]
+        frames = {f"the watermark {path}": read_watermark(path) for path in paths}
+        self._watermark_frame = max([NO_FRAME, *frames.values()])
         required_sequence = max(int(is_expected), self._watermark_frame.sequence)
         identity_epoch = NO_EPOCH if stored is None else stored.epoch
         state = RecoveryState(
@@ -174,7 +186,7 @@ class DiskStore:
             self._report_progress,
             None if stored is None else self._preserve_commits,
         )
-        state.witnessed_frames[f"the watermark {self._watermark_path}"] = self._watermark_frame
+        state.witnessed_frames.update(frames)
         return state
 
     def _store_identity(self, identity: ReplicaIdentity) -> None:
@@ -229,8 +241,8 @@ class DiskStore:
         try:
             check_witnessed_frame(writer.replica.get_history(), frame, name, "a client")
         except RolledBackStoreError as error:
-            if writer.watermark is not None:
-                writer.watermark.seal_frame(frame)
+            for watermark in writer.watermarks:
+                watermark.seal_frame(frame)
             writer.report_failure(error)
             raise
 

@@ -29,6 +29,7 @@ ARCHIVE_NAME: Final = "ledger"
 PAYLOAD_NAME: Final = "payload"
 RESTORED_NAME: Final = "restored"  # exists from a catch-up until the next snapshot
 CURRENT_NAME: Final = "current"
+WATERMARK_NAME: Final = "watermark"
 _STAGING_NAME: Final = "staging"
 _PREVIOUS_NAME: Final = "previous"
 _NO_DATA: Final = memoryview(b"")
@@ -53,7 +54,7 @@ def get_store_directory(run_directory: Path, node_name: str) -> Path:
 
 
 def get_watermark_path(run_directory: Path, node: int) -> Path:
-    """Return the path of the watermark of `node` on its own host."""
+    """Return the path of the watermark of `node` that lies outside its store."""
     return run_directory / "control" / "witnesses" / str(node)
 
 

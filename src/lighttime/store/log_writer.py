@@ -63,7 +63,7 @@ class LogWriter:
         self,
         replica: Replica,
         term: int,
-        watermark: Watermark | None,
+        watermarks: list[Watermark],
         preserve_commits: Callable[[Replica, int], None] | None = None,
         repair_identity: Callable[[], None] | None = None,
     ) -> None:
@@ -78,7 +78,7 @@ class LogWriter:
         self.is_confirming = False
         self._durable_sequence = 0
         self._first_servable_sequence = 0  # of the first frame that records a confirmed one
-        self.watermark = watermark
+        self.watermarks = watermarks
         self._preserve_commits = preserve_commits
         self._repair_identity = repair_identity
         self._has_changed_files = False  # guarded by `replica_lock`
@@ -269,7 +269,7 @@ class LogWriter:
             self._append_frame(frame, group.is_payload_dirty)
             if self._send_history is not None:
                 self._send_history(self.replica.get_history())
-            if not self._awaits_acknowledgements:  # the watermark is synced, without `_lock`
+            if not self._awaits_acknowledgements:  # a watermark may be synced, so without `_lock`
                 self._confirm_frame(frame.sequence)
             with self._lock:
                 self._in_flight.append((frame.sequence, group.ticket))
@@ -306,8 +306,9 @@ class LogWriter:
 
     def _confirm_frame(self, sequence: int) -> None:
         self._durable_sequence = sequence
-        if self.is_confirming and self.watermark is not None:
-            self.watermark.write_frame(self.replica.get_history().identify_frame(sequence))
+        if self.is_confirming:
+            for watermark in self.watermarks:
+                watermark.write_frame(self.replica.get_history().identify_frame(sequence))
 
     def _signal_descriptor(self) -> None:
         if not self._is_notified and not self._is_closing:

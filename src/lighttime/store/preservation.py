@@ -26,12 +26,12 @@ def preserve_commits(
     replica: Replica,
     frame: FrameId,
     identity: ReplicaIdentity,
-    watermark_path: Path | None,
+    watermark_paths: list[Path],
     report_progress: Callable[[], None],
 ) -> None:
     """Make the next recovery reach the confirmed `frame`, or fail.
 
-    The watermark, which may have been restored too, is raised to `frame`. If the open files
+    The watermarks, which may have been restored too, are raised to `frame`. If the open files
     of `replica` are intact, a copy of them replaces those in its directory.
     """
     directory = replica.files_directory.parent
@@ -39,8 +39,8 @@ def preserve_commits(
     time.sleep(_DELAY_SECONDS)
     try:
         verify_identity(directory, identity)
-        if watermark_path is not None:
-            raise_watermark(watermark_path, frame)
+        for path in watermark_paths:
+            raise_watermark(path, frame)
         _install_open_files(replica, report_progress)
         write_identity(directory, identity)
     except (StoreError, OSError) as error:

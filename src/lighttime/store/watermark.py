@@ -1,4 +1,4 @@
-"""A record of a store's last confirmed frame, kept beside the store or by a witness."""
+"""A record of a store's last confirmed frame, kept outside its log or by a witness."""
 
 import os
 import threading

@@ -28,14 +28,13 @@ from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
-from lighttime.migrations.store_watermark import migrate_store_watermark
 from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
-from lighttime.store.layout import get_watermark_path, has_files
+from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
@@ -200,9 +199,9 @@ class HostServices:
         # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
         is_epoch_required = has_served and layout.has_identities
         watermark_path = get_watermark_path(self._state.directory, node)
-        migrate_store_watermark(directory, watermark_path)
         if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
-            watermark_path.unlink(missing_ok=True)
+            for path in (watermark_path, directory / WATERMARK_NAME):
+                path.unlink(missing_ok=True)
         return DiskStore(
             directory,
             watermark_path=watermark_path,
