@@ -15,7 +15,7 @@ one that crashed at the time of the backup, so no local check can work.
 | The number in the epoch record | Rejected: a consensus round per commit, in a daemon whose restart must not stop nodes. |
 | A majority of all hosts records it | Rejected: a session per node and host. A store that cannot trust its own disk must hear from a majority of the *others*, which with three hosts is both, so restarts would wait instead of commits. |
 | The witness syncs in parallel with the store, as a mirror does | Rejected: after a power loss the witness would be ahead of a sound store, and could not supply the frame. |
-| **One witness per host, in its mirror server, after the local sync** | Chosen. It reuses the sessions, retries, fencing and error reports of mirrors, and the layout needs no field. |
+| **One witness per host, in its mirror server, after the local sync** | Chosen. It reuses the sessions, retries, fencing and error reports of mirrors. |
 
 None of the rejected options was built.
 
@@ -26,7 +26,11 @@ None of the rejected options was built.
   false alarm is permanent. A fast-forward therefore waits for its witness only when a store opens.
 - **A ring, not the spread of `choose_mirror_host`.** That function depends on the order of the hosts file, which `resume` may
   change. With a spread, two restored hosts can also be each other's witnesses while a third survives.
-- **A client's evidence is sealed in the watermarks.** A recorded failure alone is cleared by the next `resume`.
+- **The evidence is sealed in the store's watermark.** A recorded failure alone is cleared by the next `resume`. At first only a
+  client's frame was sealed; the replica model then passed a detected rollback by omitting the witness from that `resume`.
+- **Former witnesses are asked too.** The model's other counterexample restored a host that mirrored itself beside a voter, and
+  resumed with a new mirror, so that nobody asked the voter. Asking all hosts in every run would cost a session per node and
+  host, so the layout's `had_witnessed_mirrors` marks the runs that need it.
 - **`store_version` has a checksum over the run ID,** because truncated text would fail a sound run for good.
 - **`recv` deletes its version when it succeeds.** Users list `--out` and expect only their files. An extended attribute would
   be invisible, but some file systems lack them, and ext4 has about 4 kB for all of a directory's.

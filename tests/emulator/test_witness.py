@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
-from lighttime.cluster.placement.layout import HostEntry, Layout
-from lighttime.cluster.placement.witnesses import list_witness_hosts
+from lighttime.cluster.placement.layout import HostEntry, Layout, relocate_nodes
+from lighttime.cluster.placement.witnesses import list_consulted_hosts, list_witness_hosts
 from lighttime.emulator.mirror.witness import WitnessClient, get_witness_path
 from lighttime.store.errors import FencedError, RolledBackStoreError, StoreError
 from lighttime.store.interface import NO_FRAME
@@ -109,6 +109,23 @@ def test_recovered_frames_are_witnessed_before_the_node_uses_them(host, tmp_path
         assert read_witness(host) == store.get_servable_frame() != NO_FRAME
 
 
+def test_detected_rollback_outlasts_the_witness(host, tmp_path):
+    def create_store(name):
+        directory = tmp_path / name
+        return host.create_witnessed_store(directory / "store", watermark_path=directory / "0")
+
+    with closing(create_store("disk")) as store:
+        store.recover()
+        shutil.copytree(tmp_path / "disk", tmp_path / "backup")
+        commit_record(store)
+    with pytest.raises(StoreError, match="host mirror-host has witnessed"):
+        create_store("backup").recover()
+    host.wait_for_session_exit()
+    shutil.rmtree(host.directory)
+    with pytest.raises(StoreError, match="is out of date"):
+        create_store("backup").recover()
+
+
 def test_only_one_copy_of_a_running_store_confirms_commits(host, tmp_path):
     original = host.create_witnessed_store(tmp_path / "store")
     original.recover()
@@ -171,6 +188,35 @@ def test_witnesses_do_not_depend_on_the_order_of_the_hosts():
     assert not any(list_witness_hosts(replace(layout, mirror_hosts=[3] * 4)))
     self_mirrored = replace(layout, hosts=hosts[:2], node_hosts=[0] * 4, mirror_hosts=[0] * 4)
     assert list_witness_hosts(self_mirrored) == [[1], []]
+
+
+def test_former_witness_is_consulted_until_the_new_mirror_has_served():
+    a, b, voter = (HostEntry(name, name=name, voter_only=name == "c") for name in "abc")
+    self_mirrored = Layout("0" * 16, ["node"], [0], 60, [b, voter], mirror_hosts=[0])
+    layout = relocate_nodes(self_mirrored, [a, b, voter], [[1]], [[1]])
+    assert (layout.node_hosts, layout.mirror_hosts) == ([1], [0])
+    assert list_consulted_hosts(layout, 1, has_served=False) == [0, 2]
+    assert list_consulted_hosts(layout, 1, has_served=True) == []
+
+
+def test_former_witness_fails_a_store_that_was_restored_with_its_mirror(host, tmp_path):
+    def create_store(mirror_host, name, epoch):
+        witness = WitnessClient([host.address], KEY, "run", 0, epoch, is_recording=not epoch)
+        return mirror_host.create_store(tmp_path / name, epoch, witness=witness)
+
+    with closing(MirrorHost(tmp_path / "own")) as own_host:
+        with closing(create_store(own_host, "store", 0)) as store:
+            store.recover()
+            shutil.copytree(tmp_path / "store", tmp_path / "backup")
+            commit_record(store)
+        frame = read_witness(host)
+    with closing(MirrorHost(tmp_path / "new")) as new_host:
+        with pytest.raises(RolledBackStoreError):
+            create_store(new_host, "backup", 1).recover()
+        with closing(create_store(new_host, "store", 1)) as store:
+            store.recover()
+            commit_record(store)
+    assert read_witness(host) == frame
 
 
 def test_watermark_in_the_store_of_an_earlier_release_counts_beside_an_empty_witness(

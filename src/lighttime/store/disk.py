@@ -19,7 +19,7 @@ from lighttime.store.file_io import (
     has_payload_space,
     wait_for_space,
 )
-from lighttime.store.history import check_witnessed_frame
+from lighttime.store.history import check_witnessed_frame, find_missing_frame
 from lighttime.store.identity import (
     NO_EPOCH,
     ReplicaIdentity,
@@ -111,6 +111,7 @@ class DiskStore:
             if self._witness is not None:
                 resources.callback(self._witness.close)
                 self._witness.fetch_frames(state)
+                self._seal_missing_frame(state)
             epoch = None if identity is None else identity.epoch
             replica = state.finish_recovery(self._replicator is not None, epoch, is_cleared)
             records = replica.take_records()
@@ -147,6 +148,13 @@ class DiskStore:
             self._resources = resources.pop_all()
         self._is_open = True
         return Recovery(records, is_restored, has_served)
+
+    def _seal_missing_frame(self, state: RecoveryState) -> None:
+        """Make a detected rollback outlast the witness, whose host may be omitted or emptied."""
+        frame = find_missing_frame(state.selection.history, state.witnessed_frames.values())
+        if frame is not None and self._watermark_path is not None:
+            with closing(Watermark(self._watermark_path, is_synced=False)) as watermark:
+                watermark.seal_frame(frame)
 
     def _list_watermarks(self) -> list[tuple[Path, bool]]:
         """Return the path of each watermark that commits write, and whether it is synced."""

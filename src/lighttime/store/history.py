@@ -1,5 +1,7 @@
 """Compares the replicas of one node, without I/O. docs/storage.md has the rules."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from lighttime.store.errors import DivergedError, RolledBackStoreError
@@ -55,6 +57,11 @@ def check_replacement(old: History, new: History, old_name: str, new_name: str) 
             f"{old.get_epoch()}. Both are unchanged; resume without the host whose history is "
             "not to continue"
         )
+
+
+def find_missing_frame(history: History, frames: Iterable[FrameId]) -> FrameId | None:
+    """Return the latest of `frames` that `history` lacks."""
+    return max((frame for frame in frames if not history.has_frame(frame)), default=None)
 
 
 def check_witnessed_frame(

@@ -8,7 +8,11 @@ from itertools import chain
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
-from lighttime.cluster.placement.witnesses import has_mirror_server, list_witness_hosts
+from lighttime.cluster.placement.witnesses import (
+    has_mirror_server,
+    list_consulted_hosts,
+    list_witness_hosts,
+)
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
@@ -153,18 +157,25 @@ class HostServices:
 
     def _create_witness(self, node: int, has_served: bool) -> WitnessClient | None:
         layout = self._layout
-        if not layout.hosts or not (hosts := list_witness_hosts(layout)[self._host]):
+        if not layout.hosts or not (hosts := list_consulted_hosts(layout, self._host, has_served)):
             return None
         assert self._key is not None
         node_count = layout.node_hosts.count(self._host)
         addresses = [
             MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
-            for host in (hosts[:1] if has_served else hosts)
+            for host in hosts
         ]
         report_error = partial(self._state.record_mirror_error, node)
         first_epoch = layout.epoch if layout.is_forced else 0
         return WitnessClient(
-            addresses, self._key, layout.run_id, node, layout.epoch, first_epoch, report_error
+            addresses,
+            self._key,
+            layout.run_id,
+            node,
+            layout.epoch,
+            first_epoch,
+            report_error,
+            is_recording=bool(list_witness_hosts(layout)[self._host]),
         )
 
     def _open_store(self, node: int, status: memoryview) -> Store:

@@ -60,6 +60,7 @@ class Layout(msgspec.Struct, frozen=True):
     has_identities: bool = False  # False if a release up to 0.3.0 began this epoch
     # A node has committed under the clock in an earlier epoch, so none may be recomputed.
     has_confirmed_frames: bool = False
+    had_witnessed_mirrors: bool = False  # a host mirrored itself beside others in an earlier epoch
     is_forced: bool = False  # `resume --force` began this or an earlier epoch, so the audit fails
 
     def has_voters(self) -> bool:
@@ -182,4 +183,6 @@ def relocate_nodes(
         node_hosts=node_hosts,
         mirror_hosts=mirror_hosts,
         previous_mirror_hosts=previous_mirror_hosts,
+        had_witnessed_mirrors=layout.had_witnessed_mirrors
+        or (layout.mirror_hosts == layout.node_hosts and len(layout.hosts) > 1),
     )

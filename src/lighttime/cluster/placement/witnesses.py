@@ -23,3 +23,16 @@ def list_witness_hosts(layout: Layout) -> list[list[int]]:
         others = [other for other in range(len(layout.hosts)) if other != host]
         witnesses[host] = others if successor == host else [successor]
     return witnesses
+
+
+def list_consulted_hosts(layout: Layout, host: int, has_served: bool) -> list[int]:
+    """Return the witnesses that a recovery on `host` asks. The one that records, if any, is first.
+
+    Once the epoch `has_served`, its witness or mirror has all that earlier witnesses had.
+    """
+    hosts = list_witness_hosts(layout)[host]
+    if has_served:
+        return hosts[:1]
+    if not hosts and layout.had_witnessed_mirrors:
+        return [other for other in range(len(layout.hosts)) if other != host]
+    return hosts

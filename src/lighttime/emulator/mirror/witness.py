@@ -72,7 +72,7 @@ def serve_witness(
 
 
 class WitnessClient(SessionClient):
-    """The `Witness` of `node`. Recovery asks all `addresses`, and the first one records.
+    """`Witness` of `node`. Recovery asks all `addresses`. The first records if `is_recording`.
 
     While one of them is needed and unreachable, recovery or durability waits. Frames that were
     witnessed before `first_epoch` are ignored.
@@ -87,10 +87,13 @@ class WitnessClient(SessionClient):
         epoch: int,
         first_epoch: int = 0,
         report_error: Callable[[str], None] = lambda _: None,
+        *,
+        is_recording: bool = True,
     ) -> None:
         super().__init__(f"the witness session of node {node}", key, run_id, report_error)
         self._addresses = addresses
         self._node = node
+        self._is_recording = is_recording
         self._epochs = epoch, first_epoch
         self._send_lock = threading.Lock()  # guards both attributes below
         self._request: protocol.RecordHistory | None = None  # the latest; a new session repeats it
@@ -112,6 +115,8 @@ class WitnessClient(SessionClient):
             self._record_success()
 
     def start_recording(self, writer: LogWriter) -> None:
+        if not self._is_recording:
+            return
         self._request = None
         writer.attach_witness(partial(self._send_history, writer))
         self._thread = threading.Thread(target=self._run_sessions, args=(writer,), daemon=True)
