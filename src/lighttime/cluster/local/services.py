@@ -8,7 +8,11 @@ from itertools import chain
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
-from lighttime.cluster.placement.witnesses import has_mirror_server, list_witness_hosts
+from lighttime.cluster.placement.witnesses import (
+    has_mirror_server,
+    list_consulted_hosts,
+    list_witness_hosts,
+)
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
@@ -28,14 +32,13 @@ from lighttime.emulator.shared_cost_tables import share_cost_tables
 from lighttime.emulator.sync.coordinator import Coordinator
 from lighttime.emulator.sync.frame_log import sync_frame_directory
 from lighttime.emulator.sync.table import SyncTable
-from lighttime.migrations.store_watermark import migrate_store_watermark
 from lighttime.plan.memory import retain_freed_memory
 from lighttime.scenario.run_config_files import load_run_config
 from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
-from lighttime.store.layout import get_watermark_path, has_files
+from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
@@ -154,18 +157,25 @@ class HostServices:
 
     def _create_witness(self, node: int, has_served: bool) -> WitnessClient | None:
         layout = self._layout
-        if not layout.hosts or not (hosts := list_witness_hosts(layout)[self._host]):
+        if not layout.hosts or not (hosts := list_consulted_hosts(layout, self._host, has_served)):
             return None
         assert self._key is not None
         node_count = layout.node_hosts.count(self._host)
         addresses = [
             MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
-            for host in (hosts[:1] if has_served else hosts)
+            for host in hosts
         ]
         report_error = partial(self._state.record_mirror_error, node)
         first_epoch = layout.epoch if layout.is_forced else 0
         return WitnessClient(
-            addresses, self._key, layout.run_id, node, layout.epoch, first_epoch, report_error
+            addresses,
+            self._key,
+            layout.run_id,
+            node,
+            layout.epoch,
+            first_epoch,
+            report_error,
+            is_recording=bool(list_witness_hosts(layout)[self._host]),
         )
 
     def _open_store(self, node: int, status: memoryview) -> Store:
@@ -200,9 +210,9 @@ class HostServices:
         # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
         is_epoch_required = has_served and layout.has_identities
         watermark_path = get_watermark_path(self._state.directory, node)
-        migrate_store_watermark(directory, watermark_path)
         if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
-            watermark_path.unlink(missing_ok=True)
+            for path in (watermark_path, directory / WATERMARK_NAME):
+                path.unlink(missing_ok=True)
         return DiskStore(
             directory,
             watermark_path=watermark_path,
