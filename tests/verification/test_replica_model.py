@@ -68,6 +68,11 @@ SCHEDULES = {
     "mirror's owner": (THREE_DETACHED, "run; partition a; resume run bc; heal"),
     "fencing": (THREE_DETACHED, "run; partition a; resume run bc; kill_nodes a; heal"),
     "witness hosts": (UNMIRRORED, "run"),
+    "former witnesses": (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
+    "detected rollback": (
+        UNMIRRORED._replace(node_hosts=(0,)),
+        "run; back_up a; restore a; resume run a",
+    ),
     "witnessed frame": (UNMIRRORED, "run; back_up a; restore a"),
     "frame's writer": (ONE_HOST, "run; back_up a; restore a; resume run a; resume run a"),
 }
@@ -117,7 +122,8 @@ def test_disabled_rule_causes_a_violation(monkeypatch, rule):
         SCHEDULES["sole voter"],
         (UNMIRRORED, "run +50; back_up b; erase b; resume run ab; restore b; resume run ab"),
         (TWO_DETACHED, f"{OLD_EPOCH}; resume run a"),
-        (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
+        SCHEDULES["former witnesses"],
+        SCHEDULES["detected rollback"],
     ],
 )
 def test_witnessed_rollback_is_not_excused(configuration, text):

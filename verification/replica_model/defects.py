@@ -88,6 +88,11 @@ DEFECTS = {
     "mirror's owner": (ownership, "find_blocking_term", lambda *_: None),
     "fencing": (ownership, "check_epoch", lambda *_: None),
     "witness hosts": (witnesses, "list_witness_hosts", lambda layout: [[]] * len(layout.hosts)),
+    "former witnesses": (
+        *(witnesses, "list_consulted_hosts"),
+        lambda layout, host, _: witnesses.list_witness_hosts(layout)[host][:1],
+    ),
+    "detected rollback": (history, "find_missing_frame", lambda *_: None),
     "witnessed frame": (history, "check_witnessed_frame", lambda *_: None),
     "frame's writer": (History, "has_frame", lambda self, frame: frame.sequence <= self.sequence),
 }

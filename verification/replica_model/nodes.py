@@ -99,11 +99,17 @@ class Node:
                 yield
                 self._write_replica(self._machine, disk.stores, mirror)
                 selection.record_replacement(mirror.history)
-        frames = [watermark]
-        for host in self._witness_hosts[:1] if has_served else self._witness_hosts:
+        frames, witnessed_operations = [watermark], set()
+        consulted_hosts = witnesses.list_consulted_hosts(layout, disk.host, has_served)
+        for host in consulted_hosts:
             machine = yield from self._connect_host(host)
             ownership.check_epoch(layout.epoch, machine.disk.layout.epoch)
-            frames.append(machine.disk.witnesses.get(self._witness_key, WitnessedFrame()).frame)
+            witnessed = machine.disk.witnesses.get(self._witness_key, WitnessedFrame())
+            frames.append(witnessed.frame)
+            witnessed_operations |= witnessed.operations
+        self._oracle.record_operations(self._machine, witnessed_operations)  # it knows them now
+        if consulted_hosts and (frame := histories.find_missing_frame(selection.history, frames)):
+            disk.watermarks[node] = frame
         if not selection.can_continue():
             raise StoreError("no replica is current")
         history = selection.history
@@ -126,6 +132,7 @@ class Node:
             histories.check_witnessed_frame(store.history, receipt.frame, "the store", "a client")
         except RolledBackStoreError:
             self._disk.watermarks[node] = receipt.frame
+            self._oracle.record_operations(self._machine, receipt.operations)
             raise
         missing = {item for item in self._oracle.confirmed if item.node == node} - store.operations
         delivered = {item.bundle for item in store.operations if item.is_delivery()}
