@@ -158,6 +158,7 @@ class RunDirectory(Voter):
     is_deployed: bool = False
     is_rebuilt: bool = False
     has_endpoints: bool = False
+    has_started_nodes: bool = False  # of its last launcher; it is not on the disk
 
     def get_name(self) -> str:
         return self.identity.get_voter_name()

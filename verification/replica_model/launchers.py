@@ -21,6 +21,7 @@ from verification.replica_model.voting import Electorate
 class Launcher:
     def __init__(self, cluster: Cluster, oracle: Oracle, directory: RunDirectory) -> None:
         self.cluster, self.oracle, self.directory = cluster, oracle, directory
+        directory.has_started_nodes = False
 
     def start_run(self) -> Process:
         configuration = self.cluster.configuration
@@ -94,6 +95,7 @@ class Launcher:
             yield
             (machine,) = self.reach_machines([host])
             machine.disk.is_active = machine.disk.layout is not None
+        directory.has_started_nodes = True
         while not self.cluster.configuration.is_detached:
             yield from self._poll_run(layout)
 

@@ -1,11 +1,12 @@
 """Checks that a run continues if it has a majority and its disks suffice."""
 
+from collections.abc import Callable
 from random import Random
 
 from verification.replica_model.cluster import HOST_NAMES, Machine, RunDirectory
 from verification.replica_model.oracle import ViolationError
 from verification.replica_model.schedules import SETTLING_STEP_COUNT, Action
-from verification.replica_model.simulation import Simulation
+from verification.replica_model.simulation import REQUEST_COUNT, Simulation
 
 MAX_STEP_COUNT = 10_000
 POLL_STEP_COUNT = 100
@@ -14,7 +15,7 @@ POLL_STEP_COUNT = 100
 def _has_majority(
     simulation: Simulation, machines: list[Machine], directory: RunDirectory | None
 ) -> bool:
-    """Either all hosts answer, or the run directory that began the epoch vouches for a majority."""
+    """A restarted host counts if all hosts answer, or the epoch's own `directory` vouches."""
     layout = simulation.oracle.chain[-1].layout
     names = {host.name for host in layout.hosts}
     vote_count = sum(machine.get_name() in names for machine in machines)
@@ -24,8 +25,9 @@ def _has_majority(
         return False  # only the voters of its predecessor that are down know it
     if directory:
         return 2 * (vote_count + voter_count - len(names)) > voter_count
-    has_all_hosts = all(simulation.get_machine(name) in machines for name in names)
-    return has_all_hosts and 2 * vote_count > voter_count
+    if not all(simulation.get_machine(name) in machines for name in names):
+        vote_count = sum(machine.is_trusted and machine.get_name() in names for machine in machines)
+    return 2 * vote_count > voter_count
 
 
 def _has_sufficient_disks(
@@ -68,12 +70,11 @@ def _has_sufficient_disks(
     return True
 
 
-def _wait_until_served(simulation: Simulation) -> bool:
+def _wait_until(simulation: Simulation, predicate: Callable[[], bool]) -> None:
     for _ in range(MAX_STEP_COUNT // POLL_STEP_COUNT):
-        if max(simulation.clients.request_counts.values()) <= 0:
-            return True
+        if predicate():
+            return
         simulation.run_steps(POLL_STEP_COUNT)
-    return False
 
 
 def _end_faults(simulation: Simulation, names: str) -> None:
@@ -98,12 +99,27 @@ def _find_owner(simulation: Simulation) -> RunDirectory | None:
     return next((directory for directory in directories if directory.identity == identity), None)
 
 
-def _resume_run(simulation: Simulation, kind: str, names: str, step_count: int = 0) -> None:
-    """Use the run directory that began the last epoch, or else rebuild one."""
-    if not (directory := _find_owner(simulation)):
+def _resume_run(simulation: Simulation, kind: str, names: str) -> bool:
+    """Return whether the launcher starts the nodes, and each of them then serves a client.
+
+    It uses the run directory that began the last epoch, or else rebuilds one.
+    """
+    if not (owner := _find_owner(simulation)):
         simulation.lose_directory("rebuilt")
-    label = directory.label if directory else "rebuilt"
-    simulation.apply_action(Action(kind, (label, names), step_count))
+    label = owner.label if owner else "rebuilt"
+    simulation.apply_action(Action(kind, (label, names), 0))
+    directory, clients = simulation.cluster.directories[label], simulation.clients
+    _wait_until(simulation, lambda: directory.has_started_nodes or not directory.processes)
+    if not directory.has_started_nodes:
+        return False
+    machines = list(map(simulation.get_machine, names))
+    clients.request_counts = dict.fromkeys(clients.request_counts, REQUEST_COUNT)
+
+    def has_served() -> bool:
+        return max(clients.request_counts.values()) <= 0
+
+    _wait_until(simulation, lambda: has_served() or any(m.disk.failure for m in machines))
+    return has_served()
 
 
 def check_recovery(simulation: Simulation, seed: int) -> str:
@@ -121,7 +137,7 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     votes = (voter.get_vote() for voter in (*machines, *simulation.cluster.directories.values()))
     if any(vote and vote.state.accepted for vote in votes):
         # Completing the proposal may change the voters, and the directory that can vouch.
-        _resume_run(simulation, "resume", names, SETTLING_STEP_COUNT)
+        _resume_run(simulation, "resume", names)
         _end_faults(simulation, names)
     directory = _find_owner(simulation)
     outcome = "recovered"
@@ -130,17 +146,12 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
     elif not _has_sufficient_disks(simulation, machines, bool(directory and directory.is_deployed)):
         outcome = "insufficient disks"
     if outcome == "recovered":
-        _resume_run(simulation, "resume", names)
-        if not _wait_until_served(simulation):
+        if not _resume_run(simulation, "resume", names):
             raise ViolationError("stall: the run has a majority and sufficient disks")
     elif directory or any(machine.disk.layout for machine in machines):
-        # It has no effect on a rollback until a node has reported that.
-        _resume_run(simulation, "force", names, 2 * SETTLING_STEP_COUNT)
-        if any(machine.disk.failure for machine in machines) or not _wait_until_served(simulation):
-            _resume_run(simulation, "force", names)
+        # The first one has no effect on a rollback that no node has reported yet.
+        has_continued = any(_resume_run(simulation, "force", names) for _ in range(2))
         # The operator must choose between diverged replicas, by omitting a host.
-        if not (
-            _wait_until_served(simulation) or any("diverged" in m.disk.failure for m in machines)
-        ):
+        if not (has_continued or any("diverged" in machine.disk.failure for machine in machines)):
             raise ViolationError(f"forced stall: `resume --force` does not continue ({outcome})")
     return outcome
