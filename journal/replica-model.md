@@ -2,8 +2,8 @@
 
 ## Problem
 
-Release 0.4.0 had six known sequences that lose or repeat a bundle under a passed audit, and its model check passed
-hundreds of thousands of seeds. That model could not find them. It had one run directory, no partitions and no unmirrored
+Release 0.4.0 had six known sequences that lose or repeat a bundle under a passed audit, and its model check
+passed. That model could not find them. It had one run directory, no partitions and no unmirrored
 runs. It checked only losses, counted only the bundles of the launcher's current epoch, and injected a disk that looks current only after a repair,
 and alone. Its assumptions were the very rules under test.
 
@@ -66,7 +66,7 @@ These seeds are those of the model at the time. The tests have schedules instead
 - **Running `resume` itself in threads.** It would remove the restated order of steps, at the price of replacing private functions of
   five modules. Not built. The restated steps name the function that they follow.
 - **Random interleaving alone.** Two proposers must both accept before either announces, and 300 orders of one schedule never did that. In 2,500 to
-  3,000 drawn schedules it missed nine of 23 disabled rules, two of them for an oracle that was too generous. The action `pause` holds a proposer
+  3,000 drawn schedules it missed eight of 23 disabled rules, two of them for an oracle that was too generous. The action `pause` holds a proposer
   before one type of request. With it, a short schedule exposes each rule within eight orders.
 - **Counting empty voters** as a disabled rule changes nothing, since an empty disk has no vote to give. It was dropped from the list.
 

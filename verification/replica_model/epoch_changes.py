@@ -66,7 +66,7 @@ class EpochChange:
             raise InputError("the run directory is out of date")
         epochs.check_host_names(layout, self._hosts, [status.host_name for status in statuses])
         if survey.has_majority():
-            self._oracle.record_resume(layout, voters.list_answering_voters(survey))
+            self._oracle.record_resume(directory, layout, voters.list_answering_voters(survey))
         elif (yield from self._complete_installation(survey, [s.host_name for s in statuses])):
             return False
         elif not self._is_forced:

@@ -125,8 +125,6 @@ def _resume_run(simulation: Simulation, kind: str, names: str) -> bool:
 def check_recovery(simulation: Simulation, seed: int) -> str:
     """End the faults, perhaps with one host down for good, and resume. Return the outcome."""
     oracle, random = simulation.oracle, Random(seed)
-    if oracle.is_forced:
-        return "forced"
     names = HOST_NAMES
     if random.random() < 0.5:
         names = names.replace(random.choice(oracle.chain[-1].layout.hosts).name, "")
@@ -139,6 +137,8 @@ def check_recovery(simulation: Simulation, seed: int) -> str:
         # Completing the proposal may change the voters, and the directory that can vouch.
         _resume_run(simulation, "resume", names)
         _end_faults(simulation, names)
+    if oracle.is_forced:
+        return "forced"
     directory = _find_owner(simulation)
     outcome = "recovered"
     if not _has_majority(simulation, machines, directory):

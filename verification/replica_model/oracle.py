@@ -61,7 +61,7 @@ class Oracle:
         self._rolled_back: set[Fact] = set()
         self._replaced_machines: set[Voter] = set()
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
-        self._declared_lost: dict[Fact, set[Voter]] = defaultdict(set)
+        self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
         self._installations: set[tuple[Voter, str]] = set()  # with an epoch ID
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
 
@@ -110,6 +110,9 @@ class Oracle:
     def record_substitution(self, original: Voter, copy: Voter) -> None:
         """The operator takes `copy` for `original`, which equals a restore of the latter."""
         self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
+        self.record_operations(copy, copy.disk.list_operations())
+        if copy.disk.layout:
+            self.record_vote(copy)
         self._replaced_machines.add(original)  # the copy also lacks whatever it records later
         self._duplicates |= {original, copy}
 
@@ -120,14 +123,14 @@ class Oracle:
                 if is_old_copy:
                     self._rolled_back.add(fact)
 
-    def record_resume(self, layout: Layout, answering: set[Voter]) -> None:
-        """A `resume` has found a majority for `layout` among `answering`."""
+    def record_resume(self, launcher: RunDirectory, layout: Layout, answering: set[Voter]) -> None:
+        """A `resume` in `launcher` has found a majority for `layout` among `answering`."""
         directories = (v for v in answering if isinstance(v, RunDirectory))
         directory = next((d for d in directories if d.identity == layout.directory), None)
         is_owner = directory is not None
         for fact, witnesses in self._witnesses.items():
             if not isinstance(fact, Operation):
-                lost = self._declared_lost[fact]
+                lost = self._declared_lost[fact].setdefault(launcher, set())
                 lost |= {v for v in witnesses if is_owner or isinstance(v, RunDirectory)}
                 lost -= answering
         # The directory knows that every host had this assignment, so it sees that one lost it.
@@ -197,7 +200,8 @@ class Oracle:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
         fact = get_key(self.chain[index + 1])
-        self._report_contradiction(fact, known - self._declared_lost[fact] - self._duplicates, text)
+        known = known.difference(self._duplicates, *self._declared_lost[fact].values())
+        self._report_contradiction(fact, known, text)
 
     def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
         if fact not in self._rolled_back:
