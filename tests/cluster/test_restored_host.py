@@ -14,7 +14,7 @@ from tests.cluster.test_clock_start import DELAYED_CLOCK
 from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.scenarios import both_ways, make_flow, make_scenario
 
-ROLLBACK_ERROR = "nodes/b is out of date: host "
+ROLLBACK_ERROR = "nodes/b is out of date"
 
 
 class UnmirroredRun:
@@ -82,7 +82,7 @@ def run(request, testbed, customize_python):
     permission_path = testbed.directory / "start-clock"
     source = DELAYED_CLOCK.replace("layout.epoch", f"layout.epoch > {epoch}")
     customize_python(source.format(path=str(permission_path)))
-    testbed.expected_exception = "^FencedError|^RolledBackStoreError"
+    testbed.expected_exception = f"^FencedError|{ROLLBACK_ERROR}"
     return UnmirroredRun(testbed, permission_path, epoch)
 
 
@@ -181,7 +181,7 @@ def test_existing_service_record_is_synced_before_it_is_acknowledged(run, monkey
 
 
 def test_host_restored_after_a_failed_resume_fails_the_run(testbed, run):
-    testbed.expected_exception = "^FencedError|^RolledBackStoreError|is empty and it has no mirror"
+    testbed.expected_exception = f"^FencedError|{ROLLBACK_ERROR}|is empty and it has no mirror"
     name = run.relay.directory.name
     run.launcher.kill()
     run.erase_host(name)
