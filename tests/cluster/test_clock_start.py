@@ -30,6 +30,16 @@ def synchronize_if_permitted(self, *arguments, **options):
         synchronize_pace(self, *arguments, **options)
 Deployment.synchronize_pace = synchronize_if_permitted
 """
+DELAYED_RELAY = """
+import time
+from lighttime.cluster.local.services import HostServices
+run_node = HostServices.run_node
+def run_node_if_permitted(self, node, status):
+    while node == 1 and os.path.exists({path!r}):
+        time.sleep(0.05)
+    run_node(self, node, status)
+HostServices.run_node = run_node_if_permitted
+"""
 SHORT_CLOSE_TIMEOUT = """
 from lighttime.cluster.launch import monitor
 monitor.CLOSE_TIMEOUT_S = 15.0
@@ -160,7 +170,11 @@ def test_live_launcher_completes_a_stop_between_two_service_records(cut_power_be
 def test_incomplete_frame_log_between_two_service_records_loses_no_bundle(
     testbed, customize_python, log_fraction, is_stopped
 ):
-    customize_python(DELAYED_CLOCK.format(path=str(testbed.directory / "start-clock")))
+    delay_path = testbed.directory / "delay-relay"
+    customize_python(
+        DELAYED_CLOCK.format(path=str(testbed.directory / "start-clock"))
+        + DELAYED_RELAY.format(path=str(delay_path))
+    )
     testbed.expected_exception = "^FencedError"
     contacts = both_ways("a", "b", 0, 900, 1e6, 1) + both_ways("b", "c", 900_000, 10**6)
     scenario = make_scenario(contacts, [make_flow("a", "c", count=50, interval=10)])
@@ -187,14 +201,16 @@ def test_incomplete_frame_log_between_two_service_records_loses_no_bundle(
             host.state.stop_path.touch()
     log_path = relay.state.frame_directory / "1"
     os.truncate(log_path, int(log_path.stat().st_size * log_fraction))
+    delay_path.touch()  # the relay's failure ends the server of the source's mirror
     for name, daemon in daemons.items():
         testbed.start_daemon(name, daemon.port)
+    wait_for_phase(source, PHASE_CLOSED if is_stopped else PHASE_CONNECTING)
+    delay_path.unlink()
     wait_until(
         lambda: (status := relay.get_status()).failure or status.nodes[0].phase >= PHASE_RUNNING,
         "the relay has restarted or failed",
     )
     assert "`lighttime resume`" in relay.get_status().failure
-    wait_for_phase(source, PHASE_CLOSED if is_stopped else PHASE_CONNECTING)
     launcher = testbed.start_command("resume", "run")
     if not is_stopped:
         wait_for_status(run_directory, "running", lambda status: status.plan_time_s > 1100)

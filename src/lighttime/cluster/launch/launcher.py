@@ -46,6 +46,7 @@ from lighttime.cluster.manifest import (
     update_manifest,
 )
 from lighttime.cluster.remote.hosts_file import HostsFile
+from lighttime.plan.directory_pin import restore_paths
 from lighttime.plan.document import raise_problems
 from lighttime.plan.errors import InputError
 from lighttime.plan.memory import release_free_memory
@@ -265,9 +266,10 @@ class Launcher:
             is_deployable = bool(damage) or not manifest.closed_nodes
             try:
                 manifest = renew_manifest(directory, manifest) if is_deployable else manifest
-            except InputError:
+            except InputError as error:
                 if not self._stop_requested.is_set():
                     raise
+                self.on_warning(restore_paths(str(error), self.run_directory))
                 is_deployable = False  # a stop still reaches the hosts that answer
             if damage and is_deployable:
                 self.on_warning(f"{damage}; collecting the results again")

@@ -117,11 +117,11 @@ class Voters:
         return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
 
     def list_missing_voters(self, survey: Survey) -> list[str]:
-        """Describe each voter that does not count, with the reason."""
+        """Describe each voter that does not count, with the reason. Restarted ones are last."""
         layout = survey.record.layout
         names = {vote.name for vote in survey.votes.values()}
         descriptions = []
-        for name in survey.record.list_voters():
+        for name in sorted(survey.record.list_voters(), key=names.__contains__):
             if name in survey.counted_names:
                 continue
             if name == layout.directory.get_voter_name():
