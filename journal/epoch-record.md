@@ -56,6 +56,7 @@ The model check (`verification/replica_model.py`) and a review found these in th
   then be restored. The directory does know that all hosts had the epoch, so the epoch now counts as started unless a host with a replica still
   has it. A narrower condition, that some host shows an older epoch, missed an omitted host.
 - An interrupted deployment was completed on any empty hosts. With two of three erased and the third cut off, that forked the run.
+- A restarted daemon trusted its disk if its supervisor was still alive. A backup can be copied over the files meanwhile.
 - A host that was erased during a `resume` was given the served epoch again.
 
 ## For failover

@@ -21,8 +21,7 @@ class VotingHost(LocalHost):
         self.missing_voters: list[str] = []  # of the last attempt to confirm the epoch
         self._voter_lock = threading.Lock()
         self._incarnation = secrets.token_hex(8)
-        # A live supervisor shows that only the daemon has restarted, on the same disk.
-        self._is_trusted = self.state.supervisor_lock.get_holder() is not None
+        self._is_trusted = False
         self._voter_state: VoterState | None = None  # outlasts a restore of the files in place
         self._confirmed_record: EpochRecord | None = None
 
