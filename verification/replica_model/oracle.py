@@ -62,7 +62,6 @@ class Oracle:
         self._replaced_machines: set[Voter] = set()
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
-        self._installations: set[tuple[Voter, str]] = set()  # with an epoch ID
         self._machines: dict[str, set[Voter]] = {}  # by epoch ID
 
     def _list_facts(self, voter: Voter) -> set[Fact]:
@@ -83,7 +82,6 @@ class Oracle:
                 self._rolled_back.add(operation)
 
     def record_vote(self, voter: Voter) -> None:
-        self._installations.add((voter, voter.disk.layout.epoch_id))
         for fact in self._list_facts(voter):
             if not isinstance(fact, Operation):
                 self._witnesses[fact].add(voter)
@@ -99,12 +97,12 @@ class Oracle:
     def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
         """An empty disk has received its assignment from the launcher of `directory`.
 
-        If the host had that assignment before, this equals an old copy. It is unwitnessed only if
+        If the host knew that epoch before, this equals an old copy. It is unwitnessed only if
         the directory does not know that it has deployed the epoch, and all hosts answer.
         """
         layout = machine.disk.layout
         is_complete = len(self._cluster.poll_hosts(directory, layout)) == len(layout.hosts)
-        if (machine, layout.epoch_id) in self._installations:
+        if machine in self._recipients[layout.epoch_id, False]:
             self.record_disk_fault(machine, is_old_copy=is_complete and not directory.is_deployed)
 
     def record_substitution(self, original: Voter, copy: Voter) -> None:
