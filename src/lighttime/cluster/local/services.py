@@ -8,6 +8,11 @@ from itertools import chain
 from lighttime.cluster.local.host_state import HostState
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.cluster.placement.witnesses import (
+    has_mirror_server,
+    list_consulted_hosts,
+    list_witness_hosts,
+)
 from lighttime.emulator.checkpoints import prepare_checkpoints
 from lighttime.emulator.context import (
     STATUS_STOP,
@@ -16,8 +21,10 @@ from lighttime.emulator.context import (
     NodeContext,
     record_step,
 )
-from lighttime.emulator.mirror.client import MirrorAddress, MirrorClient
+from lighttime.emulator.mirror.client import MirrorClient
 from lighttime.emulator.mirror.server import serve_mirrors
+from lighttime.emulator.mirror.sessions import MirrorAddress
+from lighttime.emulator.mirror.witness import WitnessClient
 from lighttime.emulator.node import EmulatedNode
 from lighttime.emulator.node_process import run_node
 from lighttime.emulator.route_prefetch import count_prefetchers, prefetch_cost_tables
@@ -31,7 +38,7 @@ from lighttime.store.disk import DiskStore
 from lighttime.store.file_io import create_directory, create_entry
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity
 from lighttime.store.interface import Store
-from lighttime.store.layout import get_watermark_path, has_files
+from lighttime.store.layout import WATERMARK_NAME, get_watermark_path, has_files
 from lighttime.store.memory import MemoryStore
 from lighttime.transport.mesh import Mesh, MeshConfig
 from lighttime.transport.tls import get_tls_context
@@ -45,7 +52,7 @@ class HostServices:
         self._layout = assignment.layout
         self._host = assignment.host
         self._key = key
-        if key is not None and self._layout.mirror_hosts:
+        if key is not None and has_mirror_server(self._layout):
             get_tls_context(key, is_client=True)
         self._run_config = load_run_config(state.input_directory)
         share_cost_tables(self._run_config.routing_tables)
@@ -148,6 +155,29 @@ class HostServices:
         identity = read_identity(directory)
         return identity.is_disposable if identity else not has_files(directory)
 
+    def _create_witness(self, node: int, has_served: bool) -> WitnessClient | None:
+        layout = self._layout
+        if not layout.hosts or not (hosts := list_consulted_hosts(layout, self._host, has_served)):
+            return None
+        assert self._key is not None
+        node_count = layout.node_hosts.count(self._host)
+        addresses = [
+            MirrorAddress(layout.get_host_name(host), layout.get_address(host), node_count)
+            for host in hosts
+        ]
+        report_error = partial(self._state.record_mirror_error, node)
+        first_epoch = layout.epoch if layout.is_forced else 0
+        return WitnessClient(
+            addresses,
+            self._key,
+            layout.run_id,
+            node,
+            layout.epoch,
+            first_epoch,
+            report_error,
+            is_recording=bool(list_witness_hosts(layout)[self._host]),
+        )
+
     def _open_store(self, node: int, status: memoryview) -> Store:
         layout = self._layout
         directory = self._state.get_store_directory(layout.node_names[node])
@@ -179,13 +209,19 @@ class HostServices:
         is_disposable = self._is_store_disposable(node)
         # Nodes of releases up to 0.3.0, which record no epoch, may have run until an upgrade.
         is_epoch_required = has_served and layout.has_identities
+        watermark_path = get_watermark_path(self._state.directory, node)
+        if layout.is_forced and not has_served:  # the operator accepts the loss of earlier commits
+            for path in (watermark_path, directory / WATERMARK_NAME):
+                path.unlink(missing_ok=True)
         return DiskStore(
             directory,
-            watermark_path=get_watermark_path(self._state.directory, node),
+            watermark_path=watermark_path,
             expect_existing=layout.has_stores or has_served,
             replicator=replicator,
+            witness=self._create_witness(node, has_served),
             identity=ReplicaIdentity(layout.run_id, node, host_name, layout.epoch, is_disposable),
             required_epoch=layout.epoch if is_epoch_required else layout.required_epoch,
+            checks_client_frames=not layout.is_forced,
             is_clock_running=lambda: status[STATUS_WALL_ORIGIN] != 0,
             report_progress=report_progress,
         )

@@ -1,0 +1,272 @@
+"""Judges what the model's clients see. It uses no decision of the product.
+
+A *fact* is a confirmed operation or a chosen epoch record. Its *witnesses* are the disks on which
+the product has recorded it, and for an operation the client that keeps its receipts. A disk ceases
+to be one when a fault removes the fact, or when the operator declares the disk lost:
+
+- for an operation, by resuming the run without that host;
+- for a record, by a `resume` that the disk does not answer. Only the run directory that began the
+  epoch may declare a host lost in that way, and any `resume` a run directory.
+
+A fact may be contradicted only if an old copy has replaced a disk that had it, and no witness is
+left among those whom the contradicting hosts know. That is the stated limit. Empty disks, lost run
+directories, crashes and partitions alone excuse nothing.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from lighttime.cluster.consensus.record import EpochRecord
+from lighttime.cluster.consensus.voter import Ballot, Proposal
+from lighttime.cluster.placement.layout import Layout
+from verification.replica_model.cluster import (
+    NODE_NAMES,
+    Cluster,
+    Machine,
+    Operation,
+    Replica,
+    RunDirectory,
+    Voter,
+)
+
+RecordKey = tuple[str, bool]
+Fact = Operation | RecordKey
+
+
+class ViolationError(AssertionError):
+    """The message starts with the kind of violation, as in "loss: ..."."""
+
+
+class LimitReachedError(Exception):
+    """A rollback without a surviving witness has taken effect, so nothing more is promised."""
+
+
+def get_key(record: EpochRecord) -> RecordKey:
+    return record.layout.epoch_id, record.has_started
+
+
+def describe_epoch(layout: Layout) -> str:
+    return f"epoch {layout.epoch} (#{layout.epoch_id})"
+
+
+class Oracle:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.chain: list[EpochRecord] = []  # the chosen records, in order
+        self.confirmed: dict[Operation, EpochRecord] = {}
+        self.is_forced = False
+        self._acceptors: dict[tuple[RecordKey, Ballot], set[str]] = defaultdict(set)
+        self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
+        self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
+        self._rolled_back: set[Fact] = set()
+        self._replaced_machines: set[Voter] = set()
+        self._duplicates: set[Voter] = set()  # two disks that vote under one name
+        self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
+        self._machines: dict[str, set[Voter]] = {}  # by epoch ID
+
+    def _list_facts(self, voter: Voter) -> set[Fact]:
+        facts: set[Fact] = set(voter.disk.list_operations())
+        if vote := voter.get_vote():
+            keys = list(map(get_key, self.chain))
+            key = get_key(vote.state.record)
+            facts.update(keys[: keys.index(key) + 1] if key in keys else [key])
+            if vote.state.accepted:
+                facts.add(get_key(vote.state.accepted.record))
+        return facts
+
+    def record_operations(self, machine: Machine, operations: Iterable[Operation]) -> None:
+        for operation in operations:
+            self._witnesses[operation].add(machine)
+            self._recipients[operation].add(machine)
+            if machine in self._replaced_machines:
+                self._rolled_back.add(operation)
+
+    def record_vote(self, voter: Voter) -> None:
+        for fact in self._list_facts(voter):
+            if not isinstance(fact, Operation):
+                self._witnesses[fact].add(voter)
+                self._recipients[fact].add(voter)
+                if voter in self._duplicates:
+                    self._rolled_back.add(fact)
+
+    def record_disk_fault(self, voter: Voter, *, is_old_copy: bool) -> None:
+        """Call this after a fault has changed the disk of `voter`."""
+        self._replaced_machines.discard(voter)
+        self._remove_facts(voter, self._list_facts(voter), is_old_copy)
+
+    def record_first_installation(self, machine: Machine, directory: RunDirectory) -> None:
+        """An empty disk has received its assignment from the launcher of `directory`.
+
+        If the host knew that epoch before, this equals an old copy. It is unwitnessed only if
+        the directory does not know that it has deployed the epoch, and all hosts answer.
+        """
+        layout = machine.disk.layout
+        is_complete = len(self._cluster.poll_hosts(directory, layout)) == len(layout.hosts)
+        if machine in self._recipients[layout.epoch_id, False]:
+            self.record_disk_fault(machine, is_old_copy=is_complete and not directory.is_deployed)
+
+    def record_substitution(self, original: Voter, copy: Voter) -> None:
+        """The operator takes `copy` for `original`, which equals a restore of the latter."""
+        self._remove_facts(original, self._list_facts(copy), is_old_copy=True)
+        self.record_operations(copy, copy.disk.list_operations())
+        if copy.disk.layout:
+            self.record_vote(copy)
+        self._replaced_machines.add(original)  # the copy also lacks whatever it records later
+        self._duplicates |= {original, copy}
+
+    def _remove_facts(self, voter: Voter, kept_facts: set[Fact], is_old_copy: bool) -> None:
+        for fact, recipients in self._recipients.items():
+            if voter in recipients and fact not in kept_facts:
+                self._witnesses[fact].discard(voter)
+                if is_old_copy:
+                    self._rolled_back.add(fact)
+
+    def record_resume(self, launcher: RunDirectory, layout: Layout, answering: set[Voter]) -> None:
+        """A `resume` in `launcher` has found a majority for `layout` among `answering`."""
+        directories = (v for v in answering if isinstance(v, RunDirectory))
+        directory = next((d for d in directories if d.identity == layout.directory), None)
+        is_owner = directory is not None
+        for fact, witnesses in self._witnesses.items():
+            if not isinstance(fact, Operation):
+                lost = self._declared_lost[fact].setdefault(launcher, set())
+                lost |= {v for v in witnesses if is_owner or isinstance(v, RunDirectory)}
+                lost -= answering
+        # The directory knows that every host had this assignment, so it sees that one lost it.
+        disks = [v.disk for v in answering if isinstance(v, Machine)]
+        names = {host.name for host in layout.hosts}
+        if (
+            is_owner
+            and (directory.disk.layout, directory.is_deployed) == (layout, True)
+            and any(disk.get_name() in names and disk.layout.epoch < layout.epoch for disk in disks)
+            and not any(d.layout == layout and d.host in layout.list_replica_hosts() for d in disks)
+        ):
+            self._witnesses[layout.epoch_id, True].add(directory)
+
+    def record_acceptance(self, voter: Voter, base: EpochRecord, proposal: Proposal) -> None:
+        """A proposal is chosen once more than half of the voters of `base` have accepted it."""
+        names = self._acceptors[get_key(base), proposal.ballot]
+        names.add(voter.get_name())
+        voter_names = {host.name for host in base.layout.hosts}
+        if len(voter_names) % 2 == 0:
+            voter_names.add(base.layout.directory.get_voter_name())
+        if 2 * len(names & voter_names) > len(voter_names):
+            self.record_choice(base, proposal.record)
+
+    def record_choice(self, base: EpochRecord | None, record: EpochRecord) -> None:
+        """`record` succeeds `base`, which is None for a run's first record."""
+        self.is_forced |= record.layout.is_forced
+        if get_key(record) in map(get_key, self.chain) or record.layout.is_forced:
+            return
+        if base is not None:
+            self._check_successor(get_key(base), record)
+        self.chain.append(record)
+        self._cluster.log_event(
+            f"{describe_epoch(record.layout)} is chosen to start"
+            if record.has_started
+            else f"{describe_epoch(record.layout)} is chosen, with nodes on "
+            f"{','.join(map(record.layout.get_host_name, record.layout.node_hosts))}"
+        )
+        machines = self._find_machines(record.layout)
+        for fact, witnesses in self._witnesses.items():
+            if isinstance(fact, Operation):
+                witnesses &= machines
+
+    def _check_successor(self, base_key: RecordKey, record: EpochRecord) -> None:
+        keys = list(map(get_key, self.chain))
+        if base_key not in keys:
+            raise ViolationError(f"fork: the epoch #{base_key[0]} was never chosen")
+        index, start_key = keys.index(base_key), (base_key[0], True)
+        if start_key in keys and record.layout.required_epoch == self.chain[index].layout.epoch:
+            index = keys.index(start_key)  # a launcher that has missed the start may assume it
+        if index < len(keys) - 1:
+            text = f"fork: {describe_epoch(record.layout)} is a second successor"
+            self._report_outdated_record(index, record.layout, text)
+
+    def _find_machines(self, layout: Layout) -> set[Voter]:
+        """Return the machines that had the addresses of `layout` when it was chosen."""
+        machines = {self._cluster.machines[host.port] for host in layout.hosts}
+        return self._machines.setdefault(layout.epoch_id, machines)
+
+    def _report_outdated_record(self, index: int, layout: Layout, text: str) -> None:
+        """The hosts of `layout` act as if `chain[index]` had no successor."""
+        base = self.chain[index].layout
+        known = self._find_machines(base) | self._find_machines(layout)
+        identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
+        # An old disk of a sole voter waits for `resume`, but an original that runs on does not.
+        is_sole = len(base.hosts) == 1 and not self._find_machines(base) & self._duplicates
+        if is_sole or len(base.hosts) % 2 == 0:
+            identities.add(base.directory)
+        known.update(d for d in self._cluster.directories.values() if d.identity in identities)
+        fact = get_key(self.chain[index + 1])
+        known = known.difference(self._duplicates, *self._declared_lost[fact].values())
+        self._report_contradiction(fact, known, text)
+
+    def _report_contradiction(self, fact: Fact, known: set[Voter], text: str) -> None:
+        if fact not in self._rolled_back:
+            raise ViolationError(f"{text}, although no old disk lacks it")
+        if witnesses := self._witnesses[fact] & known - self._replaced_machines:
+            labels = ", ".join(sorted(witness.label for witness in witnesses))
+            raise ViolationError(f"{text}, although it is witnessed by {labels}")
+        raise LimitReachedError(text)
+
+    def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
+        """Beyond the limit too, no replica loses a frame that it knows to be confirmed."""
+        if machine.disk.layout.is_forced:
+            return
+        for operation in sorted(self.confirmed.keys() & old.operations - new.operations):
+            text = f"loss: operation {operation.number} is overwritten on {machine.label}"
+            if operation.sequence <= old.history.confirmed_sequence:
+                raise ViolationError(text)
+            self._report_contradiction(operation, {machine}, text)
+
+    def confirm_operation(
+        self,
+        machine: Machine,
+        operation: Operation,
+        missing: set[Operation],
+        receipts: frozenset[Operation],
+    ) -> None:
+        """`machine` answers a client that has `receipts`.
+
+        Its store lacks `missing`, which were confirmed before the client asked.
+        """
+        layout = machine.disk.layout
+        if layout.is_forced:  # its audit fails
+            return
+        server = f"node {NODE_NAMES[operation.node]} on {machine.label} in {describe_epoch(layout)}"
+        self._cluster.log_event(f"{server} serves")
+        keys = list(map(get_key, self.chain))
+        if (layout.epoch_id, True) not in keys:
+            raise ViolationError(f"start: {server} serves before a majority has agreed to start")
+        index = keys.index((layout.epoch_id, True))
+        delivered = {item.bundle: item for item in self.confirmed if item.is_delivery()}
+        contradicted = [
+            (item, f"loss: {server} lacks bundle {item.bundle}")
+            for item in sorted(missing)
+            if item.bundle not in delivered
+        ]
+        if earlier := delivered.get(operation.bundle):
+            contradicted.insert(0, (earlier, f"repeat: {server} delivers {earlier.bundle} again"))
+        contradicted += [
+            (item, f"rollback: {server} lacks operation {item.number}") for item in sorted(missing)
+        ]
+        incarnations = machine.disk.stores[operation.node].history.incarnations
+        store_epochs = {incarnation.epoch for incarnation in incarnations}
+        limit = None
+        for item, text in contradicted:
+            if item in receipts:
+                raise ViolationError(f"{text}, although its client has the receipt")
+            try:
+                if keys.index(get_key(self.confirmed[item])) > index:
+                    self._report_outdated_record(index, layout, text)
+                if self.confirmed[item].layout.epoch not in store_epochs:
+                    raise ViolationError(f"{text}, although the record shows that epoch's start")
+                self._report_contradiction(item, self._find_machines(layout), text)
+            except LimitReachedError as error:
+                limit = limit or error
+        if limit:
+            raise limit
+        has_other_host = len(layout.hosts) > 1
+        if has_other_host and not self._recipients[operation] - {machine}:
+            raise ViolationError(f"witness: {server} confirms what no other host has recorded")
+        self.confirmed[operation] = self.chain[index]
