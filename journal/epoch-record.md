@@ -57,6 +57,8 @@ The model check (`verification/replica_model.py`) and a review found these in th
   has it. A narrower condition, that some host shows an older epoch, missed an omitted host.
 - An interrupted deployment was completed on any empty hosts. With two of three erased and the third cut off, that forked the run.
 - A restarted daemon trusted its disk if its supervisor was still alive. A backup can be copied over the files meanwhile.
+- An omitted host voted, but nobody read its mirrors or watermarks, so a restored store continued beside a live witness of its rollback.
+  `resume` now compares sequence numbers if an omitted host answers.
 - A host that was erased during a `resume` was given the served epoch again.
 
 ## For failover

@@ -12,7 +12,7 @@ from lighttime.cluster.manifest import read_manifest
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.hosts_file import read_hosts_file
 from lighttime.plan.errors import InputError
-from tests.support.cluster import read_summary, wait_for_status, wait_until
+from tests.support.cluster import find_local_hosts, read_summary, wait_for_status, wait_until
 from tests.support.commands import capture_command
 from tests.support.paced_cluster import Cluster, is_rejoined
 
@@ -88,6 +88,26 @@ def test_two_directories_cannot_each_begin_an_epoch(cluster, tmp_path):
     output = cluster.testbed.run_command("resume", "second", *options, expected_status=2)
     assert "epoch 1 has no majority" in output
     cluster.start_daemons("a")
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("restored_name", ["a", "b"])
+def test_omitted_host_that_has_later_commits_than_a_restored_one_is_needed(cluster, restored_name):
+    cluster.start_run("ab")
+    backup = cluster.copy_disk(restored_name, "backup")
+    cluster.submit_bundle("second")  # it waits for the restarted host
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    for daemon in cluster.daemons.values():
+        daemon.cut_power()
+    cluster.replace_disk(restored_name, backup)
+    (omitted_name,) = set("ab") - {restored_name}
+    for host in find_local_hosts(cluster.daemons[omitted_name].directory):
+        host.state.deactivate()  # so that the restored host does not catch up
+    cluster.start_daemons(omitted_name)
+    output = cluster.start_resume(restored_name).wait_for_exit(2)
+    assert f"omits {omitted_name}, which knows of later commits of node rover" in output
+    cluster.start_resume("ab")
     cluster.check_bundles()
 
 

@@ -23,8 +23,10 @@ from lighttime.cluster.launch.provisioning import has_damaged_input, identify_ep
 from lighttime.cluster.launch.voters import Voters
 from lighttime.cluster.manifest import Manifest, read_manifest, update_manifest
 from lighttime.cluster.placement.epochs import (
+    CommitExtents,
     HostInventory,
     check_host_names,
+    describe_omitted_commits,
     find_required_epoch,
     lacks_current_replica,
     plan_epoch,
@@ -243,6 +245,19 @@ class _Attempt:
         original = read_manifest(directory) if directory else None
         return bool(original and original.is_deployed and original.layout.epoch == layout.epoch)
 
+    def _describe_omitted_commits(self, survey: Survey | None, required_epoch: int) -> str:
+        """The nodes ask their mirrors and witnesses themselves, but only on the listed hosts."""
+        layout = self.manifest.layout
+        if self._voters is None or survey is None or layout.is_forced:
+            return ""
+        listed_names = {host.name for host in self._hosts}
+        disk_names = {survey.votes[name].name for name in listed_names & survey.votes.keys()}
+        omitted_names = survey.votes.keys() - listed_names - disk_names
+        if not (omitted := self._voters.read_commit_extents(omitted_names, required_epoch)):
+            return ""
+        listed = self._voters.read_commit_extents(listed_names, required_epoch)
+        return describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+
     def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment
         needs_force = has_failed or (survey is not None and not survey.has_majority())
@@ -260,6 +275,11 @@ class _Attempt:
 
         inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
         next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
+        if problem := self._describe_omitted_commits(survey, next_layout.required_epoch):
+            if not self._force:
+                raise InputError(f"{self._run_directory}: {problem}")
+            needs_force = True
+            next_layout = plan_layout(inventories)
         is_final = next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames
         if layout.speed is not None and not is_final:
             deployment.map_hosts(deactivate_host)

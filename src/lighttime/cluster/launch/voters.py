@@ -1,5 +1,6 @@
 """Runs the procedures of `consensus.proposer` against a run's daemons and directories."""
 
+import contextlib
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +20,7 @@ from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Read, Vote, VoterRequest
 from lighttime.cluster.errors import DiskFullTimeoutError, RunError
 from lighttime.cluster.manifest import Manifest
+from lighttime.cluster.placement.epochs import CommitExtents
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote.remote_host import RemoteHost
 from lighttime.plan.errors import InputError
@@ -115,6 +117,19 @@ class Voters:
 
     def propose_record(self, survey: Survey, record: EpochRecord) -> EpochRecord | None:
         return self.run_procedure(proposer.propose_record(survey, record, secrets.randbits(63)))
+
+    def read_commit_extents(self, names: set[str], min_epoch: int) -> dict[str, CommitExtents]:
+        """Omit the hosts that do not answer."""
+
+        def read_host(host: RemoteHost) -> CommitExtents | None:
+            with contextlib.suppress(OSError, RunError):
+                return host.get_commit_extents(min_epoch)
+            return None
+
+        hosts = [host for host in self._hosts if host.entry.name in names]
+        with ThreadPoolExecutor(max(1, len(hosts))) as executor:
+            results = zip(hosts, executor.map(read_host, hosts), strict=True)
+        return {host.entry.name: extents for host, extents in results if extents}
 
     def list_missing_voters(self, survey: Survey) -> list[str]:
         """Describe each voter that does not count, with the reason. Restarted ones are last."""

@@ -5,12 +5,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lighttime.cluster.local.host_state import HostState
-from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
 from lighttime.cluster.placement.layout import Assignment
+from lighttime.emulator.mirror.witness import get_witness_path
 from lighttime.store.errors import StoreError
 from lighttime.store.identity import NO_EPOCH, ReplicaIdentity, read_identity, write_identity
-from lighttime.store.layout import CURRENT_NAME, has_files, read_active_segment
+from lighttime.store.layout import CURRENT_NAME, get_watermark_path, has_files, read_active_segment
 from lighttime.store.log_format import Frame
+from lighttime.store.watermark import read_watermark
 
 
 class ReplicaVersion(NamedTuple):
@@ -61,6 +63,30 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
         is_mirror = directory.parent == state.mirror_directory
         versions.append(ReplicaVersion(identity.node, is_mirror, version))
     return versions
+
+
+def read_commit_extents(state: HostState, min_epoch: int) -> CommitExtents:
+    """Read the watermarks, and the logs of the replicas that were complete in `min_epoch`."""
+    extents = CommitExtents({}, {})
+    assignment = state.read_assignment()
+    if assignment is None:
+        return extents
+    for node in range(len(assignment.layout.node_names)):
+        paths = (
+            get_watermark_path(state.directory, node),
+            get_witness_path(state.mirror_directory, node),
+        )
+        extents.acknowledged[node] = max(read_watermark(path).sequence for path in paths)
+    for directory, identity in _list_replicas(state, assignment):
+        if identity.epoch >= min_epoch and (frames := _read_frames(directory)):
+            node, frame = identity.node, frames[-1]
+            extents.stored[node] = max(frame.sequence, extents.stored.get(node, 0))
+            # A mirror cannot know whether its last frame under the clock was acknowledged.
+            is_mirror = directory.parent == state.mirror_directory
+            sequence = frame.confirmed_sequence
+            sequence = frame.sequence if is_mirror and sequence else sequence
+            extents.acknowledged[node] = max(sequence, extents.acknowledged[node])
+    return extents
 
 
 def adopt_replicas(state: HostState, assignment: Assignment) -> None:

@@ -14,14 +14,14 @@ import msgspec
 
 from lighttime.cluster.durable_files import read_record, write_record
 from lighttime.cluster.errors import DiskFullTimeoutError, retry_on_full_disk
-from lighttime.cluster.local.inventory import read_replica_versions
+from lighttime.cluster.local.inventory import read_commit_extents, read_replica_versions
 from lighttime.cluster.local.local_host import LocalHost
 from lighttime.cluster.local.process_lock import hold_file_lock
 from lighttime.cluster.local.resources import describe_machine, measure_core_speed
 from lighttime.cluster.local.result_files import list_held_files, list_result_files
 from lighttime.cluster.local.subprocesses import discard_process, spawn_module
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
 from lighttime.cluster.remote import messages
 from lighttime.cluster.remote.run_registry import RunRegistry
 from lighttime.cluster.remote.trial_server import TrialServer
@@ -148,6 +148,9 @@ class RequestServer:
             case messages.GetInventory(run_id):
                 host = self._registry.find_run(run_id)
                 return HostInventory() if host is None else host.get_inventory()
+            case messages.GetCommitExtents(run_id, min_epoch):
+                host = self._registry.find_run(run_id)
+                return read_commit_extents(host.state, min_epoch) if host else CommitExtents()
             case messages.ListReplicas(run_id):
                 return read_replica_versions(self._get_run(run_id).state)
             case messages.CheckInput(run_id):

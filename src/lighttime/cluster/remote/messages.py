@@ -96,6 +96,12 @@ class ListReplicas(RunRequest, frozen=True):
     """The reply is a list of `inventory.ReplicaVersion`."""
 
 
+class GetCommitExtents(RunRequest, frozen=True):
+    """The reply is an `epochs.CommitExtents`."""
+
+    min_epoch: int
+
+
 class GetInventory(RunRequest, frozen=True):
     """The reply is an `epochs.HostInventory`."""
 
@@ -173,6 +179,7 @@ AnyRequest = (
     | ListRuns
     | GetStatus
     | AskVoter
+    | GetCommitExtents
     | GetInventory
     | ListReplicas
     | CollectStacks

@@ -16,7 +16,7 @@ from lighttime.cluster.local.host_state import RESULT_DIRECTORY_NAMES
 from lighttime.cluster.local.inventory import ReplicaVersion
 from lighttime.cluster.local.resources import Machine
 from lighttime.cluster.manifest import RunError
-from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
 from lighttime.cluster.placement.layout import Assignment, HostEntry
 from lighttime.cluster.remote import messages
 from lighttime.plan.file_system import MAX_NAME_SIZE, shorten_name
@@ -153,6 +153,10 @@ class RemoteHost(DaemonClient):
     def get_inventory(self) -> HostInventory:
         reply = self.send_request(messages.GetInventory(self._run_id))
         return msgspec.msgpack.decode(reply, type=HostInventory)
+
+    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
+        reply = self.send_request(messages.GetCommitExtents(self._run_id, min_epoch))
+        return msgspec.msgpack.decode(reply, type=CommitExtents)
 
     def list_replicas(self) -> list[ReplicaVersion]:
         reply = self.send_request(messages.ListReplicas(self._run_id))
