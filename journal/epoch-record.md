@@ -49,7 +49,7 @@ sole host's assignment, and `restore_layout`. The cluster package still grew, by
 
 ## Wrong guesses
 
-The model check (`verification/replica_model.py`) and a review found these in the first version:
+The model check (`verification/replica_model.py`) and independent testers found these in the first version:
 
 - An attached launcher vouched for restarted voters as `resume` does. One that had been cut off could thereby revive a superseded epoch.
 - The directory's record was taken as proof that a clock had not started. But two daemons agree on the start without it, and one of them can
@@ -59,6 +59,8 @@ The model check (`verification/replica_model.py`) and a review found these in th
 - A restarted daemon trusted its disk if its supervisor was still alive. A backup can be copied over the files meanwhile.
 - An omitted host voted, but nobody read its mirrors or watermarks, so a restored store continued beside a live witness of its rollback.
   `resume` now compares sequence numbers if an omitted host answers.
+- A host whose name had moved to another address was not asked, although it still ran with later commits.
+- A voter waited for disk space like any control file, so one full host blocked the `resume` that omitted it.
 - A host that was erased during a `resume` was given the served epoch again.
 
 ## For failover

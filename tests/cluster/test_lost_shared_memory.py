@@ -82,5 +82,7 @@ def test_supervisor_of_another_release_is_replaced(testbed, long_scenario_direct
             deployment.hosts[0].start_nodes()
         assert not any(map(is_process_alive, pids))
     wait_until(lambda: not any(map(is_process_alive, pids)), "the first processes have ended")
+    if successor == "daemon":  # a restarted sole voter waits for it
+        testbed.start_command("resume", directory)
     wait_for_status(directory, "running")
     testbed.run_command("stop", directory)

@@ -16,6 +16,15 @@ from tests.support.cluster import find_local_hosts, read_summary, wait_for_statu
 from tests.support.commands import capture_command
 from tests.support.paced_cluster import Cluster, is_rejoined
 
+FULL_VOTER_DISK = """
+import errno, os, sys
+def fail_rename(event, arguments):
+    path = str(arguments[1]) if event == "os.rename" else ""
+    if path.startswith({prefix!r}) and path.endswith("voter.json"):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+sys.addaudithook(fail_rename)
+"""
+
 
 @pytest.fixture
 def cluster(testbed):
@@ -108,6 +117,26 @@ def test_omitted_host_that_has_later_commits_than_a_restored_one_is_needed(clust
     output = cluster.start_resume(restored_name).wait_for_exit(2)
     assert f"omits {omitted_name}, which knows of later commits of node rover" in output
     cluster.start_resume("ab")
+    cluster.check_bundles()
+
+
+def test_host_is_also_asked_at_the_address_that_its_name_has_left(cluster, tmp_path):
+    cluster.start_run("a")
+    (tmp_path / "new").mkdir()
+    cluster.copy_disk("a", "new/a")
+    cluster.submit_bundle("late")
+    original, cluster.daemons["a"] = cluster.daemons["a"], cluster.testbed.start_daemon("new/a")
+    output = cluster.start_resume("a").wait_for_exit(2)
+    assert f"omits a at 127.0.0.1 port {original.port}, which knows of later commits" in output
+    cluster.check_bundles()
+
+
+def test_voter_with_a_full_disk_delays_no_majority(cluster, tmp_path, customize_python):
+    customize_python(FULL_VOTER_DISK.format(prefix=f"{tmp_path / 'c'}/"))
+    cluster.start_run("abc")
+    cluster.move_run("ab")
+    cluster.submit_bundle("late")
+    assert not list(tmp_path.glob("c/runs/*/control/voter.json"))
     cluster.check_bundles()
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -72,4 +73,6 @@ def ask_directory(run_directory: Path, run_id: str, request: VoterRequest) -> Vo
         if not has_begun_epoch(directory, manifest, state.record.layout):
             identity = DirectoryIdentity(_read_directory_id(directory))
         vote = Vote(identity.get_voter_name(), state, is_trusted=True)
-        return apply_durably(control_directory, vote, request)
+        return retry_on_full_disk(
+            directory, partial(apply_durably, control_directory, vote, request)
+        )

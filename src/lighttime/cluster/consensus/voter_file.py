@@ -11,7 +11,6 @@ from lighttime.cluster.consensus.voter import (
     merge_states,
 )
 from lighttime.cluster.durable_files import read_record, write_record
-from lighttime.cluster.errors import retry_on_full_disk
 from lighttime.plan.errors import InputError
 
 _FILE_NAME: Final = "voter.json"
@@ -27,9 +26,11 @@ def read_voter_state(control_directory: Path, implied: VoterState) -> VoterState
 
 
 def apply_durably(control_directory: Path, vote: Vote, request: VoterRequest) -> Vote:
-    """Apply `request`, and sync any change before the caller answers."""
+    """Apply `request`, and sync any change before the caller answers.
+
+    A full disk raises OSError at once, because the other voters may be a majority.
+    """
     answer = apply_request(vote, request)
     if answer.state != vote.state:
-        path = control_directory / _FILE_NAME
-        retry_on_full_disk(control_directory, lambda: write_record(path, answer.state))
+        write_record(control_directory / _FILE_NAME, answer.state)
     return answer

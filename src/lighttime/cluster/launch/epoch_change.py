@@ -44,6 +44,7 @@ from lighttime.transport.cluster_key import read_key
 
 _MAX_ATTEMPT_COUNT: Final = 10
 _MAX_BACKOFF_S: Final = 0.5
+_COMMIT_TIMEOUT_S: Final = 5.0
 
 
 def renew_epoch(
@@ -57,12 +58,10 @@ def renew_epoch(
         with contextlib.closing(_Attempt(run_directory, manifest, hosts_file, force)) as attempt:
             if renewed := attempt.renew_manifest():
                 return renewed
-            manifest = attempt.manifest
+            manifest, errors = attempt.manifest, attempt.list_voter_errors()
         time.sleep(random.uniform(0, _MAX_BACKOFF_S))
-    raise RunError(
-        f"the voters did not agree on an epoch in {_MAX_ATTEMPT_COUNT} attempts; end any other "
-        "`resume` of this run, check the hosts' disks, and repeat this one"
-    )
+    reason = "; ".join(errors) or "another `resume` of this run may be proposing one"
+    raise RunError(f"the voters chose no epoch in {_MAX_ATTEMPT_COUNT} attempts: {reason}")
 
 
 def describe_missing_majority(run_directory: Path, manifest: Manifest) -> str:
@@ -137,6 +136,9 @@ class _Attempt:
         self._deployment.close()
         if self._voters:
             self._voters.close()
+
+    def list_voter_errors(self) -> list[str]:
+        return list(self._voters.errors.values()) if self._voters else []
 
     def renew_manifest(self) -> Manifest | None:
         """Return None if the record has changed, so that another attempt must read it."""
@@ -251,12 +253,19 @@ class _Attempt:
         if self._voters is None or survey is None or layout.is_forced:
             return ""
         listed_names = {host.name for host in self._hosts}
-        disk_names = {survey.votes[name].name for name in listed_names & survey.votes.keys()}
-        omitted_names = survey.votes.keys() - listed_names - disk_names
-        if not (omitted := self._voters.read_commit_extents(omitted_names, required_epoch)):
+        votes = survey.votes
+        # One daemon can be reached under two names.
+        listed_daemons = {votes[name].incarnation for name in listed_names & votes.keys()}
+        names = {name for name, vote in votes.items() if vote.incarnation not in listed_daemons}
+        if not (omitted := self._voters.read_commit_extents(names, required_epoch)):
             return ""
-        listed = self._voters.read_commit_extents(listed_names, required_epoch)
-        return describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+        deadline = time.monotonic() + _COMMIT_TIMEOUT_S
+        while True:  # a running node sends a frame to its mirror before it writes its own log
+            listed = self._voters.read_commit_extents(listed_names, required_epoch)
+            problem = describe_omitted_commits(layout, omitted, [CommitExtents(), *listed.values()])
+            if not problem or time.monotonic() > deadline:
+                return problem
+            time.sleep(_MAX_BACKOFF_S)
 
     def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment

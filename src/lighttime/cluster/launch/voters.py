@@ -8,6 +8,8 @@ from functools import partial
 from pathlib import Path
 from typing import Final, Self, TypeVar
 
+from msgspec.structs import replace
+
 from lighttime.cluster.consensus import proposer
 from lighttime.cluster.consensus.directory_voter import (
     ask_directory,
@@ -48,7 +50,7 @@ class Voters:
         self._role = role
         self._hosts = [RemoteHost(entry, key, known.layout.run_id) for entry in hosts]
         self._voters: dict[str, Voter] = {host.entry.name: host.ask_voter for host in self._hosts}
-        self._errors: dict[str, str] = {}
+        self.errors: dict[str, str] = {}  # by target: its last one
 
     @classmethod
     def open_for_launcher(
@@ -56,10 +58,15 @@ class Voters:
     ) -> Self:
         """Only an operator's command, which gives `resume_hosts`, can vouch for restarted voters.
 
-        The voters that `resume_hosts` omits are asked at their recorded addresses.
+        A voter that `resume_hosts` omits, or lists elsewhere, is asked at its recorded address too.
         """
         layout = manifest.layout
-        hosts = {host.name: host for host in (*layout.hosts, *(resume_hosts or []))}
+        hosts = {host.name: host for host in resume_hosts or []}
+        for host in layout.hosts:
+            listed = hosts.setdefault(host.name, host)
+            if (listed.address, listed.port) != (host.address, host.port):
+                name = f"{host.name} at {host.address} port {host.port}"
+                hosts[name] = replace(host, name=name)
         # A rebuild takes the run over from a directory that may still exist, and may vote.
         original = find_original_directory(layout) if manifest.is_rebuilt else None
         is_owner = has_begun_epoch(run_directory, manifest, layout)
@@ -100,7 +107,7 @@ class Voters:
             except DiskFullTimeoutError:
                 raise
             except (OSError, RunError, InputError) as error:
-                self._errors[target] = str(error) or repr(error)
+                self.errors[target] = str(error) or repr(error)
                 if self._role is Role.OWNER and target in (_OWN_DIRECTORY, _ORIGINAL_DIRECTORY):
                     raise  # nothing vouches without that directory's record
         return answers
@@ -145,8 +152,8 @@ class Voters:
                 descriptions.append(f"the original run directory{location}")
             elif name in names:
                 descriptions.append(f"host {name} (it has restarted, so its disk may be old)")
-            elif name in self._errors:
-                descriptions.append(f"host {name} (no answer: {self._errors[name]})")
+            elif name in self.errors:
+                descriptions.append(f"host {name} (no answer: {self.errors[name]})")
             elif name in self._voters:
                 descriptions.append(f"host {name} (its disk lacks the run)")
             else:
