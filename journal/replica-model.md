@@ -34,15 +34,16 @@ receipt: the mirror was the only witness.
 
 "No surviving witness" is easy to state too generously: a design that witnesses nothing would satisfy it. So the oracle
 tracks who has recorded each commit and each epoch record, requires another host's record before each confirmation, and excuses a
-contradiction only if an old disk has removed that very fact from all witnesses. docs/verification.md has the table. Three
+contradiction only if an old disk has removed that very fact from all witnesses. docs/verification.md has the table. Four
 versions were too generous, and each was tightened after reading shrunk traces of the outcome `limit`, or after a disabled rule went
 unnoticed:
 
 - It excused a store that had skipped a whole started epoch if that epoch's only host was restored, although the record shows the start.
 - It forgot that a host which has detected a rollback is a witness of it.
 - It ignored that a run directory knows whether it has deployed an epoch.
+- It took an omitted host for lost although that host answered, and even voted.
 
-Ending a schedule as soon as a fault makes a rollback undetectable would have been simpler, but would have hidden all three.
+Ending a schedule as soon as a fault makes a rollback undetectable would have been simpler, but would have hidden all four.
 
 ## What it found in the new design
 
@@ -56,6 +57,8 @@ Ending a schedule as soon as a fault makes a rollback undetectable would have be
 | A host is erased between the survey and the deployment | It serves from an empty store | Never install a deployed epoch on an empty disk | Seed 2872 |
 | A self-mirrored host with a witness is restored, and gets a mirror elsewhere | Loss | The first recovery asks former witnesses | Seed 18556 |
 | A witness reveals a rollback, and the next `resume` omits it | Loss under a passed audit | Seal the witnessed frame into the local watermark | Seed 403, in the check of `--force` |
+| A host is restored, and `resume` omits its mirror's host, which answers | Loss under a passed audit | Compare the omitted voters' sequence numbers with the listed hosts' | Excused traces |
+| A daemon restarts beside a live supervisor, after its files were overwritten in place | A trusted voter with an old disk | Distrust the disk after every restart | Reading; not modelled |
 
 These seeds are those of the model at the time. The tests have schedules instead, because any change of a procedure's requests changes every seed.
 
@@ -74,7 +77,7 @@ These seeds are those of the model at the time. The tests have schedules instead
 
 After the faults, one host may stay down for good. The oracle decides from the disks whether there is a majority and a sufficient replica of each
 node, and `resume` must then deploy an epoch in which every node serves. Its first version accepted service by the old epoch's nodes, which
-would have hidden a refusal. Two refusals are by design:
+would have hidden a refusal. Two stops are by design:
 
 - An epoch that is chosen needs a majority of its own voters. If its only host dies before it has served, only `--force` continues.
 - If a deployed epoch never started, and all its replicas' hosts are restored or omitted, nothing shows that, so the run fails.

@@ -59,6 +59,7 @@ SCHEDULES = {
     "agreed start": (THREE_HOSTS, "run"),
     "required epoch": (TWO_HOSTS, f"{OLD_EPOCH}; resume run ab"),
     "deployed epoch": (TWO_DETACHED, f"{OLD_EPOCH}; resume run b"),
+    "omitted commits": (TWO_DETACHED, "run; back_up a; restore a; resume run a"),
     "current replica": (TWO_HOSTS, f"{OLD_EPOCH}; resume run a"),
     "newest replica": (TWO_HOSTS, "run; back_up a; restore a"),
     "replacement": (
@@ -71,7 +72,7 @@ SCHEDULES = {
     "former witnesses": (WITH_VOTER, "run; resume run bc; back_up b; restore b +0; resume run abc"),
     "detected rollback": (
         UNMIRRORED._replace(node_hosts=(0,)),
-        "run; back_up a; restore a; resume run a",
+        "run; back_up a; restore a +2000; crash b; resume run a",
     ),
     "witnessed frame": (UNMIRRORED, "run; back_up a; restore a"),
     "frame's writer": (ONE_HOST, "run; back_up a; restore a; resume run a; resume run a"),

@@ -9,7 +9,7 @@ from typing import NamedTuple, Self
 from lighttime.cluster.consensus.record import EpochRecord
 from lighttime.cluster.consensus.voter import Vote, VoterState, merge_states
 from lighttime.cluster.host import HostStatus
-from lighttime.cluster.placement.epochs import HostInventory
+from lighttime.cluster.placement.epochs import CommitExtents, HostInventory
 from lighttime.cluster.placement.layout import DirectoryIdentity, HostEntry, Layout
 from lighttime.emulator.mirror.ownership import Owner
 from lighttime.store.history import History
@@ -82,6 +82,23 @@ class Disk:
             *(self.get_name(), self.layout.epoch, self.served_epoch),
             *(stores, mirrors, max(epochs, default=NO_EPOCH)),
         )
+
+    def get_commit_extents(self, min_epoch: int) -> CommitExtents:
+        """The steps of `inventory.read_commit_extents`."""
+        stored, acknowledged = {}, {}
+        for node in range(len(self.layout.node_names) if self.layout else 0):
+            witnessed = self.witnesses.get((node, 0), WitnessedFrame())
+            sequences = [self.watermarks.get(node, NO_FRAME).sequence, witnessed.frame.sequence]
+            for replicas in (self.stores, self.mirrors):
+                replica = replicas.get(node, Replica())
+                if replica.identity_epoch >= max(0, min_epoch):
+                    history = replica.history
+                    stored[node] = max(history.sequence, stored.get(node, 0))
+                    sequences.append(history.confirmed_sequence)
+                    if replicas is self.mirrors and history.confirmed_sequence:
+                        sequences.append(history.sequence)
+            acknowledged[node] = max(sequences)
+        return CommitExtents(stored, acknowledged)
 
     def list_operations(self) -> set[Operation]:
         """Return the operations of which this disk has a copy or a witnessed frame."""

@@ -82,6 +82,7 @@ DEFECTS = {
         "find_required_epoch",
         lambda *items: find_required_epoch(*items[:3]),
     ),
+    "omitted commits": (epochs, "describe_omitted_commits", lambda *_: ""),
     "current replica": (ReplicaSelection, "_check_currency", lambda _, h, __: h.sequence > 0),
     "newest replica": (History, "is_newer_than", lambda *_: False),
     "replacement": (history, "check_replacement", lambda *_: None),

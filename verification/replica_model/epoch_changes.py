@@ -14,6 +14,7 @@ from lighttime.plan.errors import InputError
 from verification.replica_model.cluster import Machine, Process
 from verification.replica_model.launchers import Launcher
 from verification.replica_model.oracle import ViolationError
+from verification.replica_model.voting import Electorate
 
 MAX_ATTEMPT_COUNT = 10
 
@@ -88,7 +89,7 @@ class EpochChange:
         ):
             self._launcher.write_manifest(layout, is_deployed=directory.is_deployed)
             return True
-        record = EpochRecord((yield from self._plan_next_epoch(survey, has_failed)))
+        record = EpochRecord((yield from self._plan_next_epoch(voters, survey, has_failed)))
         if not survey.has_majority():
             self._oracle.record_choice(survey.record, record)
             yield from voters.run_procedure(proposer.announce_record(survey.votes, record))
@@ -119,8 +120,30 @@ class EpochChange:
             self._has_changed_disk = True
         return True
 
-    def _plan_next_epoch(self, survey: Survey, has_failed: bool) -> Generator[None, None, Layout]:
-        layout = self._layout
+    def _has_omitted_commits(self, voters: Electorate, survey: Survey, required_epoch: int) -> bool:
+        if self._layout.is_forced:
+            return False
+        listed = self._reach_hosts()
+        names = {host.name for host in self._hosts}
+        names.update(machine.get_name() for machine in listed)
+        omitted = {
+            target: voter
+            for target in survey.votes.keys() - names
+            if isinstance(voter := voters.voters[target], Machine)
+            and self._cluster.can_reach(self._directory, voter)
+        }
+        extents = {name: m.disk.get_commit_extents(required_epoch) for name, m in omitted.items()}
+        listed_extents = [machine.disk.get_commit_extents(required_epoch) for machine in listed]
+        if epochs.describe_omitted_commits(self._layout, extents, listed_extents):
+            return True
+        if survey.has_majority() and not self._is_forced:
+            self._oracle.check_omission(list(omitted.values()), listed)
+        return False
+
+    def _plan_next_epoch(
+        self, voters: Electorate, survey: Survey, has_failed: bool
+    ) -> Generator[None, None, Layout]:
+        layout, needs_force = self._layout, has_failed or not survey.has_majority()
         is_deployed = self._is_deployed
         if not self._is_owner(layout):
             original = self._cluster.find_original_directory(self._directory, layout)
@@ -132,14 +155,17 @@ class EpochChange:
                 layout, survey.record.has_started, inventories, is_deployed
             )
             is_forced = self._is_forced and (
-                has_failed
-                or not survey.has_majority()
-                or epochs.lacks_current_replica(layout, inventories, epoch)
+                needs_force or epochs.lacks_current_replica(layout, inventories, epoch)
             )
             return epochs.plan_epoch(layout, self._hosts, inventories, epoch, is_forced=is_forced)
 
         yield
         next_layout = plan_layout()
+        if self._has_omitted_commits(voters, survey, next_layout.required_epoch):
+            if not self._is_forced:
+                raise InputError("an omitted host knows of later commits")
+            needs_force = True
+            next_layout = plan_layout()
         if not (next_layout.required_epoch == layout.epoch and next_layout.has_confirmed_frames):
             for host in self._hosts:
                 yield

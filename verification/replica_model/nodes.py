@@ -75,7 +75,13 @@ class Node:
         old = replicas.get(self._node, Replica())
         self._oracle.check_replacement(machine, old, new)
         replicas[self._node] = replace(new, identity_epoch=old.identity_epoch)
-        self._oracle.record_operations(machine, new.operations)
+        if old.identity_epoch == self._layout.epoch:
+            self._oracle.record_operations(machine, new.operations)
+
+    def _complete_replica(self, machine: Machine, replicas: dict[int, Replica]) -> None:
+        replica = replicas[self._node]
+        replicas[self._node] = replace(replica, identity_epoch=self._layout.epoch)
+        self._oracle.record_operations(machine, replica.operations)
 
     def _recover_store(self) -> Process:
         disk, layout, node = self._disk, self._layout, self._node
@@ -119,7 +125,7 @@ class Node:
         incarnations = [*history.incarnations, Incarnation(*self._claim, sequence)]
         history = History(incarnations, self._claim.term, sequence, history.confirmed_sequence)
         yield from self._commit_frame(replace(self._get_store(), history=history))
-        disk.stores[node] = replace(self._get_store(), identity_epoch=layout.epoch)
+        self._complete_replica(self._machine, disk.stores)
 
     def _serve_client(self) -> Process:
         """Accept a bundle, or deliver the oldest one and commit its acknowledgement."""
@@ -182,5 +188,5 @@ class Node:
             self._write_replica(machine, disk.mirrors, store)
             yield
             if machine.processes is session and disk.owners[node] == self._claim:
-                disk.mirrors[node] = replace(disk.mirrors[node], identity_epoch=self._claim.epoch)
+                self._complete_replica(machine, disk.mirrors)
                 return

@@ -1,10 +1,11 @@
 """Judges what the model's clients see. It uses no decision of the product.
 
 A *fact* is a confirmed operation or a chosen epoch record. Its *witnesses* are the disks on which
-the product has recorded it, and for an operation the client that keeps its receipts. A disk ceases
-to be one when a fault removes the fact, or when the operator declares the disk lost:
+the product has recorded it, other than in an incomplete replica, and for an operation the client
+that keeps its receipts. A disk ceases to be one when a fault removes the fact, or when the operator
+declares the disk lost:
 
-- for an operation, by resuming the run without that host;
+- for an operation, by resuming the run without that host, which must not answer at that time;
 - for a record, by a `resume` that the disk does not answer. Only the run directory that began the
   epoch may declare a host lost in that way, and any `resume` a run directory.
 
@@ -192,9 +193,9 @@ class Oracle:
         base = self.chain[index].layout
         known = self._find_machines(base) | self._find_machines(layout)
         identities = {layout.directory} if layout.epoch_id != base.epoch_id else set()
-        # An old disk of a sole voter waits for `resume`, but an original that runs on does not.
-        is_sole = len(base.hosts) == 1 and not self._find_machines(base) & self._duplicates
-        if is_sole or len(base.hosts) % 2 == 0:
+        # An old disk needs that vote or its `resume`, but a copy's original runs on without them.
+        needs_directory = len(base.hosts) == 1 or len(base.hosts) % 2 == 0
+        if needs_directory and not self._find_machines(base) & self._duplicates:
             identities.add(base.directory)
         known.update(d for d in self._cluster.directories.values() if d.identity in identities)
         fact = get_key(self.chain[index + 1])
@@ -208,6 +209,16 @@ class Oracle:
             labels = ", ".join(sorted(witness.label for witness in witnesses))
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
+
+    def check_omission(self, omitted: list[Machine], listed: list[Machine]) -> None:
+        """An unforced epoch is planned on `listed`, without the `omitted` voters that answer."""
+        replicas = (r for m in listed for r in (*m.disk.stores.values(), *m.disk.mirrors.values()))
+        kept = {operation for replica in replicas for operation in replica.operations}
+        for machine in omitted:
+            if lost := self.confirmed.keys() & machine.disk.list_operations() - kept:
+                raise ViolationError(
+                    f"omission: only {machine.label} has witnessed operation {min(lost).number}"
+                )
 
     def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:
         """Beyond the limit too, no replica loses a frame that it knows to be confirmed."""
