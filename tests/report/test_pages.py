@@ -14,14 +14,9 @@ from lighttime.plan.units import parse_size
 from lighttime.scenario.loader import load_scenario
 from lighttime.scenario.resolve import build_run_config
 from tests.support.commands import capture_command
-from tests.support.finished_runs import create_run
+from tests.support.finished_runs import create_run, get_block
 from tests.support.scenarios import both_ways, make_flow, make_run_config
 from tests.support.small_networks import make_random_run_config
-
-
-def get_block(page, title):
-    blocks = (block for section in page.sections for block in section.blocks)
-    return next(block for block in blocks if block.title.startswith(title))
 
 
 @pytest.mark.parametrize("seed", range(10, 14))
@@ -112,7 +107,7 @@ def test_check_and_the_page_name_one_bottleneck(tmp_path, capsys, storage, fault
         faults = [{fault}]
     """)
     _, output = capture_command(capsys, "check", tmp_path)
-    bound, bottleneck = re.search(r"Capacity bound: (.*)\nBottleneck: +(.*)", output).groups()
+    bound, bottleneck = re.search(r"Capacity bound: (.*)\nProved limit: +(.*)", output).groups()
     run_config = build_run_config(load_scenario(tmp_path), payload_mode="virtual")
     run = create_run(tmp_path / "run", run_config)
     page = build_run_page(run)

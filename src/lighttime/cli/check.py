@@ -1,6 +1,7 @@
 """`lighttime check`."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
     from lighttime.plan.settings import Settings
 
 _MAX_PASS_COUNT = 10
+_MIN_LAGGING_DISK_RATIO = 1.2
 
 
 def _print_resources(
@@ -26,12 +28,16 @@ def _print_resources(
 
     estimate = estimate_resources(plan, payload_mode, settings=settings)
     machine = describe_machine(Path.cwd())
+    lag = ""
+    if estimate.lagging_disk_bytes > _MIN_LAGGING_DISK_RATIO * estimate.expected_disk_bytes:
+        lag = f", and up to {describe_size(estimate.lagging_disk_bytes)} on a slow disk"
     typer.echo(
         f"Disk needed:    about {describe_size(estimate.expected_disk_bytes)} with "
-        f"{payload_mode} payloads ({describe_size(machine.disk_bytes)} free)"
+        f"{payload_mode} payloads{lag} ({describe_size(machine.disk_bytes)} free)"
     )
     typer.echo(
-        f"Memory needed:  about {describe_size(estimate.expected_memory_bytes)} "
+        f"Memory needed:  about {describe_size(estimate.expected_memory_bytes)}, or "
+        f"{describe_size(estimate.in_process_memory_bytes)} with --in-process "
         f"({describe_size(machine.memory_bytes)} available)"
     )
     result = check_resources(estimate, machine, "this machine")
@@ -50,7 +56,7 @@ def check_command(
     settings_path: SettingsOption = None,
     assignments: AssignmentsOption = None,
 ) -> None:
-    """Validate a scenario; show its capacity bound, bottleneck, disk and memory."""
+    """Validate a scenario; show its capacity bound, proved limit, disk and memory."""
     from lighttime.analysis.shortened_passes import tabulate_shortened_passes
     from lighttime.cli.feasibility import assess_scenario, check_flows, describe_capacity
     from lighttime.emulator.smoke_test import measure_delivered_size
@@ -90,9 +96,11 @@ def check_command(
     for flow in plan.flows:
         warnings += [f"{scenario.locate_flow(flow)}: {text}" for text in flow_warnings[flow.name]]
     if capacity:
-        text, capacity_warnings = describe_capacity(capacity.result(), delivered_size)
+        assessment, actual = capacity.result()
+        text, capacity_warnings = describe_capacity(assessment, delivered_size)
         typer.echo(f"{scenario.name}: {describe_plan(plan)}\n{text}")
-        warnings += capacity_warnings + _print_resources(run_plan, settings, payload)
+        warnings += capacity_warnings
+        warnings += _print_resources(replace(run_plan, contacts=actual), settings, payload)
         if (shortened := tabulate_shortened_passes(plan, _MAX_PASS_COUNT)).rows:
             typer.echo(f"\n{shortened.title}\n{shortened.format_text()}\n")
     for warning in group_messages(warnings):

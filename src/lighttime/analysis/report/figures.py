@@ -1,5 +1,6 @@
 """Colors, layouts and generic charts in Plotly's JSON schema."""
 
+import colorsys
 import html
 from collections.abc import Mapping, Sequence
 from itertools import cycle
@@ -8,6 +9,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import ArrayLike
 
+from lighttime.analysis.formatting import format_percent
 from lighttime.analysis.report.page import Chart, JsonObject, TimeAxis
 from lighttime.plan.constants import HOUR, MILLISECOND, MINUTE, SECOND
 from lighttime.plan.model import Plan
@@ -23,6 +25,16 @@ SERIES_COLORS: Final = (BLUE, TEAL, PURPLE, ORANGE, "#8c6d46", "#d670ad", "#7fb8
 _MAX_LABEL_LENGTH: Final = 44
 _MARKERS: Final = ({"size": 7}, {"size": 13, "symbol": "circle-open", "line": {"width": 2}})
 _BAR_HEIGHT: Final = 24
+
+
+def list_series_colors(count: int) -> list[str]:
+    """Return `count` distinct colors. Beyond `SERIES_COLORS`, neighbors differ in lightness too."""
+    if count <= len(SERIES_COLORS):
+        return list(SERIES_COLORS[:count])
+    colors = (
+        colorsys.hls_to_rgb(index / count, 0.3 + 0.15 * (index % 3), 0.7) for index in range(count)
+    )
+    return ["#" + bytes(round(255 * value) for value in color).hex() for color in colors]
 
 
 def escape_label(text: str) -> str:
@@ -108,12 +120,19 @@ def build_bar_chart(
     series: Mapping[str, Sequence[float | None]],
     suffix: str,
     *,
-    colors: Sequence[str] = SERIES_COLORS,
+    colors: Sequence[str] = (),
     is_stacked: bool = True,
     caption: str = "",
     is_half_width: bool = False,
 ) -> Chart:
     """Return horizontal bars: a row per label and a color per series, with `suffix` as the unit."""
+    colors = colors or list_series_colors(len(series))
+
+    def format_value(value: float) -> str:
+        return (
+            format_percent(value, 100) if suffix == "%" else f"{float(f'{value:.3g}'):,g}{suffix}"
+        )
+
     data = [
         {
             "type": "bar",
@@ -121,14 +140,16 @@ def build_bar_chart(
             "name": escape_label(name),
             "x": list(values),
             "marker": {"color": color},
-            "texttemplate": f"%{{x:.3~r}}{suffix}",
+            "text": [
+                "" if value is None else escape_label(format_value(value)) for value in values
+            ],
             "textposition": "inside" if is_stacked else "outside",
             "textangle": 0,
             "insidetextanchor": "middle",
             "cliponaxis": False,
-            "hovertemplate": f"%{{x:.3~r}}{suffix}",
+            "hovertemplate": "%{text}",
         }
-        for (name, values), color in zip(series.items(), cycle(colors))
+        for (name, values), color in zip(series.items(), colors, strict=True)
     ]
     row_height = _BAR_HEIGHT if is_stacked else 16 * len(series) + 12
     layout = build_layout(
