@@ -163,6 +163,25 @@ def test_forced_run_fails_every_audit(cluster, tmp_path, capsys):
     assert [violation.check for violation in run.summary.violations] == ["evidence.forced"]
 
 
+def test_directory_with_the_majority_is_told_to_omit_a_forced_host(cluster, tmp_path):
+    cluster.start_run("abc")
+    cluster.daemons["c"].cut_power()
+    cluster.move_run("ab")
+    cluster.submit_bundle("late")
+    cluster.launcher.kill()
+    for name in "ab":
+        cluster.daemons[name].cut_power()
+    original = cluster.run_directory.rename(tmp_path / "original")
+    cluster.start_daemons("c")
+    cluster.start_resume("c", "--force")
+    wait_for_status(cluster.run_directory, "running")
+    lose_run_directory(cluster)
+    original.rename(cluster.run_directory)
+    cluster.start_daemons("a", "b")
+    assert "has begun an epoch on c, which" in cluster.start_resume("abc").wait_for_exit(2)
+    cluster.check_bundles()
+
+
 def test_force_has_no_effect_on_a_run_with_a_majority(cluster):
     cluster.start_run("ab")
     cluster.daemons["a"].cut_power()

@@ -94,6 +94,22 @@ def can_continue_epoch(layout: Layout, statuses: list[HostStatus]) -> bool:
     )
 
 
+def _describe_forced_epoch(layout: Layout, survey: Survey) -> str:
+    """Name the hosts that `resume --force` has taken from the unforced `layout`, or return ""."""
+    names = [
+        target
+        for target, vote in survey.votes.items()
+        if vote.incarnation and vote.state.record.layout.is_forced  # a directory has none
+    ]
+    if layout.is_forced or not names:
+        return ""
+    return (
+        f"`resume --force` from another run directory has begun an epoch on {' and '.join(names)}, "
+        "which lacks what this directory's epoch has accepted since. To continue this directory, "
+        "end each such daemon, move its directory of the run away, and omit it from the hosts file"
+    )
+
+
 def _select_hosts(layout: Layout, hosts_file: HostsFile | None) -> list[HostEntry]:
     if hosts_file is None:
         return layout.hosts
@@ -146,7 +162,7 @@ class _Attempt:
         statuses = self._deployment.map_hosts(lambda _, host: host.get_status())
         survey = self._voters.survey_voters() if self._voters else None
         if survey and not survey.record.has_epoch_of(layout):
-            self._adopt_epoch(survey.record)
+            self._adopt_epoch(survey)
             return None
         if takeover := describe_takeover(layout, statuses):
             raise InputError(f"{self._run_directory}: {takeover}")
@@ -177,16 +193,19 @@ class _Attempt:
         changes["key_file"] = self._key_file
         return update_manifest(self._run_directory, None, self.manifest.layout.run_id, **changes)
 
-    def _adopt_epoch(self, record: EpochRecord) -> None:
-        """Continue from `record`, unless another directory has superseded this one with it.
+    def _adopt_epoch(self, survey: Survey) -> None:
+        """Continue from the surveyed record, unless it is another directory's.
 
         Only an attempt that succeeds writes `run.json`, so that a refusal changes nothing.
         """
-        manifest, layout = self.manifest, record.layout
+        manifest, layout = self.manifest, survey.record.layout
         is_own = has_begun_epoch(self._run_directory, manifest, layout)
         is_unused = manifest.is_rebuilt and not (self._run_directory / ENDPOINTS_FILE_NAME).exists()
         if not (is_own or is_unused):
-            raise InputError(f"{self._run_directory}: {describe_outdated_directory(layout)}")
+            problem = _describe_forced_epoch(manifest.layout, survey)
+            raise InputError(
+                f"{self._run_directory}: {problem or describe_outdated_directory(layout)}"
+            )
         layout = restore_launcher_keys(layout, [*manifest.layout.hosts, *self._hosts])
         self.manifest = replace(manifest, layout=layout, is_deployed=not is_own)
 
