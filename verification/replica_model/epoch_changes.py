@@ -17,6 +17,7 @@ from verification.replica_model.oracle import ViolationError
 from verification.replica_model.voting import Electorate
 
 MAX_ATTEMPT_COUNT = 10
+COMMIT_TIMEOUT = 60  # steps
 
 
 class EpochChange:
@@ -120,25 +121,26 @@ class EpochChange:
             self._has_changed_disk = True
         return True
 
-    def _has_omitted_commits(self, voters: Electorate, survey: Survey, required_epoch: int) -> bool:
+    def _has_omitted_commits(
+        self, voters: Electorate, survey: Survey, required_epoch: int
+    ) -> Generator[None, None, bool]:
         if self._layout.is_forced:
             return False
         listed = self._reach_hosts()
-        names = {host.name for host in self._hosts}
-        names.update(machine.get_name() for machine in listed)
         omitted = {
-            target: voter
-            for target in survey.votes.keys() - names
-            if isinstance(voter := voters.voters[target], Machine)
-            and self._cluster.can_reach(self._directory, voter)
+            voter.label: voter.disk.copy_files()
+            for voter in voters.list_answering_voters(survey).difference(listed)
+            if isinstance(voter, Machine) and self._cluster.can_reach(self._directory, voter)
         }
-        extents = {name: m.disk.get_commit_extents(required_epoch) for name, m in omitted.items()}
-        listed_extents = [machine.disk.get_commit_extents(required_epoch) for machine in listed]
-        if epochs.describe_omitted_commits(self._layout, extents, listed_extents):
-            return True
-        if survey.has_majority() and not self._is_forced:
-            self._oracle.check_omission(list(omitted.values()), listed)
-        return False
+        extents = {name: disk.get_commit_extents(required_epoch) for name, disk in omitted.items()}
+        for _ in range(COMMIT_TIMEOUT):
+            listed_extents = [machine.disk.get_commit_extents(required_epoch) for machine in listed]
+            if not epochs.describe_omitted_commits(self._layout, extents, listed_extents):
+                if survey.has_majority() and not self._is_forced:
+                    self._oracle.check_omission(omitted, listed)
+                return False
+            yield
+        return True
 
     def _plan_next_epoch(
         self, voters: Electorate, survey: Survey, has_failed: bool
@@ -161,7 +163,7 @@ class EpochChange:
 
         yield
         next_layout = plan_layout()
-        if self._has_omitted_commits(voters, survey, next_layout.required_epoch):
+        if (yield from self._has_omitted_commits(voters, survey, next_layout.required_epoch)):
             if not self._is_forced:
                 raise InputError("an omitted host knows of later commits")
             needs_force = True

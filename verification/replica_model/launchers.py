@@ -58,7 +58,7 @@ class Launcher:
         role = Role.OWNER if resume_hosts and (is_owner or original) else Role.LAUNCHER
         known = EpochRecord(layout, directory.disk.served_epoch == layout.epoch)
         electorate = Electorate(cluster, self.oracle, directory, known, role)
-        electorate.add_hosts([*layout.hosts, *resume_hosts])
+        electorate.add_hosts([*resume_hosts, *layout.hosts])
         electorate.voters["own directory"] = directory
         if original and not is_owner:
             electorate.voters["original directory"] = original

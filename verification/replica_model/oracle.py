@@ -23,6 +23,7 @@ from lighttime.cluster.placement.layout import Layout
 from verification.replica_model.cluster import (
     NODE_NAMES,
     Cluster,
+    Disk,
     Machine,
     Operation,
     Replica,
@@ -210,14 +211,14 @@ class Oracle:
             raise ViolationError(f"{text}, although it is witnessed by {labels}")
         raise LimitReachedError(text)
 
-    def check_omission(self, omitted: list[Machine], listed: list[Machine]) -> None:
+    def check_omission(self, omitted: dict[str, Disk], listed: list[Machine]) -> None:
         """An unforced epoch is planned on `listed`, without the `omitted` voters that answer."""
         replicas = (r for m in listed for r in (*m.disk.stores.values(), *m.disk.mirrors.values()))
         kept = {operation for replica in replicas for operation in replica.operations}
-        for machine in omitted:
-            if lost := self.confirmed.keys() & machine.disk.list_operations() - kept:
+        for label, disk in sorted(omitted.items()):
+            if lost := self.confirmed.keys() & disk.list_operations() - kept:
                 raise ViolationError(
-                    f"omission: only {machine.label} has witnessed operation {min(lost).number}"
+                    f"omission: only {label} has witnessed operation {min(lost).number}"
                 )
 
     def check_replacement(self, machine: Machine, old: Replica, new: Replica) -> None:

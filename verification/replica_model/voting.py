@@ -29,8 +29,11 @@ class Electorate:
         self.has_changed_disk = False
 
     def add_hosts(self, hosts: list[HostEntry]) -> None:
+        """A name that has another address already gets a second target."""
         for host in hosts:
-            self.voters[host.name] = self._cluster.machines[host.port]
+            machine = self._cluster.machines[host.port]
+            if self.voters.setdefault(host.name, machine) is not machine:
+                self.voters[f"{host.name} at port {host.port}"] = machine
 
     def list_answering_voters(self, survey: Survey) -> set[Voter]:
         return {self.voters[target] for target in survey.votes}
