@@ -75,6 +75,7 @@ class Network:
         ("abc", "ab", "", Role.DAEMON, True),
         ("abc", "ab", "a", Role.DAEMON, False),
         ("abc", "abc", "abc", Role.DAEMON, True),
+        ("abcd", "abcd", "abcd", Role.DAEMON, True),
         ("a", "a", "", Role.DAEMON, True),
         ("a", "a", "a", Role.DAEMON, False),
         ("a", "a", "a", Role.LAUNCHER, True),

@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 import lighttime
+from lighttime.client import Client
 from lighttime.cluster.launch import epoch_change, provisioning
 from lighttime.cluster.launch.launcher import Launcher
 from lighttime.cluster.manifest import read_manifest
@@ -137,6 +138,27 @@ def test_voter_with_a_full_disk_delays_no_majority(cluster, tmp_path, customize_
     cluster.move_run("ab")
     cluster.submit_bundle("late")
     assert not list(tmp_path.glob("c/runs/*/control/voter.json"))
+    cluster.check_bundles()
+
+
+@pytest.mark.parametrize("host_names", ["ac", "abc"])
+def test_restored_host_is_not_the_only_source_of_a_store(cluster, host_names):
+    cluster.start_run("abc")
+    backup = cluster.copy_disk("a", "backup")
+    with Client(cluster.run_directory) as client:
+        for source, destination in 3 * [("rover", "earth"), ("earth", "rover")]:
+            client.submit(source, destination, b"late")
+    cluster.daemons["a"].cut_power()
+    cluster.replace_disk("b")
+    cluster.replace_disk("a", backup)
+    assert not is_rejoined(cluster.daemons["a"])
+    assert "host a has an old disk" in cluster.start_resume(host_names).wait_for_exit(2)
+
+
+def test_run_ends_without_a_host_that_has_no_replica(cluster):
+    cluster.start_run("abv")
+    cluster.daemons["v"].cut_power()
+    cluster.submit_bundle("late")
     cluster.check_bundles()
 
 

@@ -84,11 +84,11 @@ def count_voters(record: EpochRecord, answers: Answers, role: Role) -> set[str]:
     voters = set(record.list_voters())
     votes = [vote for vote in answers.values() if vote is not None and vote.name in voters]
     names = {vote.name for vote in votes}
-    reached_names = names | answers.keys()
-    if role is Role.DAEMON:
-        is_complete = len(voters) > 1 and voters <= reached_names
+    host_names = {host.name for host in record.layout.hosts}
+    if role is Role.DAEMON:  # with under three hosts, a majority may have had only this one
+        is_complete = len(voters) > 1 and (host_names if len(host_names) > 2 else voters) <= names
     else:
-        is_complete = all(host.name in reached_names for host in record.layout.hosts)
+        is_complete = host_names <= names | answers.keys()
     if is_complete or role is Role.OWNER:
         return names
     return {vote.name for vote in votes if vote.is_trusted}

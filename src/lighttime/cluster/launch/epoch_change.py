@@ -27,6 +27,7 @@ from lighttime.cluster.placement.epochs import (
     HostInventory,
     check_host_names,
     describe_omitted_commits,
+    describe_rolled_back_host,
     find_required_epoch,
     lacks_current_replica,
     plan_epoch,
@@ -286,6 +287,21 @@ class _Attempt:
                 return problem
             time.sleep(_MAX_BACKOFF_S)
 
+    def _describe_rolled_back_host(self, survey: Survey | None, required_epoch: int) -> str:
+        """A node that has lost its other replica cannot tell that its restarted host is old."""
+        layout = self.manifest.layout
+        if self._voters is None or survey is None or layout.is_forced or not layout.mirror_hosts:
+            return ""
+        listed_names = {host.name for host in self._hosts}
+        restarted_names = {name for name, vote in survey.votes.items() if not vote.is_trusted}
+        if not listed_names & restarted_names:
+            return ""
+        others = list(self._voters.read_commit_extents(set(survey.votes), required_epoch).values())
+        listed = self._voters.read_commit_extents(listed_names, required_epoch)
+        names = sorted(restarted_names & listed.keys())
+        problems = (describe_rolled_back_host(layout, name, others, listed) for name in names)
+        return next(filter(None, problems), "")
+
     def _plan_next_epoch(self, survey: Survey | None, has_failed: bool) -> Layout:
         layout, deployment = self.manifest.layout, self._deployment
         needs_force = has_failed or (survey is not None and not survey.has_majority())
@@ -303,7 +319,9 @@ class _Attempt:
 
         inventories = deployment.map_hosts(lambda _, host: host.get_inventory())
         next_layout = plan_layout(inventories)  # a refusal at this point leaves the nodes running
-        if problem := self._describe_omitted_commits(survey, next_layout.required_epoch):
+        required_epoch = next_layout.required_epoch
+        problem = self._describe_omitted_commits(survey, required_epoch)
+        if problem := problem or self._describe_rolled_back_host(survey, required_epoch):
             if not self._force:
                 raise InputError(f"{self._run_directory}: {problem}")
             needs_force = True

@@ -183,7 +183,9 @@ class Monitor:
             with contextlib.closing(Voters.open_for_launcher(directory, manifest)) as voters:
                 return voters.agree_on_start()
 
-        if any(status.missing_voters for status in statuses):
+        # Beside a lost host, `resume` must see the replicas before any of them catches up.
+        is_complete = all(status.epoch == manifest.layout.epoch for status in statuses)
+        if is_complete and any(status.missing_voters for status in statuses):
             confirm_for_daemons(directory, manifest)
         self.deployment.synchronize_pace(statuses, agree_on_start)
         self.deployment.notify_hosts(direct_host)
@@ -285,13 +287,23 @@ class Monitor:
         """A host that restarts rewrites its stores, so its exported ledgers may be incomplete."""
         return self._poll_nodes() == nodes
 
+    def _tolerate_idle_host(self, index: int) -> contextlib.AbstractContextManager[None]:
+        """A host without replicas has only logs, so the results do not wait for it."""
+        is_idle = index not in self.deployment.layout.list_replica_hosts()
+        return contextlib.suppress(OSError, RunError) if is_idle else contextlib.nullcontext()
+
     def _transfer_results(self, directory: Path) -> None:
         layout = self.deployment.layout
         has_mailboxes = bool(layout.hosts) and layout.speed is not None
         # Recorded first, so that no later launcher takes this export for another directory's.
         if has_mailboxes and not read_manifest(directory).collector_id:
             update_manifest(directory, collector_id=secrets.token_hex(8))
-        self.deployment.map_hosts(lambda _, host: host.collect_results(directory))
+
+        def collect_host(index: int, host: Host) -> None:
+            with self._tolerate_idle_host(index):
+                host.collect_results(directory)
+
+        self.deployment.map_hosts(collect_host)
         if not layout.hosts:  # downloads are synced as they are written
             for name in RESULT_DIRECTORY_NAMES:
                 if (directory / name).exists():
@@ -302,9 +314,14 @@ class Monitor:
     def _claim_mailboxes(self, directory: Path) -> None:
         """Let only one run directory serve receivers, whose acknowledgements no host learns."""
         collector_id = read_manifest(directory).collector_id
+
+        def is_claimed_elsewhere(index: int, host: Host) -> bool:
+            with self._tolerate_idle_host(index):
+                return isinstance(host, RemoteHost) and not host.claim_mailboxes(collector_id)
+            return False
+
         # Concurrent launchers ask the hosts in the same order, so one of them succeeds.
-        hosts = [host for host in self.deployment.hosts if isinstance(host, RemoteHost)]
-        if not all(host.claim_mailboxes(collector_id) for host in hosts):
+        if any(is_claimed_elsewhere(*item) for item in enumerate(self.deployment.hosts)):
             path = directory / ACKNOWLEDGED_DIRECTORY_NAME / UNKNOWN_MARKER_NAME
             create_directory(path.parent)
             write_record(path, "another run directory collected first")

@@ -67,7 +67,7 @@ def read_replica_versions(state: HostState) -> list[ReplicaVersion]:
 
 def read_commit_extents(state: HostState, min_epoch: int) -> CommitExtents:
     """Read the watermarks, and the logs of the replicas that were complete in `min_epoch`."""
-    extents = CommitExtents({}, {})
+    extents = CommitExtents({}, {}, {})
     assignment = state.read_assignment()
     if assignment is None:
         return extents
@@ -84,6 +84,7 @@ def read_commit_extents(state: HostState, min_epoch: int) -> CommitExtents:
             # A mirror cannot know whether its last frame under the clock was acknowledged.
             is_mirror = directory.parent == state.mirror_directory
             sequence = frame.confirmed_sequence
+            extents.confirmed[node] = max(sequence, extents.confirmed.get(node, 0))
             sequence = frame.sequence if is_mirror and sequence else sequence
             extents.acknowledged[node] = max(sequence, extents.acknowledged[node])
     return extents

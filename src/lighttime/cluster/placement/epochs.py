@@ -24,6 +24,7 @@ class CommitExtents(msgspec.Struct, frozen=True):
 
     stored: dict[int, int] = {}  # the last in its replicas
     acknowledged: dict[int, int] = {}  # the last on which a client or a neighbor may rely
+    confirmed: dict[int, int] = {}  # the last that was durable on all replicas
 
 
 def describe_omitted_commits(
@@ -41,6 +42,25 @@ def describe_omitted_commits(
                     f"{layout.node_names[node]} than the listed hosts have; list it too"
                 )
     return ""
+
+
+def describe_rolled_back_host(
+    layout: Layout, name: str, others: list[CommitExtents], listed: dict[str, CommitExtents]
+) -> str:
+    """Return "" unless host `name` has a node's only replica, and `others` show its disk is old.
+
+    `others` were read before `listed`, which is by host name.
+    """
+    stored = listed[name].stored
+    is_old = any(item.confirmed.get(node, 0) > stored[node] for item in others for node in stored)
+    replicated_nodes = {n for other, item in listed.items() if other != name for n in item.stored}
+    if not is_old or stored.keys() <= replicated_nodes:
+        return ""
+    node_name = layout.node_names[min(stored.keys() - replicated_nodes)]
+    return (
+        f"host {name} has an old disk, and no other listed host has a copy of the store of node "
+        f"{node_name}; list a host that has a current one, or use `resume --force`"
+    )
 
 
 def check_host_names(layout: Layout, hosts: list[HostEntry], disk_names: list[str]) -> None:
