@@ -61,6 +61,7 @@ class Oracle:
         self._witnesses: dict[Fact, set[Voter]] = defaultdict(set)
         self._recipients: dict[Fact, set[Voter]] = defaultdict(set)  # former witnesses too
         self._rolled_back: set[Fact] = set()
+        self._forgotten: set[Fact] = set()  # rolled back and unwitnessed when a record was chosen
         self._replaced_machines: set[Voter] = set()
         self._duplicates: set[Voter] = set()  # two disks that vote under one name
         self._declared_lost: dict[Fact, dict[RunDirectory, set[Voter]]] = defaultdict(dict)
@@ -162,6 +163,11 @@ class Oracle:
         if base is not None:
             self._check_successor(get_key(base), record)
         self.chain.append(record)
+        self._forgotten.update(
+            fact
+            for fact in self._rolled_back
+            if not self._witnesses[fact].difference(*self._declared_lost[fact].values())
+        )
         self._cluster.log_event(
             f"{describe_epoch(record.layout)} is chosen to start"
             if record.has_started
@@ -182,6 +188,8 @@ class Oracle:
             index = keys.index(start_key)  # a launcher that has missed the start may assume it
         if index < len(keys) - 1:
             text = f"fork: {describe_epoch(record.layout)} is a second successor"
+            if get_key(record) in self._forgotten:  # its proposer counted a lost acceptance
+                raise LimitReachedError(text)
             self._report_outdated_record(index, record.layout, text)
 
     def _find_machines(self, layout: Layout) -> set[Voter]:
