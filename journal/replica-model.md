@@ -58,7 +58,13 @@ Ending a schedule as soon as a fault makes a rollback undetectable would have be
 | A self-mirrored host with a witness is restored, and gets a mirror elsewhere | Loss | The first recovery asks former witnesses | Seed 18556 |
 | A witness reveals a rollback, and the next `resume` omits it | Loss under a passed audit | Seal the witnessed frame into the local watermark | Seed 403, in the check of `--force` |
 | A host is restored, and `resume` omits its mirror's host, which answers | Loss under a passed audit | Compare the omitted voters' sequence numbers with the listed hosts' | Excused traces |
+| That comparison sees a mirror that is one frame ahead of its running store | A sound `resume` is refused | Read the listed hosts again for some seconds | A test's schedule |
 | A daemon restarts beside a live supervisor, after its files were overwritten in place | A trusted voter with an old disk | Distrust the disk after every restart | Reading; not modelled |
+
+Over 300,000 schedules ran in all. Their other reports, about twenty, were faults of the oracle: it missed a repeated acceptance, a copy's
+facts or an acceptance that a restore had removed, or took a diverged replica for sufficient. Three of them widened the limit, which
+docs/verification.md states: a copy that votes beside its original, an emptied voter that receives a known epoch from a directory that has not
+recorded deploying it, and an incomplete replica, which `resume` does not see.
 
 These seeds are those of the model at the time. The tests have schedules instead, because any change of a procedure's requests changes every seed.
 
