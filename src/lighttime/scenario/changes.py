@@ -47,6 +47,8 @@ class Change(msgspec.Struct, frozen=True):
     crash: Crash | None = None
     details: tuple[str, ...] = ()  # every pass or product, where `description` abridges them
     is_request: bool = False  # the user gets it as a scenario, even if it changes only settings
+    deferred_rows: tuple[tuple[int, int], ...] = ()  # listed flows, and a row to omit from each
+    parts: tuple["Change", ...] = ()  # the passes or deferrals that it consists of
 
     @property
     def needs_scenario(self) -> bool:
@@ -55,8 +57,8 @@ class Change(msgspec.Struct, frozen=True):
 
     @property
     def affects_plan(self) -> bool:
-        parts = self.added_contacts, self.kept_counts, self.lost_pass, self.crash
-        return any(parts) or self.load != 1
+        edits = self.added_contacts, self.kept_counts, self.deferred_rows
+        return any((*edits, self.lost_pass, self.crash)) or self.load != 1
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -80,9 +82,11 @@ class RemedyReport(msgspec.Struct, frozen=True):
     baseline: Attempt | None  # None if the time limit came first
     best: Attempt | None  # None if no attempt was better than `baseline`
     attempts: list[Attempt]  # best first
-    untried: list[Change]
+    untried: list[Change]  # for which the budget did not suffice
     error: str = ""  # of a replay that failed
     is_saved: bool = False  # the run directory has the settings or the scenario of `best`
+    best_settings: Attempt | None = None  # the best without a plan change, if `best` has one
+    is_minimal: bool = False  # without any one part, either of the best attempts does worse
 
 
 def _expand_assignment(settings: Settings, assignment: str) -> Iterator[str]:
@@ -154,15 +158,22 @@ def list_kept_rows(count: int, kept_count: int) -> list[int]:
     return [index * count // kept_count for index in range(kept_count)]
 
 
+def compute_thinned_interval(plan: Plan, flow: Flow, kept_count: int) -> int:
+    """Return the interval at which the periodic `flow` has `kept_count` submissions."""
+    return -(-flow.count_submissions(plan.end) * flow.interval // kept_count)
+
+
+def _keep_rows(flow: Flow, rows: list[int]) -> Flow:
+    if not (rows and flow.submissions):
+        return structs.replace(flow, original_source=None).select_period(0, 0)  # a backlog too
+    return attach_submissions(flow, flow.submissions.select_rows(np.array(rows)))
+
+
 def _thin_flow(plan: Plan, flow: Flow, kept_count: int) -> Flow:
     """Keep `kept_count` submissions of unchanged size, spread over the same period."""
-    count = flow.count_submissions(plan.end)
-    if not kept_count:
-        return structs.replace(flow, original_source=None).select_period(0, 0)  # a backlog too
-    if flow.submissions:
-        rows = np.array(list_kept_rows(count, kept_count))
-        return attach_submissions(flow, flow.submissions.select_rows(rows))
-    return structs.replace(flow, interval=-(-count * flow.interval // kept_count))
+    if flow.submissions or not kept_count:
+        return _keep_rows(flow, list_kept_rows(flow.count_submissions(plan.end), kept_count))
+    return structs.replace(flow, interval=compute_thinned_interval(plan, flow, kept_count))
 
 
 def _add_contacts(scenario: Scenario, contacts: list[AddedContact]) -> Scenario:
@@ -196,6 +207,11 @@ def change_scenario(scenario: Scenario, change: Change) -> Scenario:
     flows = list(plan.flows)
     for index, kept_count in change.kept_counts:
         flows[index] = _thin_flow(plan, flows[index], kept_count)
+    deferred_rows = set(change.deferred_rows)
+    for index in {index for index, _ in deferred_rows}:
+        rows = range(flows[index].count_submissions(plan.end))
+        kept_rows = [row for row in rows if (index, row) not in deferred_rows]
+        flows[index] = _keep_rows(flows[index], kept_rows)
     faults = scenario.faults
     if change.lost_pass:
         links, time = change.lost_pass

@@ -22,19 +22,22 @@ from lighttime.solvers.capacity import CapacityBound, compute_submission_bound, 
 from lighttime.tuner.remedies.contingencies import SingleLosses
 from lighttime.tuner.remedies.plan_changes import (
     LIFETIME_GROUP,
+    Series,
     describe_links,
     find_binding_resources,
-    list_remedy_series,
+    list_deferral_series,
+    list_limit_series,
+    list_pass_series,
 )
-from lighttime.tuner.remedies.sizes import Remedy, find_curing_steps, is_cured, validate_steps
-from lighttime.tuner.search.combinations import Combination, Experiment
+from lighttime.tuner.remedies.sizes import Remedy, RemedySearch, is_cured
+from lighttime.tuner.search.combinations import Combination
 from lighttime.tuner.search.keys import FixedKeys
 from lighttime.tuner.search.stages import Outcomes, sort_worst_first
 from lighttime.tuner.trials.runner import OutOfTimeError
 from lighttime.tuner.trials.samples import Sample, SampleModel
 from lighttime.tuner.trials.worker import Trial, build_trial_config
 
-DIAGNOSIS_SAMPLE_COUNT: Final = 2  # of the required samples, and of the drawn ones
+DIAGNOSIS_SAMPLE_COUNT: Final = 2  # that a remedy is first fitted to
 
 
 @dataclass
@@ -105,16 +108,16 @@ def _describe_misses(subject: str, outcome: Outcome) -> str:
 
 
 def _select_samples(failures: Outcomes, required_samples: list[Sample]) -> list[Sample]:
-    """Take the worst required samples, and typical drawn ones: the worst may be incurable."""
+    """Take the worst required samples, or else typical drawn ones: the worst may be incurable."""
     samples = sort_worst_first(failures)
     drawn = [sample for sample in samples if sample not in required_samples]
     required = [sample for sample in samples if sample in required_samples]
-    return required[:DIAGNOSIS_SAMPLE_COUNT] + drawn[len(drawn) // 2 :][:DIAGNOSIS_SAMPLE_COUNT]
+    return (required or drawn[len(drawn) // 2 :])[:DIAGNOSIS_SAMPLE_COUNT]
 
 
 def _add_remedy(diagnosis: Diagnosis, settings: Settings, remedy: Remedy) -> None:
     diagnosis.lines.append(remedy.describe_result())
-    if not remedy.validation.has_failed:
+    if remedy.is_fitted_to_required or not remedy.validation.has_failed:
         diagnosis.requests.append(remedy)
         diagnosis.lines[-1] += f" It is the scenario remedies/{remedy.name}."
     if remedy.validation.has_passed:
@@ -168,7 +171,8 @@ def diagnose_misses(
 ) -> Diagnosis:
     """`proof` holds for every sample. A remedy must survive the tolerated `losses`."""
     runner = losses.runner
-    model, samples = runner.model, _select_samples(failures, losses.list_required(settings))
+    required_samples = losses.list_required(settings)
+    model, samples = runner.model, _select_samples(failures, required_samples)
     plan, sample = resolve_plan(model.corrected_plan, settings), samples[0]
     outcome, scope = failures[sample], describe_best_case(model)
     subject = "The scenario itself" if sample == model.own_sample else "One sample"
@@ -202,19 +206,27 @@ def diagnose_misses(
         (permitted,) = fixed_keys.filter_changes([step]) or [Change("", group=step.group)]
         return structs.replace(permitted, is_request=True)
 
-    outcomes = [failures[sample] for sample in samples]
-    series = [
-        [*map(convert_to_request, steps)]
-        for steps in list_remedy_series(plan, settings, outcomes, proof)
-        if fixed_keys.filter_changes(steps[-1:])
-    ]
-    experiment = Experiment(runner, "Looking for remedies", settings, samples)
+    def list_series(outcomes: list[Outcome]) -> list[Series]:
+        limit_series = [
+            [*map(convert_to_request, steps)]
+            for steps in list_limit_series(plan, outcomes, proof)
+            if fixed_keys.filter_changes(steps[-1:])
+        ]
+        pass_series = list_pass_series(model.scenario, plan, outcomes, proof)
+        return limit_series + pass_series + list_deferral_series(model.scenario, plan, outcomes)
+
+    targets = {item: failures[item] for item in [*samples, *required_samples] if item in failures}
+    search, remedies, closing_lines = RemedySearch(losses, settings, list_series, seed), {}, []
     try:
-        for name, steps in find_curing_steps(experiment, series).items():
-            if remedy := validate_steps(experiment, name, steps, losses, seed):
-                _add_remedy(diagnosis, settings, remedy)
-        if not diagnosis.requests:
-            diagnosis.lines.append("None of the remedies that were replayed delivers everything.")
+        for remedy in search.find_remedies(
+            targets, samples, is_required=sample in required_samples
+        ):
+            remedies[remedy.name] = remedy
     except OutOfTimeError:
-        diagnosis.lines.append("The budget ended before all remedies were tried.")
+        closing_lines.append("The budget ended before all remedies were tried.")
+    for remedy in remedies.values():
+        _add_remedy(diagnosis, settings, remedy)
+    if not (diagnosis.requests or closing_lines):
+        closing_lines.append("None of the remedies that were replayed delivers everything.")
+    diagnosis.lines += closing_lines
     return diagnosis

@@ -2,10 +2,11 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
-from typing import Final
+from itertools import chain
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import structs
@@ -20,7 +21,8 @@ from lighttime.scenario.intervals import find_passes, overlay_contacts, remove_w
 from lighttime.scenario.model import ContactInputs, ErrorModel, LinkFault, Scenario
 from lighttime.scenario.run_config import RunConfig
 from lighttime.scenario.writer import is_written_flow
-from lighttime.tuner.remedies.plan_changes import DEFERRAL_GROUP, list_remedy_series
+from lighttime.tuner.remedies.plan_changes import list_limit_series, list_pass_series
+from lighttime.tuner.remedies.reduction import Reduction, reduce_remedy
 from lighttime.tuner.search.combinations import Combination, Experiment, combine_mildest
 from lighttime.tuner.search.proposals import HopClasses, list_corrections, list_delivery_changes
 from lighttime.tuner.trials.runner import Observer, OutOfTimeError, open_runner
@@ -63,26 +65,37 @@ def rebuild_scenario(run_config: RunConfig) -> Scenario:
     )
 
 
-def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> list[Change]:
+class Candidates(NamedTuple):
+    """The changes to try, cheapest first. The search ends with the first list that delivers."""
+
+    corrections: Sequence[Change] = ()
+    protocol_settings: Sequence[Change] = ()
+    limits: Sequence[Change] = ()  # lifetimes and storage budgets
+    passes: Sequence[Change] = ()
+
+
+def list_candidate_changes(run_config: RunConfig, outcome: Outcome) -> Candidates:
     """Return what `tune` would try for a run with `outcome`, in three sizes of each remedy."""
     plan, settings = run_config.plan, run_config.settings
     measured = replace(plan, contacts=overlay_contacts(plan.contacts, run_config.actual))
     hops = HopClasses(measured, settings)
-    changes = list(list_corrections(hops, settings, settings))
-    if not outcome.is_on_time:
-        series = list_remedy_series(plan, settings, [outcome], None)
-        series.sort(key=lambda steps: steps[0].affects_plan)
-        changes += list_delivery_changes(hops, settings)
-        for steps in series:
-            if steps[0].added_contacts and not run_config.contact_inputs:
-                continue  # the faults outside the run's passes are unknown
-            if steps[0].group != DEFERRAL_GROUP:  # it delivers none of the missed submissions
-                changes += map(steps.__getitem__, _PASS_STEPS if steps[0].affects_plan else _STEPS)
-    return [
-        change
-        for change in dict.fromkeys(changes)
-        if change.affects_plan or change_settings(settings, [change]) != settings
-    ]
+
+    def select_effective(changes: Iterable[Change]) -> list[Change]:
+        unique = dict.fromkeys(changes)
+        return [item for item in unique if change_settings(settings, [item]) != settings]
+
+    corrections = select_effective(list_corrections(hops, settings, settings))
+    if outcome.is_on_time:
+        return Candidates(corrections)
+    limit_series, pass_series = list_limit_series(plan, [outcome], None), []
+    if run_config.contact_inputs:  # otherwise the faults outside the run's passes are unknown
+        pass_series = list_pass_series(rebuild_scenario(run_config), plan, [outcome], None)
+    return Candidates(
+        corrections,
+        select_effective(list_delivery_changes(hops, settings, [outcome])),
+        select_effective(steps[step] for steps in limit_series for step in _STEPS),
+        [*dict.fromkeys(steps[step] for steps in pass_series for step in _PASS_STEPS)],
+    )
 
 
 def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> Attempt:
@@ -102,49 +115,88 @@ def _summarize_attempt(plan: Plan, changes: Combination, outcome: Outcome) -> At
     )
 
 
+def _is_on_time(experiment: Experiment, changes: Combination) -> bool:
+    return any(outcome.is_on_time for outcome in experiment.results.get(changes, []))
+
+
+def _search_changes(experiment: Experiment, stages: list[Sequence[Change]]) -> Reduction:
+    """Add the changes of one stage after another until everything is on time, then reduce them."""
+    best, changes = experiment.select_best_combination(), list[Change]()
+    try:
+        for index, stage in enumerate(stages):
+            if experiment.seeks_delivery and _is_on_time(experiment, best):
+                break
+            changes += stage
+            experiment.replay_combinations(zip(changes), zip(chain(*stages[index + 1 :])))
+            best = experiment.find_best_combination(changes)
+    except OutOfTimeError:
+        best = experiment.select_best_combination()
+    reducing = replace(experiment, label="Reducing the remedy", results=dict(experiment.results))
+
+    def can_replace(old: Combination, new: Combination, others: Iterable[Combination]) -> bool:
+        reducing.replay_combinations([new], others)
+        if not (effect := reducing.compare_combinations(old, new)):
+            return False
+        if experiment.seeks_delivery:
+            return not effect.delivers_less
+        gain = reducing.compare_combinations((), new)
+        return bool(gain and gain.is_better and not effect.reverse.is_better)
+
+    return reduce_remedy(best, can_replace)
+
+
 def try_remedies(
     run_config: RunConfig,
-    changes: Sequence[Change],
+    candidates: Candidates,
     seconds: float,
     job_count: int | None = None,
     *,
     executor: Executor | None = None,
     measure_baseline: Callable[[], Outcome] | None = None,
 ) -> RemedyReport:
-    """Replay `changes`, singly and combined, for at most `seconds`.
+    """Replay `candidates`, singly and combined, for at most `seconds`.
 
-    Client bundles are not replayed. The replay without changes starts after the first round's
-    others; if it does not finish, `measure_baseline` supplies the run's own outcome.
+    Client bundles are not replayed. `measure_baseline` supplies the run's own outcome in place of
+    a replay without changes.
     """
     deadline, model = time.monotonic() + seconds, SampleModel(rebuild_scenario(run_config))
+    corrections, protocol_settings, limits, passes = candidates
     with open_runner(model, None, Observer(), job_count, executor=executor) as runner:
         runner.deadline = deadline
         experiment = Experiment(
             runner, "Replaying remedies", run_config.settings, [model.own_sample]
         )
+        results = experiment.results
+        if measure_baseline and seconds:
+            results[()] = [measure_baseline()]
         with contextlib.suppress(OutOfTimeError):
-            experiment.replay_combinations([*zip(changes), combine_mildest(changes), ()])
-        if measure_baseline and experiment.results and () not in experiment.results:
-            experiment.results[()] = [measure_baseline()]
-        experiment.seeks_delivery = any(
-            not item.is_on_time for item in experiment.results.get((), [])
-        )
-        try:
-            best = experiment.find_best_combination(changes)
-        except OutOfTimeError:
-            best = experiment.select_best_combination()
+            experiment.replay_combinations([combine_mildest(corrections), ()])
+        experiment.seeks_delivery = not _is_on_time(experiment, ())
+        stages = [[*corrections, *protocol_settings], limits]
+        reductions = [_search_changes(experiment, stages)]
+        if passes and not _is_on_time(experiment, experiment.select_best_combination()):
+            reductions.append(_search_changes(experiment, [[*chain(*candidates)]]))
+        is_expired = not runner.remaining_seconds
+        experiment.replay_combinations(item.changes for item in reductions if item.changes)
     attempts = {
-        key: _summarize_attempt(run_config.plan, key, item)
-        for key, (item,) in experiment.results.items()
+        key: _summarize_attempt(run_config.plan, key, item) for key, (item,) in results.items()
     }
     baseline = attempts.pop((), None)
+    best, best_settings = (attempts.get(reductions[index].changes) for index in (-1, 0))
     ranked = sorted(
         attempts.values(),
         key=lambda item: (
-            item.changes != best,
-            compute_miss_score(experiment.results[item.changes]),
+            item != best,
+            compute_miss_score(results[item.changes]),
             len(item.changes),
         ),
     )
-    untried = [change for change in changes if (change,) not in attempts]
-    return RemedyReport(baseline, attempts.get(best), ranked, untried, runner.last_error)
+    return RemedyReport(
+        baseline,
+        best,
+        ranked,
+        [item for item in chain(*candidates) if is_expired and (item,) not in attempts],
+        runner.last_error,
+        best_settings=best_settings if best and best.needs_scenario else None,
+        is_minimal=all(item.is_minimal for item in reductions),
+    )

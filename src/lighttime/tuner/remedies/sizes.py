@@ -1,24 +1,34 @@
-"""Finds the smallest remedy of each kind that delivers the failing samples, and validates it."""
+"""Finds a minimal remedy of each kind that delivers the failing samples, and validates it."""
 
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from itertools import islice
 from typing import Final
 
+from lighttime.analysis.formatting import join_names
 from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.settings import Settings
+from lighttime.scenario.changes import Change, expand_assignments
 from lighttime.tuner.remedies.contingencies import SingleLosses
-from lighttime.tuner.remedies.plan_changes import (
-    DEFERRAL_GROUP,
-    EXPIRY_GROUP,
-    LIFETIME_GROUP,
-    STEP_COUNT,
-    Series,
+from lighttime.tuner.remedies.plan_changes import EXPIRY_GROUP, LIFETIME_GROUP, STEP_COUNT, Series
+from lighttime.tuner.remedies.reduction import DEFERRAL_GROUP, list_parts, reduce_remedy
+from lighttime.tuner.search.combinations import Combination
+from lighttime.tuner.search.stages import Outcomes, measure_samples
+from lighttime.tuner.search.validation import (
+    SAMPLES_PER_TOLERATED_FAILURE,
+    VALIDATION_SAMPLE_COUNT,
+    Validation,
+    validate_trials,
 )
-from lighttime.tuner.search.combinations import Combination, Experiment
-from lighttime.tuner.search.validation import VALIDATION_SAMPLE_COUNT, Validation, validate_trials
 from lighttime.tuner.trials.bracket import Bracket
-from lighttime.tuner.trials.worker import list_trials, list_variant_trials
+from lighttime.tuner.trials.runner import OutOfTimeError
+from lighttime.tuner.trials.samples import Sample
+from lighttime.tuner.trials.worker import Trial, list_trials, list_variant_trials
 
 PROBE_COUNT: Final = 2  # steps per kind and round of the bisection
 MAX_VALIDATION_COUNT: Final = 4  # per kind
+COMBINED_KIND: Final = "combined"
+_LABEL: Final = "Looking for remedies"
 
 Steps = list[Combination]
 
@@ -27,23 +37,33 @@ Steps = list[Combination]
 class Remedy:
     name: str  # of its directory
     changes: Combination
+    description: str
     validation: Validation
+    is_minimal: bool  # without any one part, it misses in a required sample or one of `samples`
+    samples: list[Sample]  # that it was fitted to
+    is_fitted_to_required: bool = False  # `samples` are required ones, and none is drawn
     is_run_verified: bool = True  # False if only the model of a target has delivered with it
     target_refusal: str = ""  # of the checks after the replays
 
-    @property
-    def description(self) -> str:
-        return " and ".join(change.description for change in self.changes)
-
     def describe_result(self) -> str:
         label = "Fix, verified" if self.validation.has_passed else "Possible fix, NOT verified"
+        if self.validation.has_failed and self.is_fitted_to_required:
+            label = "Fix for the scenario itself, NOT for other random losses"
+        elif self.validation.has_failed:
+            label = "Not enough"
         if not self.is_run_verified:
             label = "Possible fix in the target's model, NOT verified for lighttime run"
-        if self.validation.has_failed:
-            label = "Not enough"
         if self.target_refusal:
             return f"Possible fix, NOT verified: {self.description}. With it, {self.target_refusal}"
-        return f"{label}: {self.description}. With it, {self.validation.describe_evidence()}"
+        text = f"{label}: {self.description}. With it, {self.validation.describe_evidence()}"
+        if not self.is_minimal:
+            return f"{text} The budget ended before it was reduced, so it may have needless parts."
+        return text + " No part of it can be dropped." * (len(list_parts(self.changes)) > 1)
+
+
+def _describe_change(settings: Settings, change: Change) -> str:
+    assignments = join_names(expand_assignments(settings, change.assignments))
+    return f"{change.description} ({assignments})" if assignments else change.description
 
 
 def _permits_late(changes: Combination) -> bool:
@@ -57,69 +77,138 @@ def is_cured(changes: Combination, outcomes: list[Outcome] | None) -> bool:
     )
 
 
-def _bisect_steps(experiment: Experiment, series: dict[str, Steps]) -> dict[str, Steps]:
-    """Return each of `series` from its least step that cures the samples, if it has one."""
-    brackets = {kind: Bracket(STEP_COUNT, STEP_COUNT - 1, STEP_COUNT) for kind in series}
-    while batch := [
-        (kind, step) for kind in series for step in brackets[kind].list_next_steps(PROBE_COUNT)
-    ]:
-        experiment.replay_combinations(series[kind][step] for kind, step in batch)
-        for kind, step in batch:
-            changes = series[kind][step]
-            brackets[kind].results[step] = is_cured(changes, experiment.results.get(changes))
-    return {
-        kind: list(dict.fromkeys(series[kind][bracket.upper_step :]))
-        for kind, bracket in sorted(brackets.items(), key=lambda item: item[1].upper_step)
-        if bracket.upper_step < STEP_COUNT
-    }
+def _list_steps(series: list[Series]) -> dict[str, Steps]:
+    """Return the steps of each kind, and those of all kinds that only add resources."""
+    steps: dict[str, Steps] = {items[0].group: [*zip(items)] for items in series}
+    members = [items for items in series if items[0].group not in (DEFERRAL_GROUP, EXPIRY_GROUP)]
+    if len(members) > 1:
+        steps[COMBINED_KIND] = [*zip(*members, strict=True)]
+    return steps
 
 
-def find_curing_steps(experiment: Experiment, series: list[Series]) -> dict[str, Steps]:
-    """Return the steps that cure the samples, by kind. Combine kinds if only deferral does."""
-    by_kind = {steps[0].group: steps for steps in series}
-    cures = _bisect_steps(experiment, {kind: [*zip(steps)] for kind, steps in by_kind.items()})
-    kinds = [kind for kind in by_kind if kind not in (DEFERRAL_GROUP, EXPIRY_GROUP)]
-    if cures.keys() - {DEFERRAL_GROUP} or len(kinds) < 2:
-        return cures
+class _Requirement:
+    """A remedy must deliver `samples`, and the required samples of its own plan."""
 
-    def combine_steps(members: list[str]) -> Steps:
-        return list(zip(*map(by_kind.__getitem__, members), strict=True))
+    def __init__(self, losses: SingleLosses, settings: Settings, samples: list[Sample]) -> None:
+        self._losses, self._runner, self._settings = losses, losses.runner, settings
+        self._samples = list(samples)  # the one that failed most recently is first
 
-    def has_cure(members: list[str]) -> bool:
-        experiment.replay_combinations([largest := combine_steps(members)[-1]])
-        return is_cured(largest, experiment.results.get(largest))
+    def _find_failure(
+        self, changes: Combination, trials: list[Trial], next_trials: list[Trial]
+    ) -> Trial | None:
+        """Return the first of `trials` that misses. Idle workers run ahead."""
+        for index, trial in enumerate(trials):
+            rest = trials[index + 1 : index + self._runner.worker_count]
+            ahead = rest + next_trials if index else next_trials + rest
+            (outcome,) = self._runner.run_trials(_LABEL, [trial], next_trials=ahead)
+            if not (outcome and is_cured(changes, [outcome])):
+                return trial
+        return None
 
-    if not has_cure(kinds):
-        return cures
-    for kind in kinds[:]:
-        if has_cure(others := [item for item in kinds if item != kind]):
-            kinds = others
-    return _bisect_steps(experiment, {"combined": combine_steps(kinds)}) | cures
+    def is_met(self, changes: Combination, next_combinations: Iterable[Combination]) -> bool:
+        settings, samples = self._settings, self._samples
+        next_trials = [
+            list_trials(settings, samples[:1], item)[0]
+            for item in islice(next_combinations, self._runner.worker_count - 1)
+        ]
+        trials = list_trials(settings, samples, changes)
+        if failure := self._find_failure(changes, trials, next_trials):
+            samples.sort(key=lambda sample: sample != failure.sample)
+            return False
+        trials = list_trials(settings, self._losses.list_required(settings, changes), changes)
+        trials += [trial for trial, _ in list_variant_trials(self._runner.model, trials)]
+        return not self._find_failure(changes, trials, [])
+
+    def bisect_steps(self, series: dict[str, Steps]) -> dict[str, Combination]:
+        """Return the least step of each of `series` that meets it, the earliest steps first."""
+        brackets = {kind: Bracket(STEP_COUNT, STEP_COUNT - 1, STEP_COUNT) for kind in series}
+        while batch := [
+            (kind, step) for kind in series for step in brackets[kind].list_next_steps(PROBE_COUNT)
+        ]:
+            candidates = [series[kind][step] for kind, step in batch]
+            for index, (kind, step) in enumerate(batch):
+                if step < brackets[kind].upper_step:
+                    is_met = self.is_met(candidates[index], candidates[index + 1 :])
+                    brackets[kind].results[step] = is_met
+        return {
+            kind: series[kind][bracket.upper_step]
+            for kind, bracket in sorted(brackets.items(), key=lambda item: item[1].upper_step)
+            if bracket.upper_step < STEP_COUNT
+        }
 
 
-def validate_steps(
-    experiment: Experiment, name: str, steps: Steps, losses: SingleLosses, seed: int
-) -> Remedy | None:
-    """Return the first of `steps` that delivers its required samples and passes, or the last."""
-    runner, remedy = experiment.runner, None
-    for attempt, changes in enumerate(steps[:MAX_VALIDATION_COUNT]):
-        samples = losses.list_required(experiment.settings, changes)
-        required = Experiment(runner, "Validating remedies", experiment.settings, samples)
-        required.replay_combinations([changes])
-        if not is_cured(changes, required.results.get(changes)):
-            continue
-        variants = list_variant_trials(
-            runner.model, list_trials(experiment.settings, samples, changes)
+@dataclass(frozen=True)
+class RemedySearch:
+    """`list_series` returns the remedies to try for some outcomes of `settings`."""
+
+    losses: SingleLosses
+    settings: Settings
+    list_series: Callable[[list[Outcome]], list[Series]]
+    seed: int
+
+    def _reduce_and_validate(
+        self, kind: str, changes: Combination, samples: list[Sample], attempt: int
+    ) -> Remedy:
+        runner, settings = self.losses.runner, self.settings
+        requirement = _Requirement(self.losses, settings, samples)
+        changes, is_minimal = reduce_remedy(
+            changes, lambda _, candidate, others: requirement.is_met(candidate, others)
         )
-        outcomes = runner.run_trials(required.label, [trial for trial, _ in variants])
-        if not all(item and is_cured(changes, [item]) for item in outcomes):
-            continue
-        samples = runner.model.draw_samples(seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
-        trials = list_trials(experiment.settings, samples, changes)
+        unseen = runner.model.draw_samples(self.seed, f"remedy {attempt}", VALIDATION_SAMPLE_COUNT)
         validation = validate_trials(
-            runner, required.label, trials, permits_late=_permits_late(changes)
+            runner,
+            "Validating remedies",
+            list_trials(settings, unseen, changes),
+            permits_late=_permits_late(changes),
         )
-        remedy = Remedy(name, changes, validation)
-        if not validation.has_failed:
-            break
-    return remedy
+        description = " and ".join(_describe_change(settings, change) for change in changes)
+        return Remedy(kind, changes, description, validation, is_minimal, samples)
+
+    def _enlarge_remedy(self, remedy: Remedy, failures: Outcomes) -> Remedy | None:
+        """Fit `remedy` to the samples that it failed in validation, until it passes on others."""
+        runner, settings, kind = self.losses.runner, self.settings, remedy.name
+        for attempt in range(1, MAX_VALIDATION_COUNT):
+            failed_samples = remedy.validation.failed_samples
+            failures = failures | measure_samples(runner, _LABEL, settings, failed_samples)
+            if not (steps := _list_steps(self.list_series([*failures.values()])).get(kind)):
+                break
+            outcomes = runner.run_trials(_LABEL, list_trials(settings, failed_samples, steps[-1]))
+            curable = [
+                sample
+                for sample, outcome in zip(failed_samples, outcomes, strict=True)
+                if outcome and is_cured(steps[-1], [outcome])
+            ]
+            incurable_count = len(failed_samples) - len(curable)
+            if incurable_count * SAMPLES_PER_TOLERATED_FAILURE > len(remedy.validation.samples):
+                break
+            samples = curable + remedy.samples
+            cures = _Requirement(self.losses, settings, samples).bisect_steps({kind: steps})
+            if not cures:
+                break
+            remedy = self._reduce_and_validate(kind, cures[kind], samples, attempt)
+            if remedy.validation.has_passed:
+                return remedy
+            if not remedy.validation.has_failed:
+                raise OutOfTimeError
+        return None
+
+    def find_remedies(
+        self, failures: Outcomes, samples: list[Sample], *, is_required: bool
+    ) -> Iterator[Remedy]:
+        """Yield a remedy of each kind for `samples`, then replacements for those that failed.
+
+        Kinds are combined if only deferral suffices alone.
+        """
+        series = _list_steps(self.list_series([*failures.values()]))
+        combined = {COMBINED_KIND: series.pop(COMBINED_KIND)} if COMBINED_KIND in series else {}
+        requirement = _Requirement(self.losses, self.settings, samples)
+        cures = requirement.bisect_steps(series)
+        if cures.keys() <= {DEFERRAL_GROUP}:
+            cures = requirement.bisect_steps(combined) | cures
+        remedies = []
+        for kind, changes in cures.items():
+            remedies.append(self._reduce_and_validate(kind, changes, samples, 0))
+            yield replace(remedies[-1], is_fitted_to_required=is_required)
+        for remedy in remedies:
+            if remedy.validation.has_failed and (larger := self._enlarge_remedy(remedy, failures)):
+                yield larger

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, islice
 
 from lighttime.analysis.trial.outcome import Outcome
 from lighttime.analysis.trial.ranking import Comparison
@@ -44,15 +44,23 @@ class Experiment:
     # The combinations that finished every sample.
     results: dict[Combination, list[Outcome]] = field(default_factory=dict)
 
-    def replay_combinations(self, combinations: Iterable[Combination]) -> None:
-        """Add to `results`, even if the time ends."""
+    def replay_combinations(
+        self, combinations: Iterable[Combination], next_combinations: Iterable[Combination] = ()
+    ) -> None:
+        """Add to `results`, even if the time ends. `next_combinations` occupy idle workers."""
+        next_trials = [
+            trial
+            for item in islice(next_combinations, self.runner.worker_count - 1)
+            for trial in list_trials(self.settings, self.samples, item)
+        ]
         batches = {
             item: list_trials(self.settings, self.samples, item)
             for item in dict.fromkeys(combinations)
             if item not in self.results
         }
         try:
-            self.runner.run_trials(self.label, [*chain(*batches.values())], self.max_burst_count)
+            trials = [*chain(*batches.values())]
+            self.runner.run_trials(self.label, trials, self.max_burst_count, next_trials)
         finally:
             for combination, trials in batches.items():
                 outcomes = [

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from lighttime.analysis.trial.outcome import Outcome
+from lighttime.analysis.trial.outcome import Outcome, list_flow_classes
 from lighttime.plan.constants import SECOND
 from lighttime.plan.model import ContactTable, IntArray, Plan
 from lighttime.plan.name_classes import classify_names
@@ -172,14 +172,41 @@ def _find_longest_pass(plan: Plan, passes: ContactTable, hop: HopProfile) -> int
     return int((passes.end - passes.start)[is_on_hop].max())
 
 
-def list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Change]:
-    """Yield the changes that only a gain in delivery justifies."""
+def _limit_late_lifetimes(plan: Plan, outcomes: list[Outcome]) -> tuple[str, ...]:
+    """Return assignments that give each class with late submissions its longest deadline."""
+    late_classes = {
+        (item.name, item.priority)
+        for outcome in outcomes
+        for item in outcome.classes
+        if item.late_count
+    }
+    pairs = zip(plan.flows, list_flow_classes(plan), strict=True)
+    names = {flow.class_name for flow, key in pairs if key in late_classes}
+    flows = [flow for flow in plan.flows if flow.class_name in names]
+    deadlines = defaultdict[str, int](int)
+    for flow in flows:
+        deadlines[flow.class_name] = max(deadlines[flow.class_name], flow.deadline)
+    lifetimes = {
+        flow.class_name: deadline
+        for flow in flows
+        if (deadline := deadlines[flow.class_name]) < flow.min_lifetime
+    }
+    return format_assignments(plan, "flows", "lifetime", lifetimes)
+
+
+def list_delivery_changes(
+    hops: HopClasses, settings: Settings, outcomes: list[Outcome]
+) -> Iterator[Change]:
+    """Yield the changes that only a gain in delivery justifies. `outcomes` have `settings`."""
     if settings.routing.algorithm != "sabr":
         reason = "Route by earliest arrival within each contact's volume"
         yield Change(reason, ("routing.algorithm=sabr",), "algorithm")
     yield hops.derive_change("max_retries", 3)
     if settings.timers.policy == "fixed":
         yield from (hops.derive_change("round_trip", scale) for scale in (2, 4))
+    else:
+        reason = "Resend on a fixed timer, which needs no return contact"
+        yield Change(reason, ("timers.policy=fixed",), "policy")
     passes = find_passes(hops.plan.contacts)
     one_way_hops = [hop for group in hops.groups for hop in group if not hop.return_rate]
     # A hop can lose too few segments for a measured rate, so its `loss` may be 0.
@@ -191,12 +218,19 @@ def list_delivery_changes(hops: HopClasses, settings: Settings) -> Iterator[Chan
         assignments = format_assignments(hops.plan, "hops", "custody_timeout", repetitions)
         reason = "Repeat each bundle in every pass of hops that have no return link"
         yield Change(reason, ("timers.policy=fixed", *assignments), "policy")
-    bundle_size = min(settings.max_bundle_size, max(flow.max_size for flow in hops.plan.flows))
+    max_size = max(flow.max_size for flow in hops.plan.flows)
+    bundle_size = min(settings.max_bundle_size, max_size)
     for divisor in BUNDLE_SIZE_DIVISORS:
         size = round_up_significant(bundle_size / divisor)
         if size >= MIN_SEGMENTS_PER_BUNDLE * settings.ltp.segment_size:
             reason = "Use smaller fragments, which fit short contacts and small stores"
             yield Change(reason, (f"max_bundle_size={format_size(size)}",), "max_bundle_size")
+    if max_size > bundle_size:
+        assignment = f"max_bundle_size={format_size(round_up_significant(max_size))}"
+        yield Change("Send each submission as one bundle", (assignment,), "max_bundle_size")
+    if assignments := _limit_late_lifetimes(resolve_plan(hops.plan, settings), outcomes):
+        reason = "Expire at the deadline, because routing and queues act on the expiry"
+        yield Change(reason, assignments, "lifetime")
 
 
 def propose_changes(hops: HopClasses, settings: Settings, outcomes: list[Outcome]) -> list[Change]:
@@ -213,5 +247,5 @@ def propose_changes(hops: HopClasses, settings: Settings, outcomes: list[Outcome
         if hops.get_block_size(group) * BLOCK_SIZE_SCALE >= min_size:
             changes.append(hops.derive_change("block_size", BLOCK_SIZE_SCALE, [group]))
     if not all(outcome.is_on_time for outcome in outcomes):
-        changes += list_delivery_changes(hops, settings)
+        changes += list_delivery_changes(hops, settings, outcomes)
     return changes

@@ -1,0 +1,203 @@
+"""Requests for longer or additional passes, those on the routes of missed submissions first."""
+
+import math
+from bisect import bisect_left, insort
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+import numpy as np
+
+from lighttime.analysis.trial.outcome import Outcome
+from lighttime.plan.constants import SECOND
+from lighttime.plan.model import Plan
+from lighttime.plan.units import format_duration
+from lighttime.scenario.changes import AddedContact, Change
+from lighttime.scenario.formats.times import describe_plan_time
+from lighttime.scenario.intervals import find_passes
+from lighttime.scenario.model import Scenario
+from lighttime.tuner.remedies.contingencies import list_link_pair
+from lighttime.tuner.remedies.missed_routes import list_missed_routes
+from lighttime.tuner.remedies.reduction import ADDITION_GROUP, EXTENSION_GROUP
+from lighttime.tuner.trials.samples import list_link_names
+
+MIN_EXTENSION_ROUND_TRIPS: Final = 1.25  # so that a loss at the old end of a pass is repaired
+_GOLDEN_RATIO: Final = 0.618034  # its multiples spread evenly modulo 1
+# The ranks of a pass, by the relation of its link to a missed submission.
+_USED_RANK, _ONWARD_RANK, _OTHER_TIME_RANK, _BINDING_RANK, _UNRELATED_RANK = range(5)
+
+
+def _has_overlap(sorted_contacts: list[AddedContact], contact: AddedContact) -> bool:
+    index = bisect_left(sorted_contacts, contact)
+    neighbors = sorted_contacts[max(0, index - 1) : index + 1]
+    return any(item.start < contact.end and contact.start < item.end for item in neighbors)
+
+
+class PassRequests:
+    """`plan` is that of `scenario`, resolved with the settings of `outcomes`.
+
+    Passes are those of the schedule, and texts have the times of the scenario's files.
+    """
+
+    def __init__(
+        self, scenario: Scenario, plan: Plan, outcomes: list[Outcome], binding_links: Sequence[int]
+    ) -> None:
+        self._scenario, self._plan = scenario, plan
+        self._link_names = list_link_names(plan)
+        self._passes = passes = find_passes(plan.get_scheduled_plan().contacts)
+        is_first = np.diff(passes.link, prepend=-1) > 0
+        self._previous_ends = np.where(is_first, 0, np.roll(passes.end, 1))
+        self._next_starts = np.where(np.roll(is_first, -1), plan.end, np.roll(passes.start, -1))
+        # Per pass: the period in which the submissions that it could help are underway.
+        self._periods = np.tile([0, plan.end], (len(passes.start), 1))
+        self._rows = self._rank_passes(outcomes, binding_links)
+        self._pass_outages = defaultdict[int, list[tuple[int, int]]](list)  # by link
+        for fault in scenario.faults:
+            for link in fault.links if fault.outage else ():
+                rows = self._find_rows(link, fault.start, fault.end)
+                if rows and passes.start[rows[0]] <= fault.start < fault.end <= passes.end[rows[0]]:
+                    self._pass_outages[link].append((fault.start, fault.end))
+
+    def _find_rows(self, link: int, start: int, end: int) -> range:
+        """Return the passes of `link` that overlap `start:end`."""
+        first, last = self._passes.offsets[link : link + 2].tolist()
+        return range(
+            first + int(self._passes.end[first:last].searchsorted(start, "right")),
+            first + int(self._passes.start[first:last].searchsorted(end)),
+        )
+
+    def _rank_passes(self, outcomes: list[Outcome], binding_links: Sequence[int]) -> list[int]:
+        """Return the rows by rank, and within a rank spread over time."""
+        passes = self._passes
+        ranks = np.where(np.isin(passes.link, binding_links), _BINDING_RANK, _UNRELATED_RANK)
+        for route in list_missed_routes(self._plan, outcomes):
+            for rank, links in (_USED_RANK, route.used_links), (_ONWARD_RANK, route.onward_links):
+                for link in links:
+                    rows = np.arange(*passes.offsets[link : link + 2])
+                    ranks[rows] = ranks[rows].clip(max=_OTHER_TIME_RANK)
+                    rows = rows[
+                        (self._previous_ends[rows] < route.end)
+                        & (self._next_starts[rows] > route.start)
+                        & (ranks[rows] > rank)
+                    ]
+                    ranks[rows], self._periods[rows] = rank, (route.start, route.end)
+        is_scheduled = passes.end - passes.start < self._plan.end
+        rows = np.flatnonzero((ranks < _UNRELATED_RANK) & is_scheduled)
+        return [*rows[np.lexsort((rows * _GOLDEN_RATIO % 1, ranks[rows]))].tolist()]
+
+    def _list_pair_rows(self, row: int) -> Iterator[int]:
+        """Yield the passes between the same nodes at the time of `row`, or else a delay away."""
+        passes = self._passes
+        start, end, delay = passes.start.item(row), passes.end.item(row), passes.delay.item(row)
+        for link in list_link_pair(self._plan, passes.link.item(row)):
+            yield from (
+                self._find_rows(link, start, end)
+                or self._find_rows(link, start - delay, end + delay)[:1]
+            )
+
+    def _create_contacts(self, row: int, start: int, duration: int) -> list[AddedContact]:
+        """Return the first part of that period in which the link of `row` has no pass, if any."""
+        passes, end = self._passes, min(self._plan.end, start + duration)
+        link, start = passes.link.item(row), max(0, start)
+        for other in self._find_rows(link, start, end):
+            if passes.start[other] > start:
+                end = passes.start.item(other)
+                break
+            start = passes.end.item(other)
+        return [AddedContact(link, start, end, passes.end.item(row) - 1)] * (start < end)
+
+    def _describe_time(self, time: int) -> str:
+        plan = self._plan
+        return describe_plan_time(plan, time + self._scenario.start * (not plan.has_epoch))
+
+    def _describe_pass(self, row: int, start: int) -> str:
+        plan, link = self._plan, self._passes.link[row]
+        nodes = sorted([plan.link_source.item(link), plan.link_destination.item(link)])
+        names = "<->".join(plan.nodes[node].name for node in nodes)
+        return f"{names} at {self._describe_time(start)}"
+
+    def _extend_pass(self, row: int) -> Change:
+        """Double the pass, or add more if that is shorter than a repair."""
+        passes, actual = self._passes, self._scenario.actual
+        link, start, end = passes.link.item(row), passes.start.item(row), passes.end.item(row)
+        if actual:
+            rows = slice(*actual.offsets[link : link + 2])
+            if not ((actual.start[rows] < end) & (actual.end[rows] >= end - SECOND)).any():
+                return Change("")  # it did not last until its end
+        min_duration = math.ceil(MIN_EXTENSION_ROUND_TRIPS * 2 * passes.delay.item(row))
+        duration = min(max(end - start, min_duration), self._next_starts.item(row) - end)
+        duration = duration // SECOND * SECOND
+        contacts = [
+            contact
+            for other in self._list_pair_rows(row)
+            for length in [max(passes.end.item(other) - passes.start.item(other), min_duration)]
+            for contact in self._create_contacts(
+                other, passes.end.item(other), min(duration, length // SECOND * SECOND)
+            )
+        ]
+        details = (
+            f"extend the contact {self._link_names[item.link]} that ends at "
+            f"{self._describe_time(item.start)} until {self._describe_time(item.end)}"
+            for item in contacts
+        )
+        text = f"{self._describe_pass(row, start)} by {format_duration(duration)}"
+        return Change(text, added_contacts=tuple(contacts), details=tuple(details))
+
+    def _repeat_pass(self, row: int) -> Change:
+        """Repeat the pass in the middle of the longer adjacent gap, within its period."""
+        passes = self._passes
+        start, end = passes.start.item(row), passes.end.item(row)
+        gaps = (end, self._next_starts.item(row)), (self._previous_ends.item(row), start)
+        first, last = self._periods[row].tolist()
+        gap_start, gap_end = max(gaps, key=lambda gap: min(last, gap[1]) - max(first, gap[0]))
+        duration = min(end - start, (gap_end - gap_start) // 2) // SECOND * SECOND
+        middle = (max(first, gap_start) + min(last, gap_end)) // 2
+        margin = duration // 2  # to the neighboring passes
+        time = min(max(middle - margin, gap_start + margin), gap_end - duration - margin)
+        time = time // SECOND * SECOND
+        contacts = [
+            contact
+            for other in self._list_pair_rows(row)
+            for contact in self._create_contacts(
+                other,
+                time + passes.start.item(other) - start,
+                min(duration, passes.end.item(other) - passes.start.item(other)),
+            )
+        ]
+        details = (
+            f"add a contact {self._link_names[item.link]} from {self._describe_time(item.start)} "
+            f"to {self._describe_time(item.end)}, with the values of the one that ends at "
+            f"{self._describe_time(item.template_time + 1)}"
+            for item in contacts
+        )
+        text = f"{self._describe_pass(row, time)} for {format_duration(duration)}"
+        return Change(text, added_contacts=tuple(contacts), details=tuple(details))
+
+    def _can_move_fault(self, contact: AddedContact) -> bool:
+        """Return whether `contact` touches an outage within a pass between the same nodes.
+
+        A fault such as `lost` or `cut_short` names a pass. A scenario has only the resulting
+        outage, which would differ if the files with `contact` were loaded.
+        """
+        return any(
+            start <= contact.end and contact.start <= end
+            for link in list_link_pair(self._plan, contact.link)
+            for start, end in self._pass_outages.get(link, ())
+        )
+
+    def list_requests(self, group: str) -> list[Change]:
+        """Return one part per pass, of the kind `group`. Their contacts do not overlap."""
+        create_request = {EXTENSION_GROUP: self._extend_pass, ADDITION_GROUP: self._repeat_pass}
+        requests, requested_rows = [], set[int]()
+        requested = defaultdict[int, list[AddedContact]](list)  # by link, sorted
+        for row in (row for row in self._rows if row not in requested_rows):
+            contacts = (request := create_request[group](row)).added_contacts
+            if contacts and not any(
+                _has_overlap(requested[item.link], item) or self._can_move_fault(item)
+                for item in contacts
+            ):
+                requests.append(request)
+                requested_rows.update(self._list_pair_rows(row))
+                for contact in contacts:
+                    insort(requested[contact.link], contact)
+        return requests
